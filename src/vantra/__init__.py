@@ -1,0 +1,1 @@
+"""Vantra: active probing for interference between autotuners."""

@@ -1,0 +1,1 @@
+"""HTTP API, authentication, metrics and the web map."""

@@ -1,0 +1,1 @@
+"""Node supervision, member recovery and local clusters."""

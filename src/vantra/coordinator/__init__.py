@@ -1,0 +1,1 @@
+"""Election, leases, observation routing and I/O for the pure packages."""

@@ -1,0 +1,1 @@
+"""Phase validation, screening and CFAR confirmation, without I/O."""

@@ -1,0 +1,1 @@
+"""Pulse schedules, the lag model and the contamination rule, without I/O."""

@@ -1,0 +1,48 @@
+"""Lookups in a round's plan by loop, resource and experiment."""
+
+from collections import defaultdict
+
+from vantra.fleet.topology import Topology
+from vantra.protocol.messages import Assignment
+from vantra.protocol.rounds import Experiment, RoundPlan
+
+
+class RoundIndex:
+    def __init__(self, topology: Topology, plan: RoundPlan) -> None:
+        """`topology` is the fleet version for which `plan` was made."""
+        self.topology = topology
+        self.plan = plan
+        self.holds = {hold.loop: hold for hold in plan.holds}
+        self.experiments = {experiment.id: experiment for experiment in plan.experiments}
+        self._by_sender: dict[str, list[Experiment]] = defaultdict(list)
+        self._by_resource: dict[str, list[Experiment]] = defaultdict(list)
+        for experiment in plan.experiments:
+            self._by_sender[experiment.sender].append(experiment)
+            for resource in topology.loops[experiment.sender].resources:
+                self._by_resource[resource].append(experiment)
+
+    def list_reaching_experiments(self, loop_id: str) -> list[Experiment]:
+        """Return the loop's own experiments and those that reach its channels, by start time."""
+        experiments = {experiment.id: experiment for experiment in self._by_sender.get(loop_id, ())}
+        for resource in self.topology.list_observed_resources(loop_id):
+            for experiment in self._by_resource.get(resource, ()):
+                experiments[experiment.id] = experiment
+        return sorted(experiments.values(), key=lambda experiment: experiment.start)
+
+    def build_assignment(self, loop_id: str) -> Assignment | None:
+        """Return the loop's part of the round, or None if the round does not affect it."""
+        if loop_id not in self.topology.loops:
+            return None
+        own_experiments: list[Experiment] = []
+        windows: list[tuple[float, float]] = []
+        for experiment in self.list_reaching_experiments(loop_id):
+            if experiment.sender == loop_id:
+                own_experiments.append(experiment)
+            elif windows and experiment.start <= windows[-1][1]:
+                windows[-1] = (windows[-1][0], max(windows[-1][1], experiment.end))
+            else:
+                windows.append((experiment.start, experiment.end))
+        hold = self.holds.get(loop_id)
+        if hold is None and not windows:
+            return None
+        return Assignment(self.plan.id, hold, tuple(own_experiments), tuple(windows))

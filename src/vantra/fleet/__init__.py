@@ -1,0 +1,1 @@
+"""Fleet configuration, validation and topology."""

@@ -1,0 +1,121 @@
+"""The fleet configuration. Durations are seconds of plant time."""
+
+from typing import Literal
+
+import msgspec
+
+Level = Literal["low", "neutral", "high"]
+
+
+class _Configuration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class Settings(_Configuration, frozen=True):
+    trial_seconds: float = 15.0
+    lease_seconds: float = 90.0
+    false_alarm_rate: float = 0.001
+    min_effect: float = 2.0
+    detection_probability: float = 0.9
+    max_hold_seconds: float = 1800.0
+    min_rest_seconds: float = 900.0
+    max_held_fraction: float = 1.0
+    max_concurrent_pushes: int | None = None
+    # At most one sender pushes on the resources of one group at a time.
+    exclusion_groups: tuple[tuple[str, ...], ...] = ()
+
+
+class Resource(_Configuration, frozen=True):
+    id: str
+    kind: str = ""
+
+
+class Parameter(_Configuration, frozen=True):
+    low: float
+    neutral: float
+    high: float
+    # Largest change per second, in the parameter's unit.
+    max_slew_rate: float | None = None
+
+
+class Channel(_Configuration, frozen=True):
+    id: str
+    resources: tuple[str, ...] | None = None
+    goal: Literal["minimize", "maximize"] | None = None
+    lag_seconds: float = 0.0
+    min: float | None = None
+    max: float | None = None
+    unit: str = ""
+    # Smallest effect of interest in the channel's unit; replaces `Settings.min_effect`.
+    min_effect_absolute: float | None = None
+
+    @property
+    def has_guardrail(self) -> bool:
+        return self.min is not None or self.max is not None
+
+
+class Loop(_Configuration, frozen=True):
+    """One autotuner. A loop without parameters is monitor-only and never sends."""
+
+    id: str
+    resources: tuple[str, ...]
+    channels: tuple[Channel, ...] = ()
+    parameters: dict[str, Parameter] = msgspec.field(default_factory=dict)
+    probes: tuple[dict[str, Level], ...] = ()
+    kind: str = ""
+    owner: str = ""
+    fenced_actuator: bool = False
+    trial_seconds: float | None = None
+    max_hold_seconds: float | None = None
+    # Time after which a write that timed out can no longer take effect; None if unbounded.
+    max_apply_seconds: float | None = None
+    min_dwell_seconds: float = 0.0
+    # Counts pulses in any 24 hours.
+    max_pushes_per_day: int | None = None
+
+    def get_trial_seconds(self, settings: Settings) -> float:
+        return self.trial_seconds or settings.trial_seconds
+
+    def get_max_hold_seconds(self, settings: Settings) -> float:
+        return self.max_hold_seconds or settings.max_hold_seconds
+
+    def get_channel_resources(self, channel: Channel) -> tuple[str, ...]:
+        return self.resources if channel.resources is None else channel.resources
+
+    @property
+    def probe_count(self) -> int:
+        return (len(self.probes) or 2) if self.parameters else 0
+
+    def list_probes(self) -> tuple[dict[str, Level], ...]:
+        if self.probes or not self.parameters:
+            return self.probes
+        return dict.fromkeys(self.parameters, "high"), dict.fromkeys(self.parameters, "low")
+
+    def get_neutral_values(self) -> dict[str, float]:
+        return {name: parameter.neutral for name, parameter in self.parameters.items()}
+
+    def compute_push_values(self, probe_index: int, amplitude: float = 1.0) -> dict[str, float]:
+        """Return the values at `amplitude` (0 to 1) between neutral and the probe's extremes."""
+        probe = self.list_probes()[probe_index]
+        values = self.get_neutral_values()
+        for name, level in probe.items():
+            extreme: float = getattr(self.parameters[name], level)
+            values[name] = extreme - (1 - amplitude) * (extreme - values[name])
+        return values
+
+    def compute_ramp_seconds(self) -> float:
+        """Return the longest time that the slew limits require between neutral and an extreme."""
+        return max(
+            (
+                max(abs(p.high - p.neutral), abs(p.neutral - p.low)) / p.max_slew_rate
+                for p in self.parameters.values()
+                if p.max_slew_rate
+            ),
+            default=0.0,
+        )
+
+
+class Fleet(_Configuration, frozen=True):
+    resources: tuple[Resource, ...]
+    loops: tuple[Loop, ...]
+    settings: Settings = Settings()

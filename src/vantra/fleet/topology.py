@@ -1,0 +1,44 @@
+"""Indexes over a validated fleet: which loop can reach which."""
+
+from vantra.fleet.model import Fleet, Loop
+
+
+class Topology:
+    """An immutable view of one fleet version. Sequences of loop ids are sorted."""
+
+    def __init__(self, fleet: Fleet) -> None:
+        self.fleet = fleet
+        self.settings = fleet.settings
+        self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
+        self.senders_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
+        self.receivers_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
+        self._groups_by_resource: dict[str, list[str]] = {}
+        for loop in self.loops.values():
+            for resource in loop.resources if loop.parameters else ():
+                self.senders_by_resource[resource].append(loop.id)
+            for resource in self.list_observed_resources(loop.id):
+                self.receivers_by_resource[resource].append(loop.id)
+        for group in fleet.settings.exclusion_groups:
+            for resource in group:
+                self._groups_by_resource.setdefault(resource, []).append("group:" + "+".join(sorted(group)))
+
+    def list_observed_resources(self, loop_id: str) -> list[str]:
+        """Return the resources that reach at least one channel of the loop."""
+        loop = self.loops[loop_id]
+        return sorted({r for channel in loop.channels for r in loop.get_channel_resources(channel)})
+
+    def list_senders(self, receiver_id: str) -> list[str]:
+        """Return the sender of each candidate pair of `receiver_id`."""
+        resources = self.list_observed_resources(receiver_id)
+        return sorted({s for r in resources for s in self.senders_by_resource[r]} - {receiver_id})
+
+    def list_receivers(self, sender_id: str) -> list[str]:
+        """Return the receiver of each candidate pair of `sender_id`."""
+        loop = self.loops[sender_id]
+        resources = loop.resources if loop.parameters else ()
+        return sorted({x for r in resources for x in self.receivers_by_resource[r]} - {sender_id})
+
+    def list_locks(self, loop_id: str) -> list[str]:
+        """Return what a lease of the loop covers: its resources and their exclusion groups."""
+        resources = self.loops[loop_id].resources
+        return sorted({*resources, *(g for r in resources for g in self._groups_by_resource.get(r, ()))})

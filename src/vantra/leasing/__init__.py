@@ -1,0 +1,1 @@
+"""Lease and quarantine rules, without I/O."""

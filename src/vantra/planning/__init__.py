@@ -1,0 +1,1 @@
+"""Sweeps, rounds and retries, without I/O."""

@@ -1,0 +1,1 @@
+"""Messages and records shared by agents and coordinators."""

@@ -1,0 +1,88 @@
+"""What the detector produces: verdicts, their evidence and the work that remains."""
+
+from enum import StrEnum
+
+import msgspec
+
+
+class UndecidedReason(StrEnum):
+    """Why a sweep stopped working on a pair without a verdict."""
+
+    LOOP_OFFLINE = "loop_offline"
+    LOOP_EXCLUDED = "loop_excluded"
+    OWNER_VETO = "owner_veto"
+    GUARDRAIL = "guardrail"
+    QUARANTINED = "quarantined"
+    HOLD_BUDGET = "hold_budget"
+    REPEATED_VOIDS = "repeated_voids"
+    TOO_SLOW_FOR_CAP = "too_slow_for_cap"
+    HELD_FRACTION = "held_fraction"
+    PUSH_LIMIT = "push_limit"
+    STUCK_SENSOR = "stuck_sensor"
+    MISSING_READINGS = "missing_readings"
+    INCONCLUSIVE = "inconclusive"
+
+
+class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The result for one pair. Sizes are in the unit of `channel`."""
+
+    sender: str
+    receiver: str
+    coupled: bool
+    channel: str
+    probe_index: int
+    rise: float
+    fall: float
+    threshold: float
+    effect: float  # Estimated steady-state change under the push.
+    effect_error: float  # Standard error of `effect`.
+    ruled_out_effect: float  # If uncoupled, the smallest effect that the evidence excludes; else 0.
+    baseline: float  # The channel's level at neutral.
+    amplitude: float  # Below 1, an uncoupled verdict clears only that amplitude.
+    p_value: float | None  # Of the randomization test, if coupled.
+    tokens: tuple[int, ...]
+    version: int  # Strictly increases per pair.
+    sweep_id: int
+    decided_at: float  # Service time.
+
+    @property
+    def token(self) -> int:
+        return max(self.tokens)
+
+
+class EvidenceTrace(msgspec.Struct, frozen=True):
+    """The readings of the confirmation behind a coupled verdict."""
+
+    sender: str
+    receiver: str
+    channel: str
+    token: int
+    times: list[float]
+    readings: list[float]
+    push_windows: list[tuple[float, float]]
+
+
+class ReceiverState(msgspec.Struct, frozen=True):
+    """All that is known about one receiver. It is saved atomically, by compare-and-swap."""
+
+    receiver: str
+    sweep_id: int
+    version: int  # Increases with every change; a new verdict takes it as its own.
+    last_round_id: int  # Observations up to this round are already counted.
+    verdicts: tuple[Verdict, ...]  # The newest per sender, possibly from an earlier sweep.
+    open_senders: tuple[str, ...]  # Pairs that this sweep still works on.
+    undecided: dict[str, UndecidedReason]  # Pairs that this sweep stopped working on.
+    evidence: bytes  # Pooled statistics and error budgets; only `vantra.detection` decodes them.
+
+
+class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The planner's summary of a `ReceiverState`."""
+
+    receiver: str
+    sweep_id: int
+    last_round_id: int
+    open_count: int
+    coupled_count: int  # Verdicts of this sweep.
+    uncoupled_count: int
+    undecided_count: int
+    payload: bytes  # Only `vantra.experiment.demand` decodes it.

@@ -1,0 +1,1 @@
+"""Simulated plant, scenarios, virtual time, faults and scoring."""

@@ -1,0 +1,1 @@
+"""The key-value interface, its back ends and the stored map."""
