@@ -25,6 +25,10 @@ class CompactedError(StoreError):
     """The requested revision is no longer retained."""
 
 
+class FutureRevisionError(CompactedError):
+    """The requested revision is above the store's. As after a compaction, the caller starts again."""
+
+
 class Entry(msgspec.Struct, frozen=True, gc=False):
     key: str
     value: bytes
@@ -76,7 +80,8 @@ class Store(Protocol):
     async def commit(self, compares: Sequence[Compare], operations: Sequence[Put | Delete]) -> int | None:
         """Apply `operations` atomically and return the revision, or None if a compare is false.
 
-        A write that may have been delivered is never repeated.
+        A write that may have been delivered is never repeated. Raises `ValueError` above a limit, and if a
+        key is put twice, or both put and deleted. The revision does not advance if nothing changes.
         """
 
     def watch(self, prefix: str, after_revision: int) -> AsyncIterator[list[Change]]:

@@ -1,0 +1,106 @@
+"""Compressed values of any size that are replaced atomically.
+
+The value's key holds a manifest, so it can be compared and watched like any other key. A small value is
+inline in the manifest. A large one is first staged under `CHUNK_PREFIX` as a generation, numbered by the
+revision of the key's staging marker. The next save or deletion removes an abandoned generation.
+"""
+
+import struct
+import zlib
+from collections.abc import Sequence
+from urllib.parse import quote
+
+from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
+
+CHUNK_PREFIX = "chunks/"
+CHUNK_BYTES = 512 * 1024
+
+_INLINE_FORMAT = b"\x01"
+_CHUNKED_FORMAT = b"\x02"
+_MANIFEST = struct.Struct(">QI")  # Generation and chunk count.
+_COMPRESSION_LEVEL = 1
+
+
+async def save_chunked(
+    store: Store,
+    key: str,
+    value: bytes,
+    compares: Sequence[Compare] = (),
+    operations: Sequence[Put | Delete] = (),
+) -> int | None:
+    """Publish `value` at `key` in one transaction with `operations`, and return its revision.
+
+    Returns None if a compare is false, or if a concurrent save or deletion of `key` interrupted staging.
+    The transaction needs 2 compares, 3 operations and `CHUNK_BYTES` in addition to the caller's.
+    """
+    data = zlib.compress(value, _COMPRESSION_LEVEL)
+    prefix = _get_chunk_prefix(key)
+    if len(data) <= CHUNK_BYTES:
+        return await store.commit(
+            compares, [Put(key, _INLINE_FORMAT + data), Delete(prefix, is_prefix=True), *operations]
+        )
+
+    marker_key = f"{prefix}staging"
+    manifest, marker = await store.get_many([key, marker_key])
+    abandoned = [Delete(f"{prefix}{marker.revision}/", is_prefix=True)] if marker else []
+    generation = await store.commit(
+        [
+            *compares,
+            Compare(key, manifest.revision if manifest else 0),
+            Compare(marker_key, marker.revision if marker else 0),
+        ],
+        [Put(marker_key, b""), *abandoned],
+    )
+    if generation is None:
+        return None
+    compares = [*compares, Compare(marker_key, generation)]
+    offsets = range(0, len(data), CHUNK_BYTES)
+    for index, offset in enumerate(offsets):
+        chunk = Put(f"{prefix}{generation}/{index}", data[offset : offset + CHUNK_BYTES])
+        if await store.commit(compares, [chunk]) is None:
+            return None
+    publication = [Put(key, _CHUNKED_FORMAT + _MANIFEST.pack(generation, len(offsets))), *operations]
+    publication.append(Delete(marker_key))
+    if manifest and manifest.value.startswith(_CHUNKED_FORMAT):
+        old_generation, _ = _MANIFEST.unpack(manifest.value[1:])
+        publication.append(Delete(f"{prefix}{old_generation}/", is_prefix=True))
+    return await store.commit(compares, publication)
+
+
+async def load_chunked(store: Store, key: str, *, revision: int = 0) -> Entry | None:
+    """Return the value saved at `key`, with the revision of its manifest."""
+    entry = await store.get(key, revision=revision)
+    if entry is None:
+        return None
+    value = await resolve_chunked(store, key, entry.value, revision or entry.revision)
+    return Entry(key, value, entry.revision)
+
+
+async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int) -> bytes:
+    """Return the value for the `manifest` that a watch or a read found at `key` and `revision`.
+
+    Raises `CompactedError` if the value has since been replaced and `revision` is compacted.
+    """
+    if manifest.startswith(_INLINE_FORMAT):
+        return zlib.decompress(manifest[1:])
+    if not manifest.startswith(_CHUNKED_FORMAT):
+        raise ValueError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
+    generation, chunk_count = _MANIFEST.unpack(manifest[1:])
+    chunks = []
+    for index in range(chunk_count):
+        chunk_key = f"{_get_chunk_prefix(key)}{generation}/{index}"
+        # Chunks are immutable, so the current one is valid even if `revision` is compacted.
+        chunk = await store.get(chunk_key) or await store.get(chunk_key, revision=revision)
+        if chunk is None:
+            raise CompactedError(f"chunk {chunk_key!r} does not exist at revision {revision}")
+        chunks.append(chunk.value)
+    return zlib.decompress(b"".join(chunks))
+
+
+def list_chunked_deletes(key: str) -> list[Delete]:
+    """Return the operations that delete `key` and its chunks."""
+    return [Delete(key), Delete(_get_chunk_prefix(key), is_prefix=True)]
+
+
+def _get_chunk_prefix(key: str) -> str:
+    return f"{CHUNK_PREFIX}{quote(key, safe='')}/"

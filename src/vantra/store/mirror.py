@@ -1,0 +1,138 @@
+"""Follow a key prefix: load it, watch it, and reload it after a compaction."""
+
+import asyncio
+from collections.abc import AsyncGenerator, Callable
+from contextlib import aclosing
+from typing import Generic, TypeVar
+
+import msgspec
+
+from vantra.store.interface import Change, CompactedError, Page, Store, StoreError
+
+PAGE_SIZE = 2000
+RETRY_SECONDS = 0.2
+
+Value = TypeVar("Value")
+
+
+class Update(msgspec.Struct, frozen=True):
+    changes: list[Change]
+    revision: int  # With `changes` applied, the follower has the prefix as of this revision.
+
+
+async def iterate_pages(
+    store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0
+) -> AsyncGenerator[Page, None]:
+    """Yield one snapshot of `prefix` in pages. The first page may be empty."""
+    start_after = ""
+    while True:
+        page = await store.get_range(prefix, start_after=start_after, limit=page_size, revision=revision)
+        yield page
+        if not page.has_more:
+            return
+        start_after, revision = page.entries[-1].key, page.revision
+
+
+async def load_prefix(store: Store, prefix: str, *, page_size: int = PAGE_SIZE, revision: int = 0) -> Page:
+    """Read one snapshot of `prefix`, with at most `page_size` keys per request."""
+    pages = [page async for page in iterate_pages(store, prefix, page_size=page_size, revision=revision)]
+    return Page([entry for page in pages for entry in page.entries], pages[0].revision, False)
+
+
+async def follow_prefix(
+    store: Store, prefix: str, *, page_size: int = PAGE_SIZE
+) -> AsyncGenerator[Update, None]:
+    """Yield the current keys (even if there are none), then every change; store errors are retried.
+
+    After a compaction, one update holds the net difference, so intermediate versions can be skipped.
+    """
+    revisions: dict[str, int] = {}
+    revision = 0
+    while True:
+        try:
+            if not revision:
+                page = await load_prefix(store, prefix, page_size=page_size)
+                loaded_revisions = {entry.key: entry.revision for entry in page.entries}
+                changes = [
+                    Change(entry.key, entry.value, entry.revision)
+                    for entry in page.entries
+                    if revisions.get(entry.key) != entry.revision
+                ]
+                changes += [
+                    Change(key, None, page.revision) for key in revisions if key not in loaded_revisions
+                ]
+                revisions, revision = loaded_revisions, page.revision
+                del page
+                yield Update(changes, revision)
+            async for changes in store.watch(prefix, revision):
+                for change in changes:
+                    if change.value is None:
+                        revisions.pop(change.key, None)
+                    else:
+                        revisions[change.key] = change.revision
+                revision = changes[-1].revision
+                yield Update(changes, revision)
+        except CompactedError:
+            revision = 0
+        except StoreError:
+            await asyncio.sleep(RETRY_SECONDS)
+
+
+class Mirror(Generic[Value]):
+    """A decoded local copy of `prefix`, kept current by `run`. It may lag behind the store.
+
+    `values` and `revisions` are indexed by name: the key without `prefix`. After each update has been
+    applied in full, `on_change(name, old_value, new_value)` is called for its changes in order; None
+    stands for an absent key.
+    """
+
+    def __init__(
+        self,
+        store: Store,
+        prefix: str,
+        decode: Callable[[bytes], Value],
+        on_change: Callable[[str, Value | None, Value | None], None] | None = None,
+    ) -> None:
+        self.values: dict[str, Value] = {}
+        self.revisions: dict[str, int] = {}
+        self.revision = 0
+        self._store = store
+        self._prefix = prefix
+        self._decode = decode
+        self._on_change = on_change
+        self._next_update = asyncio.Event()
+
+    async def run(self) -> None:
+        async with aclosing(follow_prefix(self._store, self._prefix)) as updates:
+            async for update in updates:
+                self._apply_update(update)
+
+    async def wait_until_loaded(self) -> None:
+        await self.wait_for_revision(1)
+
+    async def wait_for_update(self) -> None:
+        await self._next_update.wait()
+
+    async def wait_for_revision(self, revision: int) -> None:
+        """Wait for `revision`, which must be that of a change under the prefix."""
+        while self.revision < revision:
+            await self.wait_for_update()
+
+    def _apply_update(self, update: Update) -> None:
+        notifications = []
+        for change in update.changes:
+            name = change.key.removeprefix(self._prefix)
+            old_value = self.values.get(name)
+            if change.value is None:
+                self.values.pop(name, None)
+                self.revisions.pop(name, None)
+            else:
+                self.values[name] = self._decode(change.value)
+                self.revisions[name] = change.revision
+            notifications.append((name, old_value, self.values.get(name)))
+        self.revision = update.revision
+        self._next_update.set()
+        self._next_update = asyncio.Event()
+        if self._on_change:
+            for notification in notifications:
+                self._on_change(*notification)
