@@ -1,0 +1,253 @@
+"""Rules on a fleet's values and references, and the limits on its size."""
+
+import math
+import re
+from collections import Counter
+from collections.abc import Collection, Iterator, Sequence, Set
+
+from vantra.fleet.errors import format_value, raise_problems
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
+
+MAX_LOOPS = 100_000
+MAX_RESOURCES = 100_000
+MAX_RESOURCE_MEMBERS = 1_000
+MAX_PAIRS = 10_000_000  # Ordered pairs, counted once per shared resource.
+# A lease compares and writes all of a loop's locks in one store transaction.
+MAX_LOCKS_PER_LOOP = 32
+MAX_CHANNELS_PER_LOOP = 32
+MAX_PARAMETERS_PER_LOOP = 64
+MAX_PROBES_PER_LOOP = 16
+MAX_NAME_LENGTH = 128
+MIN_FALSE_ALARM_RATE = 1e-6
+MAX_DURATION_SECONDS = 7 * 24 * 3600
+# The shortest experiment: the takeover, a neutral phase, a pulse and another neutral phase.
+MIN_TRIALS_PER_HOLD = 4
+
+# Excludes the separators of store keys ("/"), of lock names (":", "+") and the URL segment "..".
+_IDENTIFIER_PATTERN = re.compile(rf"[A-Za-z0-9_][A-Za-z0-9_.-]{{0,{MAX_NAME_LENGTH - 1}}}")
+
+# A field, its value and the requirement that the value violates.
+_Violations = Iterator[tuple[str, object, str]]
+
+
+def is_valid_identifier(text: str) -> bool:
+    """Return whether `text` may be a loop or resource id, and is thus safe in keys and URLs."""
+    return _IDENTIFIER_PATTERN.fullmatch(text) is not None
+
+
+def validate_fleet(fleet: Fleet) -> None:
+    """Raise `FleetError` if `fleet` violates a rule or exceeds a limit."""
+    raise_problems(_find_size_problems(fleet))
+    raise_problems(_find_value_problems(fleet))
+
+
+def _find_size_problems(fleet: Fleet) -> Iterator[str]:
+    if not 1 <= len(fleet.loops) <= MAX_LOOPS:
+        yield f"loops has {len(fleet.loops):,} entries: must have 1 to {MAX_LOOPS:,}"
+    if len(fleet.resources) > MAX_RESOURCES:
+        yield f"resources has {len(fleet.resources):,} entries: the limit is {MAX_RESOURCES:,}"
+    member_counts = Counter(resource for loop in fleet.loops for resource in loop.resources)
+    for resource, count in member_counts.items():
+        if count > MAX_RESOURCE_MEMBERS:
+            yield f"resource {format_value(resource)} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
+    pair_count = sum(count * (count - 1) for count in member_counts.values())
+    if pair_count > MAX_PAIRS:
+        yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
+
+
+def _find_value_problems(fleet: Fleet) -> Iterator[str]:
+    resource_ids = {resource.id for resource in fleet.resources}
+    group_counts = Counter(resource for group in fleet.settings.exclusion_groups for resource in group)
+    for violation in _check_settings(fleet.settings, resource_ids, len(fleet.loops)):
+        yield "settings." + _format_violation(*violation)
+    for kind, entries in (("resource", fleet.resources), ("loop", fleet.loops)):
+        for identifier in _find_duplicates([entry.id for entry in entries]):
+            yield f"{kind} {format_value(identifier)}: " + _format_violation(
+                "id", identifier, "must be unique"
+            )
+    for resource in fleet.resources:
+        for violation in _check_resource(resource):
+            yield f"resource {format_value(resource.id)}: " + _format_violation(*violation)
+    for loop in fleet.loops:
+        for violation in _check_loop(loop, fleet.settings, resource_ids, group_counts):
+            yield f"loop {format_value(loop.id)}: " + _format_violation(*violation)
+
+
+def _format_violation(field: str, value: object, requirement: str) -> str:
+    return f"{field} is {format_value(value)}: {requirement}"
+
+
+def _check_settings(settings: Settings, resource_ids: Set[str], loop_count: int) -> _Violations:
+    yield from _check_durations(settings, "trial_seconds", "lease_seconds", "max_hold_seconds")
+    yield from _check_durations(settings, "min_rest_seconds", allow_zero=True)
+    yield from _check_positive(settings, "min_effect", "max_concurrent_pushes")
+    rate, probability = settings.false_alarm_rate, settings.detection_probability
+    if not MIN_FALSE_ALARM_RATE <= rate < 1:
+        yield "false_alarm_rate", rate, f"must be at least {MIN_FALSE_ALARM_RATE:g} and below 1"
+    elif 0 < probability <= rate:
+        yield "detection_probability", probability, f"must exceed false_alarm_rate ({rate:g})"
+    if not 0 < probability < 1:
+        yield "detection_probability", probability, "must be above 0 and below 1"
+    fraction = settings.max_held_fraction
+    if not 0 < fraction <= 1:
+        yield "max_held_fraction", fraction, "must be above 0 and at most 1"
+    elif fraction < 1 and fraction * loop_count < 2:
+        requirement = f"must allow 2 of the {loop_count} loops, a sender and a receiver, to hold together"
+        yield "max_held_fraction", fraction, requirement
+    yield from _check_hold_cap(settings.max_hold_seconds, settings.trial_seconds)
+    for index, group in enumerate(settings.exclusion_groups):
+        field = f"exclusion_groups[{index}]"
+        if len(group) < 2:
+            yield field, list(group), "must name at least 2 resources"
+        yield from _check_references(field, group, resource_ids, "the fleet's resources")
+
+
+def _check_resource(resource: Resource) -> _Violations:
+    yield from _check_identifier(resource.id)
+    yield from _check_labels(resource, "kind")
+
+
+def _check_loop(
+    loop: Loop, settings: Settings, resource_ids: Set[str], group_counts: Counter[str]
+) -> _Violations:
+    yield from _check_identifier(loop.id)
+    yield from _check_labels(loop, "kind", "owner")
+    lock_count = sum(1 + group_counts.get(resource, 0) for resource in loop.resources)
+    for field, count, limit in (
+        ("resources plus their exclusion groups", lock_count, MAX_LOCKS_PER_LOOP),
+        ("channels", len(loop.channels), MAX_CHANNELS_PER_LOOP),
+        ("parameters", len(loop.parameters), MAX_PARAMETERS_PER_LOOP),
+        ("probes", len(loop.probes), MAX_PROBES_PER_LOOP),
+    ):
+        if count > limit:
+            yield f"the number of {field}", count, f"the limit is {limit}"
+            return
+    if not loop.resources:
+        yield "resources", [], "must name at least 1 resource"
+    if not loop.parameters and not loop.channels:
+        yield "channels", [], "must not be empty in a loop without parameters"
+    yield from _check_references("resources", loop.resources, resource_ids, "the fleet's resources")
+    yield from _check_loop_timing(loop, settings)
+    for name, parameter in loop.parameters.items():
+        yield from _check_name("a key of parameters", name)
+        for field, value, requirement in _check_parameter(parameter):
+            yield f"parameters[{format_value(name)}].{field}", value, requirement
+    yield from _check_probes(loop)
+    for channel_id in _find_duplicates([channel.id for channel in loop.channels]):
+        yield f"channels[{format_value(channel_id)}].id", channel_id, "must be unique in the loop"
+    for channel in loop.channels:
+        for field, value, requirement in _check_channel(channel, loop):
+            yield f"channels[{format_value(channel.id)}].{field}", value, requirement
+
+
+def _check_loop_timing(loop: Loop, settings: Settings) -> _Violations:
+    yield from _check_durations(loop, "trial_seconds", "max_hold_seconds")
+    yield from _check_durations(loop, "max_apply_seconds", "min_dwell_seconds", allow_zero=True)
+    yield from _check_positive(loop, "max_pushes_per_day")
+    hold_cap = loop.get_max_hold_seconds(settings)
+    if loop.trial_seconds is not None or loop.max_hold_seconds is not None:
+        yield from _check_hold_cap(hold_cap, loop.get_trial_seconds(settings))
+    if 0 < hold_cap <= loop.min_dwell_seconds:
+        yield "min_dwell_seconds", loop.min_dwell_seconds, f"must be below max_hold_seconds ({hold_cap:g})"
+
+
+def _check_hold_cap(max_hold_seconds: float, trial_seconds: float) -> _Violations:
+    if 0 < max_hold_seconds < MIN_TRIALS_PER_HOLD * trial_seconds < math.inf:
+        requirement = f"must be at least {MIN_TRIALS_PER_HOLD} times trial_seconds ({trial_seconds:g})"
+        yield "max_hold_seconds", max_hold_seconds, requirement
+
+
+def _check_parameter(parameter: Parameter) -> _Violations:
+    yield from _check_finite(parameter, "low", "neutral", "high")
+    yield from _check_positive(parameter, "max_slew_rate")
+    low, neutral, high = parameter.low, parameter.neutral, parameter.high
+    if low >= high:
+        yield "low", low, f"must be below high ({high})"
+    elif neutral < low or neutral > high:
+        yield "neutral", neutral, f"must be from low ({low}) to high ({high})"
+
+
+def _check_probes(loop: Loop) -> _Violations:
+    push_values: list[dict[str, float]] = []
+    for index, probe in enumerate(loop.probes):
+        if unknown_names := [name for name in probe if name not in loop.parameters]:
+            yield (
+                f"probes[{index}]",
+                probe,
+                f"{format_value(unknown_names[0])} is not a parameter of the loop",
+            )
+            continue
+        values = loop.compute_push_values(index)
+        if values == loop.get_neutral_values():
+            yield f"probes[{index}]", probe, "must move at least 1 parameter from neutral"
+        elif values in push_values:
+            yield f"probes[{index}]", probe, "must differ from the earlier probes"
+        push_values.append(values)
+
+
+def _check_channel(channel: Channel, loop: Loop) -> _Violations:
+    yield from _check_name("id", channel.id)
+    yield from _check_labels(channel, "unit")
+    yield from _check_durations(channel, "lag_seconds", allow_zero=True)
+    yield from _check_finite(channel, "min", "max")
+    yield from _check_positive(channel, "min_effect_absolute")
+    if channel.min is not None and channel.max is not None and channel.min >= channel.max:
+        yield "min", channel.min, f"must be below max ({channel.max})"
+    if channel.resources:
+        yield from _check_references("resources", channel.resources, loop.resources, "the loop's resources")
+    elif channel.resources is not None:
+        yield "resources", [], "must name at least 1 resource; omit it for all of the loop's resources"
+
+
+def _check_identifier(identifier: str) -> _Violations:
+    if not is_valid_identifier(identifier):
+        characters = "ASCII letters, digits, '_', '.' or '-'"
+        yield "id", identifier, f"must be 1 to {MAX_NAME_LENGTH} {characters}, and not start with '.' or '-'"
+
+
+def _check_name(field: str, name: str) -> _Violations:
+    if not (0 < len(name) <= MAX_NAME_LENGTH and name.isprintable() and name == name.strip()):
+        yield field, name, f"must be 1 to {MAX_NAME_LENGTH} printable characters without surrounding spaces"
+
+
+def _check_labels(entry: object, *fields: str) -> _Violations:
+    for field in fields:
+        text = getattr(entry, field)
+        if len(text) > MAX_NAME_LENGTH or not text.isprintable():
+            yield field, text, f"must be at most {MAX_NAME_LENGTH} printable characters"
+
+
+def _check_references(
+    field: str, references: Sequence[str], known: Collection[str], scope: str
+) -> _Violations:
+    for index, reference in enumerate(references):
+        if reference not in known:
+            yield f"{field}[{index}]", reference, f"must be one of {scope}"
+    for reference in _find_duplicates(references):
+        yield field, list(references), f"must not repeat {format_value(reference)}"
+
+
+def _check_finite(entry: object, *fields: str) -> _Violations:
+    for field in fields:
+        if (value := getattr(entry, field)) is not None and not math.isfinite(value):
+            yield field, value, "must be finite"
+
+
+def _check_positive(entry: object, *fields: str) -> _Violations:
+    for field in fields:
+        if (value := getattr(entry, field)) is not None and not 0 < value < 2**63:
+            yield field, value, "must be above 0 and finite (below 2**63)"
+
+
+def _check_durations(entry: object, *fields: str, allow_zero: bool = False) -> _Violations:
+    for field in fields:
+        value = getattr(entry, field)
+        if value is not None and not (0 < value <= MAX_DURATION_SECONDS or (allow_zero and value == 0)):
+            lower_bound = "at least 0" if allow_zero else "above 0"
+            yield field, value, f"must be {lower_bound} and at most {MAX_DURATION_SECONDS} seconds"
+
+
+def _find_duplicates(values: Sequence[str]) -> list[str]:
+    if len(set(values)) == len(values):
+        return []
+    return [value for value, count in Counter(values).items() if count > 1]
