@@ -24,6 +24,21 @@ class Hello(Message, frozen=True):
     loop: str
     incarnation: str
     protocol_version: int = PROTOCOL_VERSION
+    # Unfinished rounds that the agent knows; each that was cancelled is answered with `CancelRound`.
+    round_ids: tuple[int, ...] = ()
+    # A watchdog only proves neutral. It gets no assignments, and the loop does not count as online.
+    is_watchdog: bool = False
+
+
+class WelcomeReceived(Message, frozen=True):
+    version: int
+
+
+class RoundReceived(Message, frozen=True):
+    """Acknowledges each `Assignment`, or each `CancelRound` if `is_cancelled`."""
+
+    round_id: int
+    is_cancelled: bool = False
 
 
 class ClockRequest(Message, frozen=True):
@@ -55,6 +70,23 @@ class ReleaseLease(Message, frozen=True):
     token: int | None
     pulses: tuple[AppliedPulse, ...] = ()
     void_reason: VoidReason | None = None
+    # The holder, if it is another incarnation that provably cannot write again.
+    incarnation: str | None = None
+
+
+class NeutralProven(Message, frozen=True):
+    """The reply to `ProveNeutral`. `highest_token` is the largest that the loop was ever granted."""
+
+    epoch: int
+    highest_token: int = 0
+
+
+class GuardrailHeartbeat(Message, frozen=True):
+    """Every guardrail reading is fresh and within its limits.
+
+    A loop with a guardrail sends this or `GuardrailViolation` once a trial during each interval
+    of `Assignment.neighbor_pushes`. Two trials without either count as a stale reading.
+    """
 
 
 class GuardrailViolation(Message, frozen=True):
@@ -68,7 +100,7 @@ class SubmitObservation(Message, frozen=True):
 
 
 class StopConfirmed(Message, frozen=True):
-    """The loop neither pushes nor holds."""
+    """The reply to each `StopState`. Unless `stop_ids` is empty, the loop neither pushes nor holds."""
 
     stop_ids: tuple[str, ...]
 
@@ -78,6 +110,8 @@ class Welcome(Message, frozen=True):
 
     loop: Loop
     settings: Settings
+    version: int = 0  # Increases within one connection.
+    epoch: int = 0  # Changes with a restore, after which round ids may repeat.
 
 
 class Rejected(Message, frozen=True):
@@ -88,6 +122,8 @@ class ClockReply(Message, frozen=True):
     local_time: float
     service_time: float
     error_seconds: float  # Bound on the node's own error against service time.
+    # Changes when service time restarts after the loss of all nodes. Earlier offsets are then invalid.
+    timeline: int = 0
 
 
 class Assignment(Message, frozen=True):
@@ -126,7 +162,15 @@ class RevokeLease(Message, frozen=True):
     reason: VoidReason
 
 
+class ProveNeutral(Message, frozen=True):
+    """After a restore: a request to end any push and never use a token of an earlier epoch again."""
+
+    epoch: int  # Every token of this epoch is larger.
+
+
 class LeaseClosed(Message, frozen=True):
+    """The reply to `ReleaseLease`; repeating that request would change nothing."""
+
     experiment_id: str
 
 
@@ -144,11 +188,15 @@ class StopState(Message, frozen=True):
 
 AgentMessage = (
     Hello
+    | WelcomeReceived
+    | RoundReceived
     | ClockRequest
     | Availability
     | AcquireLease
     | RenewLease
     | ReleaseLease
+    | NeutralProven
+    | GuardrailHeartbeat
     | GuardrailViolation
     | SubmitObservation
     | StopConfirmed
@@ -162,6 +210,7 @@ CoordinatorMessage = (
     | LeaseGranted
     | LeaseDenied
     | RevokeLease
+    | ProveNeutral
     | LeaseClosed
     | ObservationProcessed
     | StopState

@@ -15,6 +15,10 @@ class VoidReason(StrEnum):
     LATE_PUSH = "late_push"
     ACTUATOR_ERROR = "actuator_error"
     GUARDRAIL = "guardrail"
+    GUARDRAIL_STALE = "guardrail_stale"  # A guardrail reading is missing, or its loop is offline.
+    GUARDRAIL_PREEXISTING = "guardrail_preexisting"  # A guardrail was violated before the push.
+    STORE_FULL = "store_full"
+    RESTORED = "restored"
     OWNER_VETO = "owner_veto"
     LOCAL_LIMIT = "local_limit"
     EMERGENCY_STOP = "emergency_stop"
