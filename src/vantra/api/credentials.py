@@ -1,0 +1,74 @@
+"""Bearer credentials, signed with the cluster's key.
+
+A node verifies a credential without the store, so it authenticates an emergency stop without
+quorum, and a fleet of any size needs no table of secrets.
+"""
+
+import base64
+import hmac
+import secrets
+from enum import StrEnum
+
+import msgspec
+
+MIN_SIGNING_KEY_LENGTH = 32
+MAX_SUBJECT_LENGTH = 256
+_FORMAT_PREFIX = b"vantra1."
+
+
+class CredentialError(ValueError):
+    """A credential, a subject or a signing key is invalid."""
+
+
+class Role(StrEnum):
+    READER = "reader"  # Reads the map, status and metrics.
+    OPERATOR = "operator"  # Also changes the fleet, sweeps, stops and credentials.
+    LOOP = "loop"  # Opens an agent connection for the loop named by the subject, and nothing else.
+    NODE = "node"  # Forwards emergency stops to another node, and nothing else.
+
+
+class Principal(msgspec.Struct, frozen=True, array_like=True):
+    """The signed content of a credential."""
+
+    role: Role
+    subject: str
+    credential_id: str
+    generation: int  # Revoking a subject invalidates all of its generations so far.
+
+
+def generate_signing_key() -> str:
+    return secrets.token_urlsafe(32)
+
+
+def issue_credential(signing_key: str, role: Role, subject: str, generation: int = 0) -> str:
+    """Return a new bearer credential. For `Role.LOOP`, `subject` is the loop's id."""
+    if not 0 < len(subject) <= MAX_SUBJECT_LENGTH:
+        raise CredentialError(f"subject must have 1 to {MAX_SUBJECT_LENGTH} characters, got {len(subject)}")
+    principal = Principal(role, subject, secrets.token_hex(8), generation)
+    content = _FORMAT_PREFIX + _encode_base64(msgspec.json.encode(principal))
+    return (content + b"." + _compute_signature(signing_key, content)).decode()
+
+
+def verify_credential(signing_key: str, credential: str) -> Principal:
+    """Check the signature; the caller checks revocation."""
+    content, _, signature = credential.encode(errors="replace").rpartition(b".")
+    if not hmac.compare_digest(signature, _compute_signature(signing_key, content)):
+        raise CredentialError("the credential was not issued by this cluster")
+    payload = base64.urlsafe_b64decode(content.removeprefix(_FORMAT_PREFIX) + b"==")
+    return msgspec.json.decode(payload, type=Principal)
+
+
+def validate_signing_key(signing_key: str) -> None:
+    if len(signing_key) < MIN_SIGNING_KEY_LENGTH:
+        raise CredentialError(
+            f"signing_key must have at least {MIN_SIGNING_KEY_LENGTH} characters, got {len(signing_key)}"
+        )
+
+
+def _compute_signature(signing_key: str, content: bytes) -> bytes:
+    validate_signing_key(signing_key)
+    return _encode_base64(hmac.digest(signing_key.encode(), content, "sha256"))
+
+
+def _encode_base64(data: bytes) -> bytes:
+    return base64.urlsafe_b64encode(data).rstrip(b"=")

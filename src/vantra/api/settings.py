@@ -1,0 +1,33 @@
+"""The settings of one server worker."""
+
+import msgspec
+
+
+class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Paths of PEM files."""
+
+    ca_file: str
+    certificate_file: str
+    key_file: str
+
+
+class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    node_name: str
+    worker_index: int = 0
+    host: str = "127.0.0.1"
+    port: int
+    signing_key: str
+    # Durable, and shared by the workers of one node: local emergency stops and metrics.
+    state_directory: str
+    etcd_endpoints: tuple[str, ...]
+    etcd_tls: TlsFiles | None = None
+    # Required unless `host` is a loopback address. Its CA verifies `peer_urls`.
+    tls: TlsFiles | None = None
+    # The API addresses of the other nodes, to which emergency stops are forwarded.
+    peer_urls: tuple[str, ...] = ()
+    speed: float = 1.0
+    log_level: str = "INFO"
+
+    @property
+    def worker_id(self) -> str:
+        return f"{self.node_name}.{self.worker_index}"
