@@ -1,0 +1,81 @@
+"""The agent's durable local state, from which a replacement or a watchdog ends a push."""
+
+from collections.abc import Awaitable
+from typing import Literal, Protocol
+
+import msgspec
+
+from vantra.fleet.model import Loop, Settings
+
+
+class PushMarker(msgspec.Struct, frozen=True):
+    """A push under `token` may be in force."""
+
+    experiment_id: str
+    token: int
+    deadline: float  # Local time by which the current pulse must have ended.
+    is_write_pending: bool  # A write under `token` may still take effect.
+
+
+class HoldMarker(msgspec.Struct, frozen=True):
+    """The agent, not the tuner, controls the actuator."""
+
+    neutral_values: dict[str, float]
+    restore_values: dict[str, float] | None  # The pre-hold parameters, if known.
+    deadline: float  # Local time at which the hold reaches its cap.
+
+
+class Marker(msgspec.Struct, frozen=True):
+    loop: Loop
+    settings: Settings
+    # The latest holders of this storage's lock, oldest first. Only the last one can still write.
+    incarnations: tuple[str, ...]
+    hold: HoldMarker | None = None
+    push: PushMarker | None = None
+    pulse_times: tuple[float, ...] = ()  # Service times counted against `max_pushes_per_day`.
+    format_version: Literal[1] = 1
+
+
+class AgentRunningError(RuntimeError):
+    """Another agent holds the loop's lock."""
+
+
+class MarkerStorage(Protocol):
+    def acquire_lock(self) -> None:
+        """Take the exclusive lock, or raise `AgentRunningError`."""
+
+    def release_lock(self) -> None: ...
+
+    def is_locked(self) -> bool:
+        """Return whether any agent holds the lock."""
+
+    def load_marker(self) -> Marker | None: ...
+
+    def save_marker(self, marker: Marker) -> Awaitable[None] | None:
+        """Replace the marker atomically and durably."""
+
+
+class MemoryMarkerStorage:
+    """Storage for simulations. Pass the same object to each incarnation of a loop."""
+
+    def __init__(self) -> None:
+        self._marker: Marker | None = None
+        self._is_locked = False
+
+    def acquire_lock(self) -> None:
+        if self._is_locked:
+            raise AgentRunningError("another agent holds the lock of this marker_storage")
+        self._is_locked = True
+
+    def release_lock(self) -> None:
+        self._is_locked = False
+
+    def is_locked(self) -> bool:
+        return self._is_locked
+
+    def load_marker(self) -> Marker | None:
+        return self._marker
+
+    def save_marker(self, marker: Marker) -> Awaitable[None] | None:
+        self._marker = marker
+        return None

@@ -1,0 +1,31 @@
+"""The interface between an agent and the network."""
+
+from typing import Protocol
+
+from vantra.protocol.messages import AgentMessage, CoordinatorMessage
+
+
+class Connection(Protocol):
+    """A session with one coordinator. Messages may be lost, repeated, delayed or reordered."""
+
+    def send(self, message: AgentMessage) -> None:
+        """Queue `message`. Never blocks or raises."""
+
+    async def receive(self) -> CoordinatorMessage:
+        """Return the next message.
+
+        Raises:
+            OSError: The connection is closed or the peer is unresponsive. The transport must
+                detect the latter within a few seconds; the agent sends no heartbeat of its own.
+        """
+
+    def close(self) -> None:
+        """Start to close the connection. Idempotent."""
+
+
+class Connector(Protocol):
+    async def connect(self) -> Connection:
+        """Try one coordinator, a different one on each call. Raises `OSError` on failure."""
+
+    async def close(self) -> None:
+        """Release the connector's resources."""
