@@ -149,3 +149,10 @@ class MemoryStore:
             if key.startswith(watcher.prefix) and change.revision > watcher.after_revision:
                 watcher.pending.append(change)
                 watcher.has_changes.set()
+
+
+def _iterate_keys(index: "SortedList[str]", prefix: str, start_after: str) -> Iterator[str]:
+    for key in index.irange(max(prefix, start_after + "\0")):
+        if not key.startswith(prefix):
+            return
+        yield key
