@@ -24,7 +24,7 @@ class FleetError(ValueError):
 
 def format_value(value: object) -> str:
     """Return a representation of bounded length, with control characters escaped."""
-    return _BOUNDED_REPR.repr(value)
+    return "null" if value is None else _BOUNDED_REPR.repr(value)
 
 
 def raise_problems(problems: Iterable[str]) -> None:

@@ -49,7 +49,8 @@ def _find_size_problems(fleet: Fleet) -> Iterator[str]:
     member_counts = Counter(resource for loop in fleet.loops for resource in loop.resources)
     for resource, count in member_counts.items():
         if count > MAX_RESOURCE_MEMBERS:
-            yield f"resource {format_value(resource)} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
+            name = format_value(resource)
+            yield f"resource {name} has {count:,} loops: the limit is {MAX_RESOURCE_MEMBERS:,}"
     pair_count = sum(count * (count - 1) for count in member_counts.values())
     if pair_count > MAX_PAIRS:
         yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"

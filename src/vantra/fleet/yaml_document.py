@@ -26,8 +26,10 @@ def parse_yaml(text: str) -> object:
     try:
         return _DocumentBuilder(text).build_document()
     except yaml.MarkedYAMLError as error:
-        mark = error.problem_mark
-        position = f" at line {mark.line + 1}, column {mark.column + 1}" if mark else ""
+        position = ""
+        if mark := error.problem_mark:
+            excerpt = text[mark.index - min(mark.column, 40) : mark.index + 40].partition("\n")[0]
+            position = f" at line {mark.line + 1}, column {mark.column + 1}, near {format_value(excerpt)}"
         raise FleetError(f"invalid YAML{position}: {error.problem} {error.context or ''}".rstrip()) from None
     except yaml.YAMLError as error:
         raise FleetError(f"invalid YAML: {error}") from None
