@@ -1,0 +1,89 @@
+"""The cluster's certificate authority and its node certificates."""
+
+import ipaddress
+from datetime import UTC, datetime, timedelta
+
+import msgspec
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
+
+AUTHORITY_LIFETIME = timedelta(days=30 * 365)
+NODE_LIFETIME = timedelta(days=10 * 365)
+MAX_CLOCK_ERROR = timedelta(days=2 * 365)
+
+
+class KeyPair(msgspec.Struct, frozen=True):
+    certificate_pem: bytes
+    key_pem: bytes
+
+
+def create_authority(cluster_id: str) -> KeyPair:
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"vantra {cluster_id}")])
+    key_usage = x509.KeyUsage(
+        digital_signature=True,
+        content_commitment=False,
+        key_encipherment=False,
+        data_encipherment=False,
+        key_agreement=False,
+        key_cert_sign=True,
+        crl_sign=True,
+        encipher_only=False,
+        decipher_only=False,
+    )
+    builder = (
+        x509.CertificateBuilder(issuer_name=name, subject_name=name)
+        .add_extension(x509.BasicConstraints(ca=True, path_length=0), critical=True)
+        .add_extension(key_usage, critical=True)
+    )
+    return _sign_certificate(builder, key, key, AUTHORITY_LIFETIME)
+
+
+def issue_node_certificate(authority: KeyPair, node_name: str, host: str) -> KeyPair:
+    """Return a server and client certificate for `host` and for loopback."""
+    issuer = x509.load_pem_x509_certificate(authority.certificate_pem)
+    issuer_key = serialization.load_pem_private_key(authority.key_pem, password=None)
+    if not isinstance(issuer_key, ec.EllipticCurvePrivateKey):
+        raise ValueError(f"the authority's key must be an EC key, got {type(issuer_key).__name__}")
+    # No common name: with etcd's user authentication on, its gateway rejects certificates that have one.
+    name = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, node_name)])
+    hosts = dict.fromkeys([host, "localhost", "127.0.0.1", "::1"])
+    usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
+    builder = (
+        x509.CertificateBuilder(issuer_name=issuer.subject, subject_name=name)
+        .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
+        .add_extension(x509.SubjectAlternativeName(map(_convert_host, hosts)), critical=False)
+        .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
+    )
+    return _sign_certificate(builder, ec.generate_private_key(ec.SECP256R1()), issuer_key, NODE_LIFETIME)
+
+
+def _convert_host(host: str) -> x509.GeneralName:
+    try:
+        return x509.IPAddress(ipaddress.ip_address(host))
+    except ValueError:
+        return x509.DNSName(host)
+
+
+def _sign_certificate(
+    builder: x509.CertificateBuilder,
+    key: ec.EllipticCurvePrivateKey,
+    issuer_key: ec.EllipticCurvePrivateKey,
+    lifetime: timedelta,
+) -> KeyPair:
+    now = datetime.now(UTC)
+    issuer_identifier = x509.AuthorityKeyIdentifier.from_issuer_public_key(issuer_key.public_key())
+    certificate = (
+        builder.public_key(key.public_key())
+        .serial_number(x509.random_serial_number())
+        .not_valid_before(now - MAX_CLOCK_ERROR)
+        .not_valid_after(now + lifetime)
+        .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
+        .add_extension(issuer_identifier, critical=False)
+        .sign(issuer_key, hashes.SHA256())
+    )
+    encoding = serialization.Encoding.PEM
+    key_pem = key.private_bytes(encoding, serialization.PrivateFormat.PKCS8, serialization.NoEncryption())
+    return KeyPair(certificate.public_bytes(encoding), key_pem)

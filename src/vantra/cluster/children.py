@@ -1,0 +1,95 @@
+"""The command lines of a node's child processes."""
+
+import os
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+
+import msgspec
+
+from vantra.api.settings import ServerSettings
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.etcd_binary import read_etcd_version
+from vantra.cluster.process import ManagedProcess
+
+PROGRESS_SECONDS = 5
+
+_INHERITED_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "GOGC", "GOMAXPROCS", "GOMEMLIMIT")
+
+
+def create_member_process(
+    config: NodeConfig,
+    executable: Path,
+    member_directory: Path,
+    *,
+    peer_urls: Mapping[str, str] | None = None,
+    extra_options: Mapping[str, object] | None = None,
+    extra_environment: Mapping[str, str] | None = None,
+    log_path: Path | None = None,
+) -> ManagedProcess:
+    """Return the node's etcd member. `peer_urls` (by name) is the membership if the directory is empty."""
+    peer_urls = peer_urls or {node.name: node.etcd_peer_url for node in config.cluster.nodes}
+    listener = msgspec.structs.replace(config.address, host=config.settings.listen_host)
+    version = read_etcd_version(executable)
+    experimental = "experimental-" if version < (3, 6) else ""
+    options: dict[str, object] = {
+        "name": config.name,
+        "data-dir": member_directory,
+        "listen-client-urls": listener.etcd_client_url,
+        "listen-peer-urls": listener.etcd_peer_url,
+        "advertise-client-urls": config.address.etcd_client_url,
+        "initial-advertise-peer-urls": peer_urls[config.name],
+        "initial-cluster": ",".join(f"{name}={url}" for name, url in peer_urls.items()),
+        "initial-cluster-token": config.cluster.id,
+        "quota-backend-bytes": config.cluster.quota_bytes,
+        # etcd keeps the entries since the last snapshot in memory; its default is 100,000.
+        "snapshot-count": 10_000,
+        "pre-vote": "true",
+        # The check refuses to add a learner while another member is down. `membership` keeps the quorum.
+        "strict-reconfig-check": "false",
+        f"{experimental}watch-progress-notify-interval": f"{PROGRESS_SECONDS}s",
+        # Only nodes have a certificate of this CA; their source addresses need no reverse DNS record.
+        f"{experimental}peer-skip-client-san-verification": "true",
+        "logger": "zap",
+        "log-level": "error",
+    }
+    if version < (3, 5):
+        options["experimental-backend-bbolt-freelist-type"] = "map"  # The default from 3.5 on.
+    for scope in ("", "peer-"):
+        options[f"{scope}client-cert-auth"] = "true"
+        options[f"{scope}trusted-ca-file"] = config.tls.ca_file
+        options[f"{scope}cert-file"] = config.tls.certificate_file
+        options[f"{scope}key-file"] = config.tls.key_file
+    options.update(extra_options or {})
+    # Inherited ETCD_* and proxy variables would override or reroute the member.
+    environment = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
+    if os.uname().machine in ("aarch64", "arm64"):
+        environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
+    environment.update(extra_environment or {})
+    command = [str(executable), *(f"--{name}={value}" for name, value in options.items())]
+    return ManagedProcess(f"{config.name}.etcd", command, environment=environment, log_path=log_path)
+
+
+def create_worker_process(
+    config: NodeConfig, worker_index: int, *, log_path: Path | None = None, **overrides: object
+) -> ManagedProcess:
+    """Return one API worker. `overrides` replaces fields of its `ServerSettings`."""
+    settings = ServerSettings(
+        node_name=config.name,
+        worker_index=worker_index,
+        host=config.settings.listen_host,
+        port=config.address.api_port,
+        signing_key=config.read_signing_key(),
+        state_directory=str(config.data_directory / "state"),
+        etcd_endpoints=config.etcd_endpoints,
+        etcd_tls=config.etcd_tls,
+        tls=config.tls if config.cluster.has_api_tls else None,
+        peer_urls=tuple(map(config.cluster.format_api_url, config.peers)),
+        speed=config.cluster.speed,
+    )
+    return ManagedProcess(
+        settings.worker_id,
+        [sys.executable, "-P", "-m", "vantra.api.server"],
+        standard_input=msgspec.json.encode(msgspec.structs.replace(settings, **overrides)) + b"\n",
+        log_path=log_path,
+    )

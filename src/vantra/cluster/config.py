@@ -1,0 +1,160 @@
+"""A node's configuration directory, as written by `vantra init`."""
+
+import ipaddress
+import ssl
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from vantra.api.settings import TlsFiles
+from vantra.cluster.errors import ClusterError
+from vantra.store.etcd import EtcdStore
+
+CONFIG_FILE = "node.json"
+CA_FILE = "ca.pem"
+CERTIFICATE_FILE = "node.pem"
+KEY_FILE = "node.key"
+SIGNING_KEY_FILE = "signing.key"
+
+DEFAULT_QUOTA_BYTES = 8 * 1024**3
+MEMBER_COUNTS = (1, 3, 5, 7)
+
+Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
+
+
+class NodeAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    name: Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9][A-Za-z0-9-]*$")]
+    host: str
+    api_port: Port
+    etcd_client_port: Port
+    etcd_peer_port: Port
+    recovery_port: Port
+
+    def format_url(self, port: int, *, has_tls: bool = True) -> str:
+        host = f"[{self.host}]" if ":" in self.host else self.host
+        return f"{'https' if has_tls else 'http'}://{host}:{port}"
+
+    @property
+    def etcd_client_url(self) -> str:
+        return self.format_url(self.etcd_client_port)
+
+    @property
+    def etcd_peer_url(self) -> str:
+        return self.format_url(self.etcd_peer_port)
+
+
+class ExternalEtcd(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    endpoints: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
+    tls: TlsFiles | None = None  # Relative paths start at the configuration directory.
+
+
+class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The settings that are equal on all nodes."""
+
+    id: str
+    nodes: tuple[NodeAddress, ...]
+    speed: Annotated[float, msgspec.Meta(gt=0, le=10_000)] = 1.0
+    quota_bytes: Annotated[int, msgspec.Meta(ge=1024**2)] = DEFAULT_QUOTA_BYTES
+    external_etcd: ExternalEtcd | None = None
+
+    def __post_init__(self) -> None:
+        if self.external_etcd is None and len(self.nodes) not in MEMBER_COUNTS:
+            raise ValueError(f"the number of hosts must be one of {MEMBER_COUNTS}, got {len(self.nodes)}")
+
+    @property
+    def has_api_tls(self) -> bool:
+        return not all(is_loopback_host(node.host) for node in self.nodes)
+
+    def format_api_url(self, node: NodeAddress) -> str:
+        return node.format_url(node.api_port, has_tls=self.has_api_tls)
+
+
+class NodeSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """The content of `node.json`."""
+
+    format_version: Literal[1] = 1
+    name: str
+    listen_host: str
+    worker_count: Annotated[int, msgspec.Meta(ge=1, le=256)] | None = None  # None: from the core count.
+    min_free_bytes: Annotated[int, msgspec.Meta(ge=0)] = 256 * 1024**2
+    cluster: ClusterConfig
+
+    def __post_init__(self) -> None:
+        if [node.name for node in self.cluster.nodes].count(self.name) != 1:
+            raise ValueError(f"name {self.name!r} must occur exactly once in cluster.nodes")
+
+
+class NodeConfig(msgspec.Struct, frozen=True):
+    directory: Path
+    data_directory: Path
+    settings: NodeSettings
+
+    @property
+    def name(self) -> str:
+        return self.settings.name
+
+    @property
+    def cluster(self) -> ClusterConfig:
+        return self.settings.cluster
+
+    @property
+    def address(self) -> NodeAddress:
+        return next(node for node in self.cluster.nodes if node.name == self.name)
+
+    @property
+    def peers(self) -> list[NodeAddress]:
+        """The other nodes, rotated so that the nodes fail over to different members."""
+        index = self.cluster.nodes.index(self.address)
+        return [*self.cluster.nodes[index + 1 :], *self.cluster.nodes[:index]]
+
+    @property
+    def tls(self) -> TlsFiles:
+        return TlsFiles(*(str(self.directory / name) for name in (CA_FILE, CERTIFICATE_FILE, KEY_FILE)))
+
+    @property
+    def etcd_endpoints(self) -> tuple[str, ...]:
+        if self.cluster.external_etcd:
+            return self.cluster.external_etcd.endpoints
+        return tuple(node.etcd_client_url for node in (self.address, *self.peers))
+
+    @property
+    def etcd_tls(self) -> TlsFiles | None:
+        external = self.cluster.external_etcd
+        if external is None:
+            return self.tls
+        if external.tls is None:
+            return None
+        return TlsFiles(*(str(self.directory / path) for path in msgspec.structs.astuple(external.tls)))
+
+    def read_signing_key(self) -> str:
+        return (self.directory / SIGNING_KEY_FILE).read_text().strip()
+
+    def open_store(self) -> EtcdStore:
+        return EtcdStore(self.etcd_endpoints, create_mutual_context(self.etcd_tls) if self.etcd_tls else None)
+
+
+def load_node_config(directory: Path, data_directory: Path | None = None) -> NodeConfig:
+    path = directory / CONFIG_FILE
+    try:
+        settings = msgspec.json.decode(path.read_bytes(), type=NodeSettings)
+    except (FileNotFoundError, NotADirectoryError):
+        raise ClusterError(f"{path} does not exist; expected a node directory from `vantra init`") from None
+    except msgspec.DecodeError as error:
+        raise ClusterError(f"{path} is invalid: {error}") from error
+    return NodeConfig(directory.absolute(), (data_directory or directory / "data").absolute(), settings)
+
+
+def create_mutual_context(tls: TlsFiles, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
+    """Return a context that presents the certificate of `tls` and requires one from the peer."""
+    context = ssl.create_default_context(purpose, cafile=tls.ca_file)
+    context.load_cert_chain(tls.certificate_file, tls.key_file)
+    context.verify_mode = ssl.CERT_REQUIRED
+    return context
+
+
+def is_loopback_host(host: str) -> bool:
+    try:
+        return ipaddress.ip_address(host).is_loopback
+    except ValueError:
+        return host == "localhost"

@@ -1,0 +1,88 @@
+"""Locate an etcd executable, unpacking the distribution's package if none is installed."""
+
+import functools
+import os
+import re
+import shutil
+import subprocess
+import tempfile
+from pathlib import Path
+
+from vantra.cluster.errors import ClusterError
+
+MINIMUM_VERSION = (3, 4, 23)
+RECOMMENDED_VERSION = (3, 5, 28)
+DOWNLOAD_TIMEOUT_SECONDS = 240
+
+_INSTALLATION_HINT = (
+    "Install etcd 3.4.23 or newer and add it to PATH, or set VANTRA_ETCD to the executable. "
+    "Debian and Ubuntu: apt-get install etcd-server. Fedora: dnf install etcd. macOS: brew install etcd. "
+    "Other systems: https://github.com/etcd-io/etcd/releases"
+)
+
+
+class EtcdNotFoundError(ClusterError):
+    def __init__(self, reason: str) -> None:
+        super().__init__(f"{reason}. {_INSTALLATION_HINT}")
+
+
+def locate_etcd() -> Path:
+    """Return `$VANTRA_ETCD`, else etcd on `PATH`, else the copy in the user's cache directory."""
+    installed = os.environ.get("VANTRA_ETCD") or shutil.which("etcd")
+    if installed:
+        executable = Path(installed).absolute()
+    else:
+        cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
+        executable = cache_directory.absolute() / "vantra" / "etcd"
+        if not executable.exists():
+            _unpack_package(executable)
+    version = read_etcd_version(executable)
+    if version < MINIMUM_VERSION:
+        raise EtcdNotFoundError(f"{executable} has the unsupported version {'.'.join(map(str, version))}")
+    return executable
+
+
+@functools.cache
+def read_etcd_version(executable: Path) -> tuple[int, ...]:
+    output = _run_command([str(executable), "--version"])
+    match = re.search(r"etcd Version: (\d+)\.(\d+)\.(\d+)", output)
+    if match is None:
+        raise EtcdNotFoundError(f"{executable} --version printed {output[:200]!r}, not an etcd version")
+    return tuple(map(int, match.groups()))
+
+
+def _unpack_package(executable: Path) -> None:
+    if not (shutil.which("apt-get") and shutil.which("dpkg-deb")):
+        raise EtcdNotFoundError("etcd is not on PATH")
+    try:
+        executable.parent.mkdir(parents=True, exist_ok=True)
+        with tempfile.TemporaryDirectory(dir=executable.parent) as name:
+            directory = Path(name)
+            _download_package(directory)
+            _run_command(["dpkg-deb", "--extract", str(next(directory.glob("*.deb"))), "root"], directory)
+            (directory / "root/usr/bin/etcd").replace(executable)
+    except OSError as error:
+        raise EtcdNotFoundError(f"cannot unpack etcd into {executable.parent}: {error}") from error
+
+
+def _download_package(directory: Path) -> None:
+    try:
+        _run_command(["apt-get", "download", "etcd-server"], directory)
+    except EtcdNotFoundError:
+        # The system's package lists are empty or outdated. Private lists need no root privileges.
+        (directory / "lists/partial").mkdir(parents=True)
+        command = ["apt-get", "-o", f"Dir::State::Lists={directory}/lists", "-o", f"Dir::Cache={directory}"]
+        _run_command([*command, "update"], directory)
+        _run_command([*command, "download", "etcd-server"], directory)
+
+
+def _run_command(command: list[str], directory: Path | None = None) -> str:
+    try:
+        result = subprocess.run(
+            command, cwd=directory, capture_output=True, text=True, timeout=DOWNLOAD_TIMEOUT_SECONDS
+        )
+    except (OSError, subprocess.TimeoutExpired) as error:
+        raise EtcdNotFoundError(f"`{' '.join(command)}` failed: {error}") from error
+    if result.returncode:
+        raise EtcdNotFoundError(f"`{' '.join(command)}` failed: {result.stderr.strip()[-300:]}")
+    return result.stdout

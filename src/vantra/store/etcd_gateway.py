@@ -1,0 +1,114 @@
+"""Single requests to etcd's JSON gateway, with typed errors."""
+
+import asyncio
+import ssl
+from collections.abc import AsyncIterator
+from typing import TypeVar
+
+import aiohttp
+import msgspec
+
+from vantra.store.interface import (
+    CompactedError,
+    FutureRevisionError,
+    StoreError,
+    StoreFullError,
+    StoreUnavailableError,
+)
+
+REQUEST_TIMEOUT_SECONDS = 2.5
+
+# With `hasleader`, a member without a leader refuses requests and ends its watches instead of blocking.
+_LEADER_HEADERS = {"Grpc-Metadata-hasleader": "true"}
+
+Reply = TypeVar("Reply")
+
+
+class NotProposedError(StoreUnavailableError):
+    """The request did not reach the Raft log, so it is safe to repeat."""
+
+
+class ReplyHeader(msgspec.Struct):
+    revision: int = 0
+    member_id: int = 0
+
+
+class HeaderReply(msgspec.Struct):
+    header: ReplyHeader
+
+
+_ERROR_TYPES: dict[str, type[StoreError]] = {
+    "required revision has been compacted": CompactedError,
+    "required revision is a future revision": FutureRevisionError,
+    "database space exceeded": StoreFullError,
+    "etcdserver: no leader": NotProposedError,
+    "etcdserver: too many requests": NotProposedError,
+}
+
+
+def decode_reply(data: bytes, reply_type: type[Reply]) -> Reply:
+    # The gateway encodes 64-bit integers as strings, which need `strict=False`.
+    return msgspec.json.decode(data, type=reply_type, strict=False)
+
+
+async def iterate_lines(response: aiohttp.ClientResponse) -> AsyncIterator[bytes]:
+    """Yield complete lines of any length; aiohttp's own reader limits the length."""
+    fragments: list[bytes] = []
+    async for data in response.content.iter_any():
+        *line_ends, remainder = data.split(b"\n")
+        for line_end in line_ends:
+            yield b"".join([*fragments, line_end])
+            fragments.clear()
+        fragments.append(remainder)
+
+
+class EtcdGateway:
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
+        self._ssl_context = ssl_context
+        self._session: aiohttp.ClientSession | None = None
+
+    async def send_request(
+        self,
+        endpoint: str,
+        method: str,
+        request: object,
+        reply_type: type[Reply],
+        timeout_seconds: float = REQUEST_TIMEOUT_SECONDS,
+    ) -> Reply:
+        """Send `request` once. `timeout_seconds` bounds each wait for data, not the whole transfer."""
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                response = await self.open_response(endpoint, method, request, timeout_seconds)
+            async with response:
+                body = await response.read()
+            if response.status == 200:
+                return decode_reply(body, reply_type)
+        except aiohttp.ClientConnectorError as error:
+            raise NotProposedError(f"etcd at {endpoint} is unreachable: {error}") from error
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
+            raise StoreUnavailableError(f"etcd at {endpoint} did not answer {method}: {error!r}") from error
+        message = body.decode(errors="replace").strip()
+        error_type = next(
+            (value for text, value in _ERROR_TYPES.items() if text in message), StoreUnavailableError
+        )
+        raise error_type(f"etcd at {endpoint} refused {method} with status {response.status}: {message}")
+
+    async def open_response(
+        self, endpoint: str, method: str, request: object, read_timeout_seconds: float
+    ) -> aiohttp.ClientResponse:
+        if self._session is None:
+            self._session = aiohttp.ClientSession(
+                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0, keepalive_timeout=60),
+                cookie_jar=aiohttp.DummyCookieJar(),
+                read_bufsize=1 << 20,
+            )
+        return await self._session.post(
+            f"{endpoint}/v3/{method}",
+            data=msgspec.json.encode(request),
+            headers=_LEADER_HEADERS,
+            timeout=aiohttp.ClientTimeout(sock_read=read_timeout_seconds),
+        )
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()

@@ -1,0 +1,104 @@
+"""Select an etcd member that has a quorum, preferring the first endpoint."""
+
+import asyncio
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+
+from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
+from vantra.store.interface import StoreError, StoreUnavailableError
+
+PROBE_INTERVAL_SECONDS = 0.5
+PROBE_TIMEOUT_SECONDS = 1.5
+RETRY_SECONDS = 0.1
+
+
+async def probe_member(gateway: EtcdGateway, endpoint: str, key: bytes = b"\0") -> int:
+    """Return the revision of a linearizable read, which only a current member with a quorum answers."""
+    reply = await gateway.send_request(endpoint, "kv/range", {"key": key}, HeaderReply, PROBE_TIMEOUT_SECONDS)
+    return reply.header.revision
+
+
+class EndpointSelector:
+    """Probes the selected member in the background, because a watch on a paused member hangs silently."""
+
+    def __init__(self, gateway: EtcdGateway, endpoints: Sequence[str], probe_key: bytes) -> None:
+        if not endpoints:
+            raise ValueError("endpoints must contain at least one etcd URL")
+        self.highest_revision = 0
+        self.change_callbacks: set[Callable[[], None]] = set()
+        self._gateway = gateway
+        self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
+        self._probe_key = probe_key
+        self._selected: str | None = None
+        self._has_selection = asyncio.Event()
+        self._needs_selection = asyncio.Event()
+        self._errors: dict[str, str] = {}
+        self._monitors: list[asyncio.Task[None]] = []
+
+    async def get_endpoint(self, deadline: float) -> str:
+        """Return the selected endpoint, waiting until event-loop time `deadline` if there is none."""
+        if not self._monitors:
+            self._monitors = [asyncio.create_task(self._monitor_member(item)) for item in self._endpoints]
+        while self._selected is None:
+            try:
+                async with asyncio.timeout_at(deadline):
+                    await self._has_selection.wait()
+            except TimeoutError:
+                details = "; ".join(self._errors.values())
+                raise StoreUnavailableError(f"no etcd member has a quorum: {details}") from None
+        return self._selected
+
+    def is_selected(self, endpoint: str) -> bool:
+        return endpoint == self._selected
+
+    def report_failure(self, endpoint: str, error: Exception) -> None:
+        self._errors[endpoint] = str(error)
+        if endpoint == self._selected:
+            self._select_endpoint(None)
+
+    def check_revision(self, endpoint: str, revision: int, minimum_revision: int) -> None:
+        """Refuse a reply below `minimum_revision`, the highest one seen before its request was sent."""
+        if revision < minimum_revision:
+            raise StoreUnavailableError(
+                f"etcd at {endpoint} answered at revision {revision}, "
+                f"below revision {minimum_revision}, which was already seen"
+            )
+        self.highest_revision = max(self.highest_revision, revision)
+
+    async def close(self) -> None:
+        for monitor in self._monitors:
+            monitor.cancel()
+        await asyncio.gather(*self._monitors, return_exceptions=True)
+
+    def _select_endpoint(self, endpoint: str | None) -> None:
+        self._selected = endpoint
+        if endpoint is None:
+            self._has_selection.clear()
+            self._needs_selection.set()
+        else:
+            self._has_selection.set()
+            self._needs_selection.clear()
+        for callback in list(self.change_callbacks):
+            callback()
+
+    async def _monitor_member(self, endpoint: str) -> None:
+        is_preferred = endpoint == self._endpoints[0]
+        if not is_preferred:
+            await asyncio.sleep(RETRY_SECONDS)
+        while True:
+            if is_preferred or self._selected in (None, endpoint):
+                minimum_revision = self.highest_revision
+                try:
+                    revision = await probe_member(self._gateway, endpoint, self._probe_key)
+                    self.check_revision(endpoint, revision, minimum_revision)
+                except StoreError as error:
+                    self.report_failure(endpoint, error)
+                else:
+                    if self._selected is None or (is_preferred and self._selected != endpoint):
+                        self._select_endpoint(endpoint)
+            if self._selected is None:
+                await asyncio.sleep(RETRY_SECONDS)
+            else:
+                with suppress(TimeoutError):
+                    async with asyncio.timeout(PROBE_INTERVAL_SECONDS):
+                        await self._needs_selection.wait()
