@@ -1,1 +1,39 @@
 """Vantra: active probing for interference between autotuners."""
+
+import importlib
+from typing import TYPE_CHECKING
+
+if TYPE_CHECKING:
+    from vantra.agent.actuation import Actuation, WriteRejectedError
+    from vantra.agent.async_agent import AsyncAgent
+    from vantra.agent.fence import ActuatorFence
+    from vantra.agent.marker import AgentRunningError
+    from vantra.agent.sync_agent import Agent
+    from vantra.agent.trial import Trial
+
+__all__ = [
+    "Actuation",
+    "ActuatorFence",
+    "Agent",
+    "AgentRunningError",
+    "AsyncAgent",
+    "Trial",
+    "WriteRejectedError",
+]
+
+# Imported on first use, so that the command line and the server do not load the agent.
+_MODULE_BY_NAME = {
+    "Actuation": "actuation",
+    "ActuatorFence": "fence",
+    "Agent": "sync_agent",
+    "AgentRunningError": "marker",
+    "AsyncAgent": "async_agent",
+    "Trial": "trial",
+    "WriteRejectedError": "actuation",
+}
+
+
+def __getattr__(name: str) -> object:
+    if name not in _MODULE_BY_NAME:
+        raise AttributeError(f"module {__name__!r} has no attribute {name!r}")
+    return getattr(importlib.import_module(f"vantra.agent.{_MODULE_BY_NAME[name]}"), name)

@@ -13,6 +13,7 @@ class PushMarker(msgspec.Struct, frozen=True):
 
     experiment_id: str
     token: int
+    incarnation: str  # The lease's holder.
     deadline: float  # Local time by which the current pulse must have ended.
     is_write_pending: bool  # A write under `token` may still take effect.
 
@@ -33,6 +34,8 @@ class Marker(msgspec.Struct, frozen=True):
     hold: HoldMarker | None = None
     push: PushMarker | None = None
     pulse_times: tuple[float, ...] = ()  # Service times counted against `max_pushes_per_day`.
+    highest_token: int = 0
+    epoch: int = 0
     format_version: Literal[1] = 1
 
 

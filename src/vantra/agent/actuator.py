@@ -1,0 +1,270 @@
+"""Drives the actuator to a target and decides whether a push can still be in force.
+
+Invariants:
+- Every write is within the owner's limits, and within the slew limits if the position is known.
+- `push_token` is set from before the first write under a token until a write without a token is
+  confirmed. It is set again if an earlier write under that token may have taken effect since.
+- A write that failed or timed out is unresolved until it returns or `max_apply_seconds` elapses.
+"""
+
+import math
+from dataclasses import dataclass
+
+from vantra.agent.actuation import Actuation, WriteRejectedError
+from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.limits import Values
+
+RAMP_STEPS_PER_TRIAL = 5
+MAX_BACKOFF_EXPONENT = 4
+
+
+@dataclass(slots=True)
+class Move:
+    """A transition to `target`: one write or a ramp, repeated until it is confirmed."""
+
+    target: Values
+    token: int | None = None  # Set if `target` is a push.
+    ignores_dwell: bool = False
+    started_at: float | None = None
+    finished_at: float | None = None
+    failure_count: int = 0  # Calls that raised or timed out.
+    mismatch_count: int = 0  # Read-backs that differed from `target`.
+
+
+@dataclass(slots=True)
+class _UnresolvedWrite:
+    call: Call | None  # None if an earlier incarnation made it.
+    token: int | None
+    expires_at: float
+
+
+def _is_resolved(call: Call) -> bool:
+    if call.finished_at is None:
+        return False
+    return call.error is None or isinstance(call.error, WriteRejectedError)
+
+
+class Actuator:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.move: Move | None = None  # None while the tuner controls the actuator.
+        self.position: Values | None = None
+        self.changed_at = -math.inf
+        self.push_token: int | None = None
+        self.push_deadline = 0.0
+        self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
+        self._call: Call | None = None
+        self._call_move: Move | None = None
+        self._is_verifying = False
+        self._has_read_position = False
+        self._written_at = -math.inf
+        self._next_call_time = -math.inf
+        self._unresolved_writes: list[_UnresolvedWrite] = []
+
+    @property
+    def has_neutral_proof(self) -> bool:
+        """Whether no push is in force and none can take effect later."""
+        if self.push_token is not None or self.revoked_token is not None:
+            return False
+        return self._context.configuration.loop.fenced_actuator or not self.is_push_write_pending
+
+    @property
+    def is_push_write_pending(self) -> bool:
+        """Whether a write under a token is unresolved, in progress or about to start."""
+        move, call = self.move, self._call
+        if move and move.finished_at is None:
+            is_ramping = self.push_token is not None and self._context.configuration.ramp_seconds > 0
+            if is_ramping or move.token is not None:
+                return True
+        if call and call.kind is CallKind.APPLY and call.arguments[0].token is not None:
+            return True
+        return any(write.token is not None for write in self._unresolved_writes)
+
+    @property
+    def resolution_time(self) -> float:
+        """The time by which every write that failed or timed out is resolved."""
+        return max((write.expires_at for write in self._unresolved_writes), default=-math.inf)
+
+    def start_move(self, target: Values, token: int | None = None, ignores_dwell: bool = False) -> Move:
+        if self.move is None:
+            self._has_read_position = False
+        elif self.move.started_at is not None and self.move.finished_at is None:
+            ignores_dwell = True  # The dwell time applies at a target, not in the middle of a ramp.
+        self.move = Move(self._context.configuration.owner_limits.clamp_values(target), token, ignores_dwell)
+        self._next_call_time = -math.inf
+        return self.move
+
+    def release_control(self) -> None:
+        """Return the actuator to the tuner."""
+        self.move = self.position = None
+
+    def revoke_token(self, token: int) -> None:
+        self.revoked_token = max(token, self.revoked_token or 0)
+
+    def adopt_push(self, token: int, is_write_pending: bool) -> None:
+        """Take responsibility for a push of an earlier incarnation."""
+        context = self._context
+        self.push_token = token
+        self.changed_at = context.now
+        self.revoke_token(token)
+        if is_write_pending:
+            self._add_unresolved_write(None, token)
+
+    def forget_unbounded_writes(self) -> None:
+        """Drop the failed writes of a lease that an operator has released."""
+        self._unresolved_writes = [
+            write
+            for write in self._unresolved_writes
+            if write.expires_at < math.inf or (write.call and write.call.finished_at is None)
+        ]
+
+    def collect_results(self) -> None:
+        """Process the calls that have finished or timed out."""
+        call, move = self._call, self._call_move
+        if call and move and (call.finished_at is not None or self._is_timed_out(call, move)):
+            self._call = None
+            if call.kind is CallKind.APPLY:
+                self._finish_write(call, move)
+            else:
+                self._finish_readback(call, move)
+        if self._unresolved_writes:
+            self._unresolved_writes = [w for w in self._unresolved_writes if not self._resolve_write(w)]
+
+    def start_next_call(self, is_marker_saved: bool) -> None:
+        """Start the next write or read-back of `move`, if one is due."""
+        context, move = self._context, self.move
+        configuration = context.configuration
+        if move is None or move.finished_at is not None or self._call is not None:
+            return
+        if not context.is_due(self._next_call_time):
+            return
+        is_first_write = move.started_at is None and move.target != self.position
+        dwell_end = self.changed_at + configuration.loop.min_dwell_seconds
+        if is_first_write and not move.ignores_dwell and not context.is_due(dwell_end):
+            return
+        values = move.target
+        if configuration.ramp_seconds:
+            step_seconds = configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
+            idle_seconds = context.now - self._written_at
+            # After a pause, a watchdog or the fence may have moved the actuator.
+            is_outdated = self.position is None or idle_seconds > 2 * step_seconds
+            if is_outdated and context.has_readback and not self._has_read_position:
+                self._start_readback(move, is_verifying=False)
+                return
+            if self.position is not None:
+                step_count = 1 if move.started_at is None else 2
+                seconds = min(idle_seconds, step_count * step_seconds)
+                values = configuration.compute_ramp_step(self.position, values, seconds)
+                values = configuration.owner_limits.clamp_values(values)
+        token = move.token if values == move.target or move.token is not None else self.push_token
+        if token is not None and not is_marker_saved:
+            return
+        if token is None:
+            actuation = Actuation(values, revoked_token=self.revoked_token)
+        else:
+            self.push_token = token
+            if move.token is None:
+                self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
+            actuation = Actuation(values, token, self.push_deadline - context.now)
+        if move.started_at is None:
+            move.started_at = context.now
+        self._has_read_position = False
+        self._call, self._call_move = context.start_call(CallKind.APPLY, actuation), move
+
+    def _is_timed_out(self, call: Call, move: Move) -> bool:
+        context = self._context
+        if move is not self.move:  # A hung call must not delay the return to neutral.
+            return context.is_due(call.started_at + context.call_timeout_seconds / 2)
+        backoff = 1 << min(move.failure_count, MAX_BACKOFF_EXPONENT)
+        return context.is_due(call.started_at + context.call_timeout_seconds * backoff)
+
+    def _start_readback(self, move: Move, is_verifying: bool) -> None:
+        self._is_verifying = is_verifying
+        self._call, self._call_move = self._context.start_call(CallKind.READ_PARAMETERS), move
+
+    def _finish_write(self, call: Call, move: Move) -> None:
+        context = self._context
+        actuation: Actuation = call.arguments[0]
+        self._written_at = context.now
+        if actuation != self.position:
+            self.changed_at = context.now
+        if call.finished_at is None or call.error is not None:
+            if call.finished_at is None:
+                context.warnings.append(f"apply({dict(actuation)!r}) timed out")
+            if not _is_resolved(call):
+                self._add_unresolved_write(call, actuation.token)
+            self.position = None
+            move.failure_count += 1
+            self._delay_retry(move)
+            return
+        self.position = dict(actuation)
+        if actuation.revoked_token == self.revoked_token:
+            self.revoked_token = None
+        if move is not self.move:
+            return
+        if actuation != move.target:
+            step_seconds = context.configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
+            self._next_call_time = context.now + step_seconds
+        elif context.has_readback:
+            self._start_readback(move, is_verifying=True)
+        else:
+            self._confirm_move(move)
+
+    def _finish_readback(self, call: Call, move: Move) -> None:
+        if call.finished_at is None:
+            self._context.abandoned_calls.append(call)
+        self.position, self._has_read_position = call.result, True
+        if not self._is_verifying or move is not self.move:
+            return
+        if self.position is None:
+            move.failure_count += 1
+        elif self._context.configuration.is_at_target(self.position, move.target):
+            self._confirm_move(move)
+            return
+        else:
+            move.mismatch_count += 1
+            if move.mismatch_count == MAX_BACKOFF_EXPONENT:
+                self._context.warnings.append(
+                    f"read_parameters returned {self.position!r} after apply({move.target!r})"
+                )
+        self._delay_retry(move)
+
+    def _confirm_move(self, move: Move) -> None:
+        move.finished_at = self._context.now
+        self.position = move.target
+        self.push_token = move.token
+        self._has_read_position = False
+
+    def _delay_retry(self, move: Move) -> None:
+        if move is self.move:
+            backoff = 1 << min(move.failure_count + move.mismatch_count, MAX_BACKOFF_EXPONENT)
+            fraction = backoff / (1 << MAX_BACKOFF_EXPONENT)
+            self._next_call_time = self._context.now + self._context.configuration.trial_seconds * fraction
+
+    def _add_unresolved_write(self, call: Call | None, token: int | None) -> None:
+        configuration = self._context.configuration
+        seconds = configuration.max_apply_seconds
+        if seconds == math.inf and (token is None or configuration.loop.fenced_actuator):
+            # This write cannot start a push, so an assumed bound puts no other sender at risk.
+            seconds = configuration.settings.lease_seconds
+        self._unresolved_writes.append(_UnresolvedWrite(call, token, self._context.now + seconds))
+
+    def _resolve_write(self, write: _UnresolvedWrite) -> bool:
+        """Return whether `write` is resolved. It may have replaced `move`, which is then repeated."""
+        context, call, move = self._context, write.call, self.move
+        if not (call and _is_resolved(call)) and not context.is_due(write.expires_at):
+            return False
+        if call and call.finished_at is None:
+            context.abandoned_calls.append(call)
+        if call and isinstance(call.error, WriteRejectedError):
+            return True
+        if write.token is not None:
+            if context.configuration.loop.fenced_actuator:
+                return True  # The write that revokes the token replaces or excludes this one.
+            self.push_token = write.token
+        if move and not (call and call.arguments[0] == move.target and write.token is None):
+            move.finished_at = self.position = None
+            self._has_read_position = False
+            if self._call:  # It started earlier, so its success must not confirm `move`.
+                self._call_move = Move(move.target)
+        return True

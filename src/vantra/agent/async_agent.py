@@ -1,0 +1,257 @@
+"""The asyncio interface through which a tuner joins the fleet."""
+
+import asyncio
+import contextlib
+import os
+import random
+from collections.abc import Mapping, Sequence
+from typing import Self
+
+from vantra.agent.callbacks import (
+    ApplyCallback,
+    ReadCallback,
+    VetoCallback,
+    collect_callbacks,
+    convert_readings,
+)
+from vantra.agent.driver import Driver
+from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
+from vantra.agent.file_storage import FileMarkerStorage
+from vantra.agent.limits import OwnerLimits, Values
+from vantra.agent.machine import AgentMachine
+from vantra.agent.marker import MarkerStorage
+from vantra.agent.session import SessionRunner
+from vantra.agent.transport import Connector
+from vantra.agent.trial import Trial
+from vantra.agent.websocket import WebSocketConnector
+from vantra.clock import Clock, MonotonicClock
+from vantra.fleet.model import Loop
+from vantra.protocol.records import VoidReason
+
+# Event-loop seconds.
+FIRST_CONFIGURATION_TIMEOUT_SECONDS = 2.0
+FLUSH_TIMEOUT_SECONDS = 2.0
+
+
+def convert_parameters(values: Mapping[str, float]) -> Values:
+    converted = convert_readings(values)
+    for name in values:
+        if name not in converted:
+            raise ValueError(f"values[{name!r}] must be a finite number, got {values[name]!r}")
+    return converted
+
+
+class AsyncAgent:
+    """One loop's agent. Use it as an asynchronous context manager, on one event loop.
+
+    A callback may return an awaitable. One that does not must not block.
+
+    Args:
+        loop_id: The loop's `id` in the fleet.
+        endpoints: The coordinators' base URLs. Default: `VANTRA_ENDPOINTS`.
+        apply: Writes an `Actuation` and returns once it is in force. None for a monitor-only loop.
+        read: Returns each channel's current value by id; None or NaN if it is missing or stale.
+        read_parameters: Returns the values in force at the actuator. Required for slew limits.
+        can_participate: Called before a hold and once a trial during it. False refuses or ends it.
+        limits: `(minimum, maximum)` by parameter. If set, the agent applies nothing outside them.
+        max_hold_seconds: A local cap on one hold. The lower of this and the fleet's applies.
+        max_apply_seconds: The time after which a write that failed can no longer take effect.
+        credential: The loop's credential. Default: `VANTRA_CREDENTIAL` or `VANTRA_CREDENTIAL_FILE`.
+        ca_file: The cluster's CA certificate. Default: `VANTRA_CA_FILE`, else the system's.
+        state_directory: Holds the durable marker and the lock. Default: `VANTRA_STATE_DIRECTORY`,
+            else `$XDG_STATE_HOME/vantra/agents`.
+        clock, connector, marker_storage, rng: Replace the operating system's, for simulations.
+    """
+
+    def __init__(
+        self,
+        loop_id: str,
+        endpoints: str | Sequence[str] = (),
+        *,
+        apply: ApplyCallback | None = None,
+        read: ReadCallback,
+        read_parameters: ReadCallback | None = None,
+        can_participate: VetoCallback | None = None,
+        limits: Mapping[str, tuple[float, float]] | None = None,
+        max_hold_seconds: float | None = None,
+        max_apply_seconds: float | None = None,
+        credential: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        state_directory: str | os.PathLike[str] | None = None,
+        clock: Clock | None = None,
+        connector: Connector | None = None,
+        marker_storage: MarkerStorage | None = None,
+        rng: random.Random | None = None,
+    ) -> None:
+        if not isinstance(loop_id, str) or not loop_id:
+            raise ValueError(f"loop_id must be a non-empty string, got {loop_id!r}")
+        if not callable(read):
+            raise TypeError(f"read must be callable, got {read!r}")
+        self.loop_id = loop_id
+        self._clock = clock or MonotonicClock()
+        self._rng = rng or random.SystemRandom()
+        self._storage = marker_storage or FileMarkerStorage(loop_id, state_directory)
+        self._callbacks = collect_callbacks(
+            apply=apply,
+            read=read,
+            read_parameters=read_parameters,
+            can_participate=can_participate,
+            save_marker=self._storage.save_marker,
+        )
+        self._limits = OwnerLimits(
+            None if limits is None else dict(limits), max_hold_seconds, max_apply_seconds
+        )
+        self._connector = connector or WebSocketConnector(
+            parse_endpoints(endpoints), load_credential(credential), create_ssl_context(ca_file)
+        )
+        incarnation = f"{self._rng.getrandbits(64):016x}"
+        self._machine = AgentMachine(
+            loop_id, incarnation, self._limits, frozenset(self._callbacks), self._clock.speed
+        )
+        self._driver: Driver | None = None
+        self._session_task: asyncio.Task[None] | None = None
+
+    @property
+    def is_held(self) -> bool:
+        """Whether a new trial would wait."""
+        return self._machine.blocks_trials
+
+    @property
+    def is_connected(self) -> bool:
+        return self._machine.is_connected
+
+    @property
+    def loop_configuration(self) -> Loop | None:
+        """The loop's entry in the fleet, or None if the agent has never received it."""
+        return self._machine.context.configuration.loop if self._machine.is_configured else None
+
+    async def __aenter__(self) -> Self:
+        await self.start()
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def start(self) -> None:
+        """Take the loop's lock, end any push of an earlier process and connect in the background.
+
+        Raises:
+            AgentRunningError: Another agent of this loop uses the same `state_directory`.
+        """
+        if self._driver is not None:
+            raise RuntimeError(f"the agent of loop {self.loop_id!r} was already started")
+        machine = self._machine
+        self._storage.acquire_lock()
+        driver = self._driver = Driver(machine, self._callbacks, self._clock)
+        try:
+            machine.context.now = self._clock.get_time()
+            machine.start(self._storage.load_marker())
+            sessions = SessionRunner(machine, driver, self._connector, self._clock, self._rng)
+            self._session_task = asyncio.create_task(sessions.run_sessions())
+            driver.advance_machine()
+            # Without a marker, only the service knows the neutral values to write at start-up.
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(FIRST_CONFIGURATION_TIMEOUT_SECONDS):
+                    await driver.wait_until(lambda: machine.is_configured)
+        except BaseException:
+            self.terminate()
+            raise
+
+    async def close(self) -> None:
+        """End any push and hold, report them if a coordinator is reachable, and release the lock."""
+        machine, driver = self._machine, self._driver
+        try:
+            if driver and not driver.is_stopped:
+                machine.context.now = self._clock.get_time()
+                machine.close()
+                driver.advance_machine()
+                await driver.wait_until(lambda: not machine.blocks_trials)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(FLUSH_TIMEOUT_SECONDS):
+                        await driver.wait_until(lambda: machine.is_flushed)
+        finally:
+            self.terminate()
+            if self._session_task:
+                await asyncio.wait([self._session_task])
+            await self._connector.close()
+
+    def terminate(self) -> None:
+        """Stop at once, as in a crash: write nothing, report nothing and release the lock."""
+        if self._driver and not self._driver.is_stopped:
+            self._driver.stop()
+            self._machine.handle_disconnect()
+            self._storage.release_lock()
+            if self._session_task:
+                self._session_task.cancel()
+
+    def trial(self) -> contextlib.AbstractAsyncContextManager[Trial]:
+        """Return the context of one trial. Entering it waits out a hold, never the network.
+
+        The tuner may change parameters only inside a trial.
+        """
+        return _TrialContext(self)
+
+    async def begin_trial(self) -> Trial:
+        """Like entering `trial()`. The caller must pass the result to `end_trial`, once."""
+        machine = self._machine
+        if self._driver and machine.blocks_trials:
+            await self._driver.wait_until(lambda: not machine.blocks_trials)
+        if self._driver is None or self._driver.is_stopped:
+            raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
+        machine.tuner.running_trial_count += 1
+        machine.tuner.trial_started_at = now = self._clock.get_time()
+        return Trial(machine, self._clock, now)
+
+    def end_trial(self, trial: Trial) -> None:
+        trial.freeze_result()
+        machine = self._machine
+        machine.tuner.running_trial_count -= 1
+        if machine.blocks_trials or machine.recovery.is_state_unknown:
+            self._advance_machine()
+
+    def record_parameters(self, values: Mapping[str, float]) -> None:
+        """Report values that the tuner has applied, so that the agent restores them after a hold.
+
+        Not needed with `read_parameters`.
+        """
+        tuner = self._machine.tuner
+        tuner.values = (tuner.values or {}) | convert_parameters(values)
+        tuner.values_changed_at = self._clock.get_time()
+
+    def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
+        """Use `values`, such as the best known parameters, as neutral in later holds. None resets them."""
+        converted = None if values is None else convert_parameters(values)
+        loop = self.loop_configuration
+        for name in converted or ():
+            if loop and name not in loop.parameters:
+                raise ValueError(
+                    f"values has {name!r}, but the loop's parameters are {list(loop.parameters)}"
+                )
+        if violation := self._limits.find_violation(converted or {}):
+            raise ValueError(violation)
+        self._machine.tuner.hold_values = converted
+
+    def abort_experiment(self) -> None:
+        """Start to end the current push and hold, if any, and to restore the pre-hold parameters."""
+        self._machine.context.now = self._clock.get_time()
+        self._machine.end_current_hold(VoidReason.OWNER_VETO)
+        self._advance_machine()
+
+    def _advance_machine(self) -> None:
+        if self._driver:
+            self._machine.has_changed = True
+            self._driver.advance_machine()
+
+
+class _TrialContext:
+    __slots__ = ("_agent", "_trial")
+
+    def __init__(self, agent: AsyncAgent) -> None:
+        self._agent = agent
+
+    async def __aenter__(self) -> Trial:
+        self._trial = await self._agent.begin_trial()
+        return self._trial
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        self._agent.end_trial(self._trial)

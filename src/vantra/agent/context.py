@@ -1,0 +1,90 @@
+"""What the agent's state machines share: the current time, the configuration and their outputs."""
+
+import math
+from enum import StrEnum
+from typing import Any
+
+from vantra.agent.clock_offset import ClockOffset
+from vantra.agent.limits import LoopConfiguration
+from vantra.protocol.messages import AgentMessage
+
+_TIME_RESOLUTION_SECONDS = 1e-6
+
+
+class CallKind(StrEnum):
+    APPLY = "apply"
+    READ = "read"
+    READ_PARAMETERS = "read_parameters"
+    CAN_PARTICIPATE = "can_participate"
+    SAVE_MARKER = "save_marker"
+
+
+class Call:
+    """A request to the runtime to invoke a callback, and later its outcome. It may never finish."""
+
+    __slots__ = ("arguments", "error", "finished_at", "kind", "result", "started_at")
+
+    def __init__(self, kind: CallKind, arguments: tuple[Any, ...], started_at: float) -> None:
+        self.kind = kind
+        self.arguments = arguments
+        self.started_at = started_at
+        self.finished_at: float | None = None
+        self.result: Any = None
+        self.error: BaseException | None = None
+
+
+class Context:
+    """Times are on the agent's local clock unless they are documented as service time.
+
+    The state machines are level-triggered: each `advance` compares the state with `now`, appends
+    outputs and registers, through `is_due`, the next time at which it must run.
+    """
+
+    def __init__(
+        self, configuration: LoopConfiguration, callbacks: frozenset[CallKind], speed: float
+    ) -> None:
+        self.configuration = configuration
+        self.can_apply = CallKind.APPLY in callbacks
+        self.has_readback = CallKind.READ_PARAMETERS in callbacks
+        self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
+        self.speed = speed  # Plant seconds per event-loop second, for network timeouts.
+        self.clock = ClockOffset()
+        self.needs_clock_sync = False
+        self.now = -math.inf
+        self.wakeup_time = math.inf
+        self.messages: list[AgentMessage] = []
+        self.calls: list[Call] = []
+        self.abandoned_calls: list[Call] = []
+        self.warnings: list[str] = []
+
+    @property
+    def service_time(self) -> float:
+        return self.now + self.clock.offset
+
+    @property
+    def call_timeout_seconds(self) -> float:
+        """One trial, but at least one event-loop second."""
+        return max(self.configuration.trial_seconds, self.speed)
+
+    def is_due(self, time: float) -> bool:
+        """Return whether `time` is reached. If not, request a wake-up for it."""
+        if self.now + _TIME_RESOLUTION_SECONDS >= time:
+            return True
+        if time < self.wakeup_time:
+            self.wakeup_time = time
+        return False
+
+    def start_call(self, kind: CallKind, *arguments: Any) -> Call:
+        call = Call(kind, arguments, self.now)
+        self.calls.append(call)
+        return call
+
+    def is_call_pending(self, call: Call) -> bool:
+        """Return whether to keep waiting for `call`. It is abandoned after its timeout."""
+        if call.finished_at is not None:
+            return False
+        if self.is_due(call.started_at + self.call_timeout_seconds):
+            self.abandoned_calls.append(call)
+            self.warnings.append(f"{call.kind} did not return within {self.call_timeout_seconds:g} s")
+            return False
+        return True

@@ -1,0 +1,92 @@
+"""The marker as a JSON file, guarded by an exclusive `flock`."""
+
+import fcntl
+import logging
+import os
+import time
+from collections.abc import Awaitable
+from pathlib import Path
+from urllib.parse import quote
+
+import msgspec
+
+from vantra.agent.callbacks import wrap_blocking_callback
+from vantra.agent.marker import AgentRunningError, Marker
+
+logger = logging.getLogger("vantra.agent")
+
+# A watchdog takes the lock for a few microseconds to test it.
+LOCK_ATTEMPT_COUNT = 10
+LOCK_RETRY_SECONDS = 0.02
+
+
+def get_default_state_directory() -> Path:
+    """Return a per-user directory that survives a reboot and is independent of the working directory."""
+    if directory := os.environ.get("VANTRA_STATE_DIRECTORY"):
+        return Path(directory)
+    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "vantra" / "agents"
+
+
+class FileMarkerStorage:
+    def __init__(self, loop_id: str, state_directory: str | os.PathLike[str] | None = None) -> None:
+        self.directory = Path(state_directory or get_default_state_directory()).absolute()
+        name = quote(loop_id, safe="")
+        self.marker_path = self.directory / f"{name}.json"
+        self._lock_path = self.directory / f"{name}.lock"
+        self._lock_descriptor: int | None = None
+        self._write_in_thread = wrap_blocking_callback(self._write_marker)
+
+    def acquire_lock(self) -> None:
+        self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        descriptor = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600)
+        for _ in range(LOCK_ATTEMPT_COUNT):
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                time.sleep(LOCK_RETRY_SECONDS)
+            else:
+                self._lock_descriptor = descriptor
+                return
+        os.close(descriptor)
+        raise AgentRunningError(f"another agent of this loop holds the lock {self._lock_path}")
+
+    def release_lock(self) -> None:
+        if self._lock_descriptor is not None:
+            fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
+            os.close(self._lock_descriptor)
+            self._lock_descriptor = None
+
+    def is_locked(self) -> bool:
+        try:
+            with self._lock_path.open("rb") as lock_file:
+                fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        except BlockingIOError:
+            return True
+        except FileNotFoundError:
+            pass
+        return False
+
+    def load_marker(self) -> Marker | None:
+        try:
+            return msgspec.json.decode(self.marker_path.read_bytes(), type=Marker)
+        except FileNotFoundError:
+            return None
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            logger.warning("the marker %s is invalid and is treated as missing: %s", self.marker_path, error)
+            return None
+
+    def save_marker(self, marker: Marker) -> Awaitable[None]:
+        return self._write_in_thread(msgspec.json.encode(marker))
+
+    def _write_marker(self, data: bytes) -> None:
+        temporary_path = self.marker_path.with_suffix(".tmp")
+        with temporary_path.open("wb") as file:
+            file.write(data)
+            file.flush()
+            os.fsync(file.fileno())
+        temporary_path.replace(self.marker_path)
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            os.fsync(descriptor)
+        finally:
+            os.close(descriptor)

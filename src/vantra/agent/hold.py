@@ -1,0 +1,305 @@
+"""One hold: take over from the tuner, stay at neutral, report the readings, restore the parameters.
+
+    SCHEDULED -> DRAINING -> ENTERING -> HELD -> EXITING -> FINISHED
+
+Invariants:
+- New trials wait from DRAINING until FINISHED. That interval ends by `deadline`, which is set on
+  the local clock when DRAINING starts and which no message changes.
+- The agent writes nothing while a trial is running.
+- Exactly one observation is submitted, also for a hold that is refused.
+"""
+
+import math
+from dataclasses import dataclass
+from enum import IntEnum, auto
+
+from vantra.agent.actuator import Actuator, Move
+from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.limits import Values
+from vantra.agent.marker import HoldMarker
+from vantra.agent.outbox import Outbox
+from vantra.agent.sampling import Sample
+from vantra.agent.sender import Sender
+from vantra.protocol.records import Observation, VoidReason
+from vantra.protocol.rounds import Experiment, Hold
+
+# Caps and rests keep this relative margin for the rate error of the local clock.
+CLOCK_RATE_MARGIN = 0.002
+MAX_ENTRY_FAILURE_COUNT = 4
+# If the actuator keeps failing, the tuner resumes after this many call timeouts.
+EXIT_TIMEOUT_CALLS = 4
+
+
+class HoldPhase(IntEnum):
+    SCHEDULED = auto()
+    DRAINING = auto()  # Waiting for the running trials to end.
+    ENTERING = auto()
+    HELD = auto()
+    EXITING = auto()
+    FINISHED = auto()
+
+
+@dataclass(slots=True)
+class TunerState:
+    running_trial_count: int = 0
+    trial_started_at: float = -math.inf
+    values: Values | None = None  # The tuner's latest parameters, if known.
+    values_changed_at: float = -math.inf
+    hold_values: Values | None = None  # Replaces neutral in later holds.
+    rest_until: float = -math.inf
+
+    def start_rest(self, context: Context) -> None:
+        configuration = context.configuration
+        rest_seconds = configuration.settings.min_rest_seconds * (1 + CLOCK_RATE_MARGIN)
+        self.rest_until = context.now + rest_seconds + configuration.trial_seconds / 2
+
+
+class LocalHold:
+    def __init__(
+        self,
+        context: Context,
+        actuator: Actuator,
+        sender: Sender,
+        outbox: Outbox,
+        tuner: TunerState,
+        round_id: int,
+        plan: Hold,
+        experiments: tuple[Experiment, ...],
+    ) -> None:
+        self._context = context
+        self._actuator = actuator
+        self._sender = sender
+        self._outbox = outbox
+        self._tuner = tuner
+        self.round_id = round_id
+        self.plan = plan
+        self._experiments = experiments
+        self.phase = HoldPhase.SCHEDULED
+        self.deadline = math.inf
+        self.marker: HoldMarker | None = None  # Set when the agent first writes.
+        self.samples: list[Sample] = []
+        self._verified_sample_count = 0
+        self._loop = context.configuration.loop
+        self._call: Call | None = None
+        self._restore: Move | None = None
+        self._held_at = math.inf
+        self._observation_start = math.inf  # Service time.
+        self._exit_started_at = math.inf
+
+    @property
+    def blocks_trials(self) -> bool:
+        return HoldPhase.SCHEDULED < self.phase < HoldPhase.FINISHED
+
+    def advance(self, is_incarnation_saved: bool) -> None:
+        """A lease is acquired only if `is_incarnation_saved`, so that a replacement can release it."""
+        if self.phase is HoldPhase.SCHEDULED:
+            self._advance_scheduled()
+        if self.blocks_trials and self.phase < HoldPhase.EXITING:
+            self._enforce_end()
+        if self.phase is HoldPhase.DRAINING:
+            self._advance_draining()
+        if self.phase is HoldPhase.ENTERING:
+            self._advance_entering()
+        if self.phase is HoldPhase.HELD and is_incarnation_saved:
+            self._sender.advance(self._held_at)
+        if self.phase is HoldPhase.EXITING:
+            self._advance_exiting()
+
+    def end_hold(self, reason: VoidReason | None) -> None:
+        """Refuse or end the hold. `reason` is None at the planned end."""
+        if self.phase >= HoldPhase.EXITING:
+            return
+        skip_reason = reason or VoidReason.NOT_STARTED
+        if self.phase is HoldPhase.HELD:
+            self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
+            self._outbox.add_observation(self._build_observation(reason))
+        else:
+            for experiment in self._experiments:
+                self._sender.skip_experiment(experiment, skip_reason)
+            time = min(self._context.service_time, self.plan.end)
+            self._outbox.add_observation(
+                Observation(self.plan.loop, self.round_id, time, time, [], [], {}, skip_reason)
+            )
+        self._exit_started_at = self._context.now
+        self.phase = HoldPhase.EXITING if self.phase >= HoldPhase.ENTERING else HoldPhase.FINISHED
+
+    def add_clock_error(self, seconds: float) -> None:
+        """Add `seconds` to the error of each time converted since the previous clock measurement."""
+        if seconds:
+            if not self._verified_sample_count:
+                self._observation_start += seconds
+            self.samples[self._verified_sample_count :] = [
+                sample._replace(time_error=sample.time_error + seconds)
+                for sample in self.samples[self._verified_sample_count :]
+                if seconds < self._context.configuration.trial_seconds
+            ]
+        self._verified_sample_count = len(self.samples)
+
+    def compute_deadline(self) -> float:
+        """Return the time by which a hold that starts now must have ended (P7)."""
+        return self._context.now + self._context.configuration.max_hold_seconds * (1 - CLOCK_RATE_MARGIN)
+
+    def _advance_scheduled(self) -> None:
+        context, configuration = self._context, self._context.configuration
+        start = self.plan.start - context.clock.offset
+        if self._tuner.rest_until > start + configuration.trial_seconds:
+            self.end_hold(VoidReason.LOCAL_LIMIT)
+            return
+        takeover_time = start - configuration.trial_seconds - configuration.transition_seconds
+        sync_time = takeover_time - 2 * configuration.trial_seconds
+        if context.clock.measured_at < sync_time - configuration.trial_seconds and context.is_due(sync_time):
+            context.needs_clock_sync = True
+        if not context.is_due(max(takeover_time, self._tuner.rest_until)):
+            return
+        if self._is_too_late():
+            self.end_hold(VoidReason.NOT_STARTED)
+            return
+        if context.has_veto:
+            self._call = self._call or context.start_call(CallKind.CAN_PARTICIPATE)
+            if context.is_call_pending(self._call):
+                return
+        self._loop = configuration.center_loop(self._tuner.hold_values)
+        if reason := self._find_refusal():
+            self.end_hold(reason)
+            return
+        self._call = None
+        self.deadline = self.compute_deadline()
+        self.phase = HoldPhase.DRAINING
+
+    def _is_too_late(self) -> bool:
+        """A hold that would miss half of its plan is not worth its cost."""
+        return self._context.is_due((self.plan.start + self.plan.end) / 2 - self._context.clock.offset)
+
+    def _find_refusal(self) -> VoidReason | None:
+        context = self._context
+        if self._call and not self._call.result:
+            return VoidReason.OWNER_VETO
+        if self._actuator.move is not None:
+            return VoidReason.ACTUATOR_ERROR
+        if problem := find_hold_problem(context, self._loop.get_neutral_values()):
+            context.warnings.append(f"refused the hold of round {self.round_id}: {problem}")
+            return VoidReason.LOCAL_LIMIT
+        return None
+
+    def _enforce_end(self) -> None:
+        context = self._context
+        error = min(context.clock.compute_error(context.now), context.configuration.trial_seconds / 4)
+        planned_end = self.plan.end - context.clock.offset
+        if context.is_due(self._get_latest_exit_time()):
+            self.end_hold(None if planned_end <= self._get_latest_exit_time() else VoidReason.LOCAL_LIMIT)
+        elif context.is_due(planned_end) and context.is_due(planned_end + error):
+            self.end_hold(None)
+        elif self.phase < HoldPhase.HELD and self._is_too_late():
+            self.end_hold(VoidReason.NOT_STARTED)
+        else:
+            # A last measurement verifies the times of the readings before they are submitted.
+            sync_time = planned_end - 2 * context.configuration.trial_seconds
+            is_outdated = context.clock.measured_at < sync_time - context.configuration.trial_seconds
+            if is_outdated and context.is_due(sync_time):
+                context.needs_clock_sync = True
+
+    def _get_latest_exit_time(self) -> float:
+        configuration = self._context.configuration
+        transition_count = 1 if self._actuator.push_token is None else 2
+        exit_seconds = configuration.trial_seconds / 2 + transition_count * configuration.transition_seconds
+        return self.deadline - exit_seconds
+
+    def _advance_draining(self) -> None:
+        context, tuner, actuator = self._context, self._tuner, self._actuator
+        if self._loop.parameters:
+            if tuner.running_trial_count:
+                return
+            if context.has_readback:
+                self._call = self._call or context.start_call(CallKind.READ_PARAMETERS)
+                if context.is_call_pending(self._call):
+                    return
+                if self._call.result is None or not self._loop.parameters.keys() <= self._call.result.keys():
+                    self.end_hold(VoidReason.ACTUATOR_ERROR)
+                    return
+                if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
+                    tuner.values = self._call.result
+            # Unless the tuner records its writes, one may have occurred at the end of its trial.
+            is_recorded = tuner.values_changed_at >= tuner.trial_started_at
+            actuator.changed_at = max(
+                actuator.changed_at, tuner.values_changed_at if is_recorded else context.now
+            )
+            neutral = self._loop.get_neutral_values()
+            restore_values = {n: tuner.values.get(n, v) for n, v in neutral.items()} if tuner.values else None
+            self.marker = HoldMarker(neutral, restore_values, self.deadline)
+            actuator.start_move(neutral)
+        self.phase = HoldPhase.ENTERING
+
+    def _advance_entering(self) -> None:
+        context, move = self._context, self._actuator.move
+        if move is None or move.finished_at is not None:
+            self.phase = HoldPhase.HELD
+            self._held_at = context.now
+            self._observation_start = context.service_time + context.clock.compute_error(context.now)
+            self._sender.schedule_experiments(self._loop, self._experiments)
+        elif move.failure_count + move.mismatch_count >= MAX_ENTRY_FAILURE_COUNT:
+            self.end_hold(VoidReason.ACTUATOR_ERROR)
+
+    def _advance_exiting(self) -> None:
+        context, actuator = self._context, self._actuator
+        configuration = context.configuration
+        timeout = EXIT_TIMEOUT_CALLS * context.call_timeout_seconds + 3 * configuration.transition_seconds
+        # A delayed write must not replace the tuner's parameters, if the cap leaves time to wait.
+        resolution_time = actuator.resolution_time
+        if resolution_time > self._get_latest_exit_time():
+            resolution_time = -math.inf
+        deadline = min(self.deadline, max(self._exit_started_at, resolution_time) + timeout)
+        # A process that resumes after its cap still needs time for the two writes.
+        deadline = max(deadline, self._exit_started_at + configuration.trial_seconds / 2)
+        if self.marker and actuator.move and not context.is_due(deadline):
+            if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
+                if context.is_due(deadline - configuration.ramp_seconds - configuration.trial_seconds / 2):
+                    actuator.move.ignores_dwell = True
+                return
+            if not context.is_due(resolution_time):
+                return
+            if self._restore is None and self.marker.restore_values is not None:
+                self._restore = actuator.start_move(self.marker.restore_values)
+                self._advance_exiting()
+                return
+            if not context.is_due(actuator.changed_at + configuration.loop.min_dwell_seconds):
+                return
+        if actuator.move and actuator.move.finished_at is None and self.marker:
+            # Recovery continues this move while the tuner runs.
+            actuator.start_move(self.marker.restore_values or self.marker.neutral_values, ignores_dwell=True)
+        else:
+            actuator.release_control()
+        self._tuner.start_rest(context)
+        self.phase = HoldPhase.FINISHED
+
+    def _build_observation(self, reason: VoidReason | None) -> Observation:
+        clock = self._context.clock
+        # Past its latest exit time, a watchdog may have restored a paused loop.
+        local_end = min(self._context.now, self._get_latest_exit_time())
+        end = min(self.plan.end, local_end + clock.offset - clock.compute_error(local_end))
+        if reason is None and end > self.plan.end - 1e-3:
+            end = self.plan.end
+        if reason is VoidReason.CLOCK_ERROR:
+            end = min(end, self.samples[-1].time if self.samples else self.plan.start)
+        samples = [sample for sample in self.samples if sample.time <= end]
+        return Observation(
+            loop=self.plan.loop,
+            round_id=self.round_id,
+            start=min(self._observation_start, end),
+            end=end,
+            times=[sample.time for sample in samples],
+            time_errors=[sample.time_error for sample in samples],
+            readings={
+                channel.id: [sample.values.get(channel.id, math.nan) for sample in samples]
+                for channel in self._loop.channels
+            },
+            abort_reason=reason,
+        )
+
+
+def find_hold_problem(context: Context, neutral: Values) -> str | None:
+    """Describe why the agent's local set-up allows no hold at `neutral`, if it does not."""
+    if neutral and not context.can_apply:
+        return f"the loop has the parameters {sorted(neutral)}, but apply is not set"
+    if context.configuration.ramp_seconds and not context.has_readback:
+        return "a parameter has max_slew_rate, which requires read_parameters"
+    return context.configuration.owner_limits.find_violation(neutral)

@@ -1,0 +1,100 @@
+"""The limits that an agent enforces: its owner's, the equipment's and the fleet's."""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+from msgspec.structs import replace
+
+from vantra.fleet.model import Loop, Settings
+
+Values = dict[str, float]
+
+SECONDS_PER_DAY = 86_400.0
+# A first-order lag reaches 95% of a step in three time constants.
+SETTLING_TIME_CONSTANTS = 3
+# A read-back confirms a write if it is within this fraction of the parameter's range.
+READBACK_TOLERANCE = 0.02
+
+
+@dataclass(frozen=True)
+class OwnerLimits:
+    """Limits that the loop's owner sets locally. No message from the service loosens them."""
+
+    ranges: Mapping[str, tuple[float, float]] | None = None
+    max_hold_seconds: float | None = None
+    max_apply_seconds: float | None = None
+
+    def __post_init__(self) -> None:
+        for name, bounds in (self.ranges or {}).items():
+            if not (isinstance(bounds, tuple | list) and len(bounds) == 2 and bounds[0] <= bounds[1]):
+                raise ValueError(f"limits[{name!r}] must be (minimum, maximum), got {bounds!r}")
+        if self.max_hold_seconds is not None and not self.max_hold_seconds > 0:
+            raise ValueError(f"max_hold_seconds must be positive, got {self.max_hold_seconds!r}")
+        if self.max_apply_seconds is not None and not 0 <= self.max_apply_seconds < math.inf:
+            raise ValueError(f"max_apply_seconds must be finite and >= 0, got {self.max_apply_seconds!r}")
+
+    def find_violation(self, values: Mapping[str, float]) -> str | None:
+        """Describe the first value that the agent must not apply, if there is one."""
+        if self.ranges is None:
+            return None
+        for name, value in values.items():
+            if name not in self.ranges:
+                return f"parameter {name!r} has no entry in limits"
+            if not self.ranges[name][0] <= value <= self.ranges[name][1]:
+                return f"{name}={value!r} is outside limits[{name!r}]={tuple(self.ranges[name])!r}"
+        return None
+
+    def clamp_values(self, values: Mapping[str, float]) -> Values:
+        """Return the nearest permitted values, without parameters that have no range."""
+        ranges = self.ranges
+        if ranges is None:
+            return dict(values)
+        return {n: min(max(v, ranges[n][0]), ranges[n][1]) for n, v in values.items() if n in ranges}
+
+
+class LoopConfiguration:
+    """A loop's fleet configuration combined with its owner's limits."""
+
+    def __init__(self, loop: Loop, settings: Settings, owner_limits: OwnerLimits) -> None:
+        self.loop = loop
+        self.settings = settings
+        self.owner_limits = owner_limits
+        self.trial_seconds = loop.get_trial_seconds(settings)
+        self.ramp_seconds = loop.compute_ramp_seconds()
+        self.transition_seconds = self.ramp_seconds + loop.min_dwell_seconds
+        self.max_hold_seconds = min(
+            loop.get_max_hold_seconds(settings), owner_limits.max_hold_seconds or math.inf
+        )
+        declared = (loop.max_apply_seconds, owner_limits.max_apply_seconds)
+        self.max_apply_seconds = max((s for s in declared if s is not None), default=math.inf)
+        self.settling_seconds = SETTLING_TIME_CONSTANTS * max(
+            (channel.lag_seconds for channel in loop.channels), default=0.0
+        )
+        self.guardrails = tuple(channel for channel in loop.channels if channel.has_guardrail)
+
+    def center_loop(self, hold_values: Mapping[str, float] | None) -> Loop:
+        """Return the loop with `hold_values`, clamped between the extremes, as its neutral."""
+        if not hold_values:
+            return self.loop
+        parameters = dict(self.loop.parameters)
+        for name, parameter in parameters.items():
+            value = sorted((parameter.low, hold_values.get(name, parameter.neutral), parameter.high))[1]
+            parameters[name] = replace(parameter, neutral=value)
+        return replace(self.loop, parameters=parameters)
+
+    def compute_ramp_step(self, position: Values, target: Values, seconds: float) -> Values:
+        """Return the values nearest to `target` that the slew limits allow in `seconds`."""
+        values = dict(target)
+        for name, parameter in self.loop.parameters.items():
+            if parameter.max_slew_rate and name in values and name in position:
+                step = parameter.max_slew_rate * seconds
+                values[name] = min(max(values[name], position[name] - step), position[name] + step)
+        return values
+
+    def is_at_target(self, position: Values, target: Values) -> bool:
+        return all(
+            abs(position.get(name, math.nan) - target[name]) <= READBACK_TOLERANCE * abs(p.high - p.low)
+            for name, p in self.loop.parameters.items()
+            if name in target
+        )

@@ -1,0 +1,401 @@
+"""The agent's top-level state machine. It performs no I/O; time is passed in.
+
+The runtime sets `context.now`, reports an event, calls `advance`, and then carries out the
+outputs in `context`. It calls `advance` again at `context.wakeup_time`.
+"""
+
+import math
+
+from msgspec.structs import replace
+
+from vantra.agent.actuator import Actuator
+from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.hold import HoldPhase, LocalHold, TunerState
+from vantra.agent.limits import LoopConfiguration, OwnerLimits
+from vantra.agent.marker import Marker
+from vantra.agent.marker_writer import MarkerWriter
+from vantra.agent.neighbors import NeighborPushes
+from vantra.agent.outbox import Outbox
+from vantra.agent.recovery import Recovery
+from vantra.agent.sampling import Sample, Sampler, find_violation
+from vantra.agent.sender import Sender
+from vantra.fleet.model import Loop, Settings
+from vantra.protocol import messages
+from vantra.protocol.records import VoidReason
+
+MAX_INCARNATION_COUNT = 64
+MAX_KNOWN_ROUND_COUNT = 64
+MAX_CLOCK_BACKOFF_EXPONENT = 6
+# A hold ends if a guardrail stays violated for this many trials beyond the settling time.
+MAX_VIOLATION_TRIALS = 4
+
+
+class AgentMachine:
+    def __init__(
+        self,
+        loop_id: str,
+        incarnation: str,
+        owner_limits: OwnerLimits,
+        callbacks: frozenset[CallKind],
+        speed: float = 1.0,
+    ) -> None:
+        placeholder = LoopConfiguration(Loop(loop_id, ()), Settings(), owner_limits)
+        self.context = context = Context(placeholder, callbacks, speed)
+        self.incarnation = incarnation
+        self.tuner = TunerState()
+        self.actuator = Actuator(context)
+        self.outbox = Outbox(context)
+        self.sender = Sender(context, self.actuator, self.outbox)
+        self.recovery = Recovery(context, self.actuator, self.tuner)
+        self.neighbors = NeighborPushes(context)
+        self.marker_writer = MarkerWriter(context)
+        self.holds: list[LocalHold] = []  # Only the first can be past SCHEDULED.
+        self.is_configured = False
+        self.is_connected = False
+        self.stop_ids: tuple[str, ...] = ()
+        self.blocks_trials = False
+        self.settled_at = -math.inf  # When the effect of the agent's last write has decayed.
+        self.has_changed = False  # An event other than a channel read occurred since `advance`.
+        self._sampler = Sampler(context)
+        self._incarnations: tuple[str, ...] = (incarnation,)
+        self._known_rounds: dict[int, None] = {}
+        self._epoch = 0
+        self._welcome_version = -1
+        self._control_time = math.inf
+        self._monitor_origin: float | None = None
+        self._veto_call: Call | None = None
+        self._violated_since = math.inf
+        self._clock_request_time = -math.inf
+        self._clock_request_count = 0
+        self._is_closing = False
+        self._must_confirm_stop = False
+        self._must_report_availability = False
+        self._proof_epoch = 0
+        self._must_prove_neutral = False
+
+    @property
+    def is_idle(self) -> bool:
+        """Whether the tuner controls the actuator."""
+        return not self.blocks_trials and self.actuator.move is None
+
+    @property
+    def is_flushed(self) -> bool:
+        """Whether the process can exit without losing a write, a marker or a deliverable message."""
+        return self.is_idle and self.marker_writer.is_current and not (self.is_connected and self.outbox)
+
+    def start(self, marker: Marker | None) -> None:
+        self.has_changed = True
+        if marker is None:
+            self.recovery.is_state_unknown = True
+            return
+        self._configure_loop(marker.loop, marker.settings)
+        self._incarnations = (*marker.incarnations, self.incarnation)[-MAX_INCARNATION_COUNT:]
+        self._epoch = marker.epoch
+        self.sender.pulse_times, self.sender.highest_token = marker.pulse_times, marker.highest_token
+        self.recovery.adopt_marker(marker)
+        if push := marker.push:
+            self.sender.release_lease(
+                messages.ReleaseLease(
+                    push.experiment_id, push.token, (), VoidReason.AGENT_RESTARTED, push.incarnation
+                )
+            )
+
+    def close(self) -> None:
+        self._is_closing = True
+        self.end_holds(VoidReason.AGENT_RESTARTED)
+
+    def build_hello(self) -> messages.Hello:
+        round_ids = {*(hold.round_id for hold in self.holds), *self.neighbors.list_unfinished_rounds()}
+        return messages.Hello(
+            self.context.configuration.loop.id, self.incarnation, round_ids=tuple(sorted(round_ids))
+        )
+
+    def handle_disconnect(self) -> None:
+        self.is_connected = False
+        self._welcome_version = -1
+
+    def end_holds(self, reason: VoidReason) -> None:
+        """End the current hold and refuse the scheduled ones."""
+        self.has_changed = True
+        for hold in self.holds:
+            hold.end_hold(reason)
+
+    def end_current_hold(self, reason: VoidReason) -> None:
+        self.has_changed = True
+        if self.holds and self.holds[0].blocks_trials:
+            self.holds[0].end_hold(reason)
+
+    def handle_message(self, message: messages.CoordinatorMessage) -> None:
+        self.has_changed = True
+        match message:
+            case messages.ClockReply():
+                self._handle_clock_reply(message)
+            case messages.LeaseGranted() | messages.LeaseDenied():
+                self.sender.handle_reply(message)
+            case messages.LeaseClosed():
+                self.outbox.acknowledge_message(message.experiment_id)
+            case messages.ObservationProcessed():
+                self.outbox.acknowledge_message(message.round_id)
+            case messages.Welcome():
+                self._handle_welcome(message)
+            case messages.StopState():
+                self.stop_ids, self._must_confirm_stop = message.stop_ids, True
+                if message.stop_ids:
+                    self.end_holds(VoidReason.EMERGENCY_STOP)
+            case _ if not self.is_connected:
+                pass  # The remaining messages depend on the epoch. The coordinator repeats them.
+            case messages.Assignment():
+                self._handle_assignment(message)
+            case messages.CancelRound():
+                self._cancel_round(message.round_id)
+            case messages.RevokeLease():
+                self._handle_revocation(message)
+            case messages.ProveNeutral():
+                if message.epoch != self._proof_epoch:
+                    self.end_current_hold(VoidReason.RESTORED)
+                self._proof_epoch, self._must_prove_neutral = message.epoch, True
+
+    def advance(self) -> None:
+        """Run every transition that is due. A trial with only a channel read skips most of them."""
+        context = self.context
+        if (sample := self._sampler.collect_sample()) is not None:
+            self._handle_sample(sample)
+        context.wakeup_time = math.inf
+        if self.has_changed or context.is_due(self._control_time):
+            self._advance_control()
+            self._control_time = context.wakeup_time
+            self.has_changed = False
+        self._sampler.start_due_read()
+
+    def _configure_loop(self, loop: Loop, settings: Settings) -> None:
+        context = self.context
+        context.configuration = LoopConfiguration(loop, settings, context.configuration.owner_limits)
+        if not self.is_configured:
+            self.is_configured = True
+            self.tuner.start_rest(context)
+
+    def _handle_welcome(self, welcome: messages.Welcome) -> None:
+        context = self.context
+        context.messages.append(messages.WelcomeReceived(welcome.version))
+        if welcome.version <= self._welcome_version:
+            return
+        self._welcome_version = welcome.version
+        if welcome.epoch != self._epoch:
+            self._epoch = welcome.epoch
+            self.end_holds(VoidReason.RESTORED)
+            self.outbox.clear()
+            self._known_rounds.clear()
+        previous = context.configuration
+        if (
+            replace(welcome.loop, owner=previous.loop.owner, kind=previous.loop.kind) != previous.loop
+            or welcome.settings.trial_seconds != previous.settings.trial_seconds
+        ):
+            self.end_holds(VoidReason.CANCELLED)
+            self._sampler.set_origin(None)
+        self._configure_loop(welcome.loop, welcome.settings)
+        if not self.is_connected:
+            self.is_connected = self._must_report_availability = context.needs_clock_sync = True
+            self._clock_request_time, self._clock_request_count = -math.inf, 0
+            self.outbox.reset_backoff()
+
+    def _handle_clock_reply(self, reply: messages.ClockReply) -> None:
+        context = self.context
+        discrepancy = context.clock.add_reply(reply, context.now)
+        if context.clock.measured_at != context.now:
+            return
+        trial_seconds = context.configuration.settings.trial_seconds
+        context.needs_clock_sync = (
+            bool(self.holds) and context.clock.compute_error(context.now) > trial_seconds / 4
+        )
+        if not context.needs_clock_sync:
+            self._clock_request_time, self._clock_request_count = -math.inf, 0
+        if self.sender.push:
+            self.sender.push.add_clock_error(discrepancy)
+        if self.holds:
+            self.holds[0].add_clock_error(discrepancy)
+        if discrepancy > trial_seconds / 2:
+            self.end_current_hold(VoidReason.CLOCK_ERROR)
+
+    def _register_round(self, round_id: int) -> bool:
+        """Return whether the round is new."""
+        if round_id in self._known_rounds:
+            return False
+        self._known_rounds[round_id] = None
+        if len(self._known_rounds) > MAX_KNOWN_ROUND_COUNT:
+            del self._known_rounds[next(iter(self._known_rounds))]
+        return True
+
+    def _handle_assignment(self, assignment: messages.Assignment) -> None:
+        context, round_id = self.context, assignment.round_id
+        context.messages.append(messages.RoundReceived(round_id))
+        if not self._register_round(round_id):
+            return
+        self.neighbors.add_round(round_id, assignment.neighbor_pushes)
+        if context.clock.compute_error(context.now) > context.configuration.settings.trial_seconds / 10:
+            context.needs_clock_sync = True
+        if assignment.hold is None:
+            return
+        hold = LocalHold(
+            context,
+            self.actuator,
+            self.sender,
+            self.outbox,
+            self.tuner,
+            round_id,
+            assignment.hold,
+            assignment.experiments,
+        )
+        self.holds.append(hold)
+        self.holds.sort(key=lambda hold: (hold.phase is HoldPhase.SCHEDULED, hold.plan.start))
+        if self.stop_ids or self._is_closing:
+            hold.end_hold(VoidReason.EMERGENCY_STOP if self.stop_ids else VoidReason.AGENT_RESTARTED)
+
+    def _cancel_round(self, round_id: int) -> None:
+        self.context.messages.append(messages.RoundReceived(round_id, is_cancelled=True))
+        self._register_round(round_id)
+        self.neighbors.cancel_round(round_id)
+        for hold in self.holds:
+            if hold.round_id == round_id:
+                hold.end_hold(VoidReason.CANCELLED)
+
+    def _handle_revocation(self, revocation: messages.RevokeLease) -> None:
+        holder = revocation.incarnation
+        if holder not in self._incarnations:
+            # The holder never had this agent's lock, so only a fence stops it from writing again.
+            if not self.context.configuration.loop.fenced_actuator:
+                self.context.warnings.append(
+                    f"cannot prove that incarnation {holder!r}, which holds token {revocation.token}, has "
+                    "stopped; an operator must release the quarantine"
+                )
+                return
+            self.actuator.revoke_token(revocation.token)
+            if self.actuator.move and self.actuator.move.token is None and not self.sender.push:
+                self.actuator.move.finished_at = None
+        other_holder = None if holder == self.incarnation else holder
+        self.sender.release_lease(
+            messages.ReleaseLease(
+                revocation.experiment_id, revocation.token, (), revocation.reason, other_holder
+            )
+        )
+
+    def _handle_sample(self, sample: Sample) -> None:
+        context = self.context
+        if self.holds and self.holds[0].phase is HoldPhase.HELD:
+            self.holds[0].samples.append(sample)
+            if context.has_veto and self._veto_call is None:
+                self._veto_call = context.start_call(CallKind.CAN_PARTICIPATE)
+                self.has_changed = True
+        if context.configuration.guardrails:
+            self._check_guardrails(sample)
+
+    def _check_guardrails(self, sample: Sample) -> None:
+        context, configuration = self.context, self.context.configuration
+        violation = find_violation(configuration.guardrails, sample)
+        self.sender.handle_guardrail_result(violation)
+        self.has_changed |= violation is not None
+        if self._monitor_origin is not None:
+            context.messages.append(violation or messages.GuardrailHeartbeat())
+        if violation is None:
+            self._violated_since = math.inf
+        elif not math.isnan(violation.value):
+            self._violated_since = min(self._violated_since, context.now)
+            limit = configuration.settling_seconds + MAX_VIOLATION_TRIALS * configuration.trial_seconds
+            if context.now - self._violated_since > limit:
+                self.end_current_hold(VoidReason.GUARDRAIL_PREEXISTING)
+
+    def _advance_control(self) -> None:
+        context, actuator, writer = self.context, self.actuator, self.marker_writer
+        actuator.collect_results()
+        writer.collect_result()
+        if self._veto_call and not context.is_call_pending(self._veto_call):
+            if not self._veto_call.result:
+                self.end_current_hold(VoidReason.OWNER_VETO)
+            self._veto_call = None
+        had_control = actuator.move is not None
+        hold = self._advance_holds()
+        if self.is_configured and not (hold and hold.marker):
+            was_recovering = self.recovery.is_active
+            self.recovery.advance()
+            self._must_report_availability |= was_recovering and not self.recovery.is_active
+        elif hold and hold.phase is HoldPhase.HELD:
+            self.recovery.is_state_unknown = False
+        if had_control:
+            self.settled_at = context.now + context.configuration.settling_seconds
+        self.blocks_trials = hold is not None or self.recovery.blocks_trials
+        self.sender.send_proven_releases()
+        self._update_sampler(hold)
+        if self.is_configured and not self.recovery.is_state_unknown:
+            writer.save_marker(self._build_marker(hold))
+        # A failing disk stops new pushes, but never a ramp back to neutral.
+        is_returning = actuator.move is not None and actuator.move.token is None
+        actuator.start_next_call(writer.is_current or (writer.is_failing and is_returning))
+        actuator.collect_results()
+        self._send_reports()
+
+    def _advance_holds(self) -> LocalHold | None:
+        """Return the hold that blocks trials, if there is one."""
+        while self.holds and self.context.clock.is_known:
+            hold = self.holds[0]
+            hold.advance(is_incarnation_saved=self.marker_writer.saved_marker is not None)
+            if hold.phase is not HoldPhase.FINISHED:
+                return hold if hold.blocks_trials else None
+            del self.holds[0]
+            self._violated_since = math.inf
+            configuration = self.context.configuration
+            planned_end = hold.plan.end + configuration.transition_seconds + configuration.trial_seconds / 2
+            self._must_report_availability |= not hold.samples or self.context.service_time > planned_end
+        return None
+
+    def _update_sampler(self, hold: LocalHold | None) -> None:
+        context = self.context
+        can_monitor = context.configuration.guardrails and context.clock.is_known
+        window_start = self.neighbors.find_active_start() if can_monitor else None
+        if window_start is None or self._monitor_origin is None:
+            self._monitor_origin = window_start
+        is_held = hold is not None and hold.phase is HoldPhase.HELD
+        self._sampler.set_origin(hold.plan.start if hold and is_held else self._monitor_origin)
+
+    def _build_marker(self, hold: LocalHold | None) -> Marker:
+        configuration = self.context.configuration
+        return Marker(
+            loop=configuration.loop,
+            settings=configuration.settings,
+            incarnations=self._incarnations,
+            hold=hold.marker if hold else self.recovery.hold_marker,
+            push=self.sender.build_push_marker(self.incarnation),
+            pulse_times=self.sender.list_reserved_pulse_times(),
+            highest_token=self.sender.highest_token,
+            epoch=self._epoch,
+        )
+
+    def _send_reports(self) -> None:
+        context = self.context
+        if self._must_confirm_stop or self._must_prove_neutral:
+            is_neutral = self.actuator.has_neutral_proof and not self.recovery.is_state_unknown
+            if self._must_confirm_stop and (not self.stop_ids or (is_neutral and self.is_idle)):
+                self._must_confirm_stop = False
+                context.messages.append(messages.StopConfirmed(self.stop_ids))
+            if self._must_prove_neutral and is_neutral:
+                self._must_prove_neutral = False
+                context.messages.append(messages.NeutralProven(self._proof_epoch, self.sender.highest_token))
+        if not self.is_connected:
+            return
+        if self._must_report_availability and not self.recovery.blocks_trials:
+            self._must_report_availability = False
+            context.messages.append(messages.Availability(max(0.0, self.tuner.rest_until - context.now)))
+        self._request_clock()
+        self.outbox.send_due_messages()
+
+    def _request_clock(self) -> None:
+        """Measure the offset on demand, and whenever drift adds a tenth of a trial to the error."""
+        context, clock = self.context, self.context.clock
+        if not context.needs_clock_sync and (self.blocks_trials or self._monitor_origin is not None):
+            drift_seconds = context.configuration.settings.trial_seconds / 10 / clock.rate_error
+            context.needs_clock_sync = context.is_due(clock.measured_at + drift_seconds)
+        if context.needs_clock_sync and context.is_due(self._clock_request_time):
+            # First in the queue, so that the other messages add nothing to the round trip.
+            context.messages.insert(0, messages.ClockRequest(context.now))
+            backoff_seconds = 1 << min(self._clock_request_count, MAX_CLOCK_BACKOFF_EXPONENT)
+            self._clock_request_count += 1
+            self._clock_request_time = context.now + backoff_seconds * context.speed
+            context.is_due(self._clock_request_time)

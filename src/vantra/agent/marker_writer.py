@@ -1,0 +1,36 @@
+"""Keeps the saved marker equal to the agent's state, with one save in progress at a time."""
+
+import math
+
+from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.marker import Marker
+
+
+class MarkerWriter:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self.saved_marker: Marker | None = None
+        self.is_current = True
+        self.is_failing = False  # The last save raised, or the current one has timed out.
+        self._call: Call | None = None
+        self._retry_time = -math.inf
+
+    def collect_result(self) -> None:
+        context, call = self._context, self._call
+        if call is None:
+            return
+        if call.finished_at is None:
+            self.is_failing |= context.is_due(call.started_at + context.call_timeout_seconds / 2)
+            return
+        self._call = None
+        self.is_failing = call.error is not None
+        if self.is_failing:
+            self._retry_time = context.now + context.call_timeout_seconds
+        else:
+            self.saved_marker = call.arguments[0]
+
+    def save_marker(self, marker: Marker) -> None:
+        self.is_current = self._call is None and not self.is_failing and marker == self.saved_marker
+        if not self.is_current and self._call is None and self._context.is_due(self._retry_time):
+            self._call = self._context.start_call(CallKind.SAVE_MARKER, marker)
+            self.collect_result()

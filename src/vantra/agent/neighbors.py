@@ -1,0 +1,65 @@
+"""The intervals in which other senders push on the loop's resources."""
+
+import bisect
+import math
+
+from vantra.agent.context import Context
+from vantra.agent.limits import SECONDS_PER_DAY
+
+Window = tuple[float, float]
+
+
+class NeighborPushes:
+    """Windows are in service time. They are kept for a day, for trials that are still running."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._by_round: dict[int, tuple[Window, ...]] = {}
+        # Disjoint and sorted. Replaced, never mutated, because the tuner's thread reads it.
+        self._windows: list[Window] = []
+
+    def list_unfinished_rounds(self) -> list[int]:
+        now = self._context.service_time
+        return [round_id for round_id, windows in self._by_round.items() if windows[-1][1] > now]
+
+    def add_round(self, round_id: int, windows: tuple[Window, ...]) -> None:
+        self._by_round[round_id] = windows
+        oldest_end = (
+            self._context.service_time - SECONDS_PER_DAY if self._context.clock.is_known else -math.inf
+        )
+        self._by_round = {key: w for key, w in self._by_round.items() if w and w[-1][1] > oldest_end}
+        merged: list[Window] = []
+        for round_windows in sorted(self._by_round.values()):
+            if not merged or round_windows[0][0] > merged[-1][1]:
+                merged.extend(round_windows)
+                continue
+            windows_to_merge, merged = sorted([*merged, *round_windows]), []
+            for start, end in windows_to_merge:
+                if merged and start <= merged[-1][1]:
+                    merged[-1] = (merged[-1][0], max(merged[-1][1], end))
+                else:
+                    merged.append((start, end))
+        self._windows = merged
+
+    def cancel_round(self, round_id: int) -> None:
+        """Drop what remains of the round after its senders have had one trial to stop."""
+        limit = self._context.service_time + self._context.configuration.settings.trial_seconds
+        windows = self._by_round.get(round_id, ())
+        self.add_round(round_id, tuple((start, min(end, limit)) for start, end in windows if start < limit))
+
+    def find_window(self, service_time: float) -> Window | None:
+        """Return the first window, extended by its settling time, that ends after `service_time`."""
+        configuration, windows = self._context.configuration, self._windows
+        tail = configuration.settling_seconds + configuration.trial_seconds
+        index = bisect.bisect_right(windows, service_time - tail, key=lambda window: window[1])
+        return (windows[index][0], windows[index][1] + tail) if index < len(windows) else None
+
+    def find_active_start(self) -> float | None:
+        """Return the start of the current extended window, and request a wake-up for the next change."""
+        context = self._context
+        window = self.find_window(context.service_time)
+        while window and context.is_due(window[0] - context.clock.offset):
+            if not context.is_due(window[1] - context.clock.offset):
+                return window[0]
+            window = self.find_window(window[1] + 1e-3)
+        return None

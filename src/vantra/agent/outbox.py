@@ -1,0 +1,69 @@
+"""Messages that the agent repeats until a coordinator acknowledges them."""
+
+import math
+from dataclasses import dataclass
+
+from vantra.agent.context import Context
+from vantra.protocol.messages import ReleaseLease, SubmitObservation
+from vantra.protocol.records import Observation
+
+# Event-loop seconds before the first repetition. The interval doubles up to the maximum.
+RELEASE_RETRY_SECONDS = 1.5
+OBSERVATION_RETRY_SECONDS = 20.0
+MAX_RETRY_SECONDS = 120.0
+# An observation can be measured again, and the service requests a release that it still needs.
+MAX_ATTEMPT_COUNT = 30
+
+
+@dataclass(slots=True)
+class _Entry:
+    message: ReleaseLease | SubmitObservation
+    retry_seconds: float
+    attempt_count: int = 0
+    next_time: float = -math.inf
+
+
+class Outbox:
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._entries: dict[str | int, _Entry] = {}  # By experiment id or round id.
+
+    def __len__(self) -> int:
+        return len(self._entries)
+
+    def add_release(self, release: ReleaseLease) -> None:
+        """Queue `release`. A queued release with the same token is sent again instead."""
+        entry = self._entries.get(release.experiment_id)
+        if entry and isinstance(entry.message, ReleaseLease) and entry.message.token == release.token:
+            entry.next_time = -math.inf
+        elif entry is None or release.token is not None:
+            self._entries[release.experiment_id] = _Entry(release, RELEASE_RETRY_SECONDS)
+
+    def add_observation(self, observation: Observation) -> None:
+        self._entries[observation.round_id] = _Entry(
+            SubmitObservation(observation), OBSERVATION_RETRY_SECONDS
+        )
+
+    def acknowledge_message(self, key: str | int) -> None:
+        self._entries.pop(key, None)
+
+    def clear(self) -> None:
+        self._entries.clear()
+
+    def reset_backoff(self) -> None:
+        for entry in self._entries.values():
+            entry.attempt_count, entry.next_time = 0, -math.inf
+
+    def send_due_messages(self) -> None:
+        context = self._context
+        for key, entry in list(self._entries.items()):
+            if not context.is_due(entry.next_time):
+                continue
+            if entry.attempt_count == MAX_ATTEMPT_COUNT:
+                del self._entries[key]
+                continue
+            context.messages.append(entry.message)
+            seconds = min(entry.retry_seconds * (1 << entry.attempt_count), MAX_RETRY_SECONDS)
+            entry.attempt_count += 1
+            entry.next_time = context.now + seconds * context.speed
+            context.is_due(entry.next_time)

@@ -1,0 +1,181 @@
+"""One experiment at its sender: acquire the lease, apply the pulses, renew the lease.
+
+Invariants:
+- A pulse starts only under a lease that is valid until after the write, allowing for clock error.
+- Once `release` is set, the experiment never pushes again. The caller returns the actuator to
+  neutral, and sends `release` only with proof of neutral.
+"""
+
+import math
+
+from vantra.agent.actuator import Actuator, Move
+from vantra.agent.context import Context
+from vantra.agent.limits import Values
+from vantra.protocol.messages import AcquireLease, LeaseDenied, LeaseGranted, ReleaseLease, RenewLease
+from vantra.protocol.records import AppliedPulse, VoidReason
+from vantra.protocol.rounds import Experiment
+
+# In fleet-wide trials. The previous sender may end only one trial before the first pulse.
+ACQUIRE_LEAD_TRIALS = 0.7
+DENIED_RETRY_TRIALS = 0.15
+UNANSWERED_RETRY_TRIALS = 0.25
+MAX_EDGE_DELAY_TRIALS = 0.5
+RENEWALS_PER_LEASE = 2.5
+MIN_RETRY_SECONDS = 0.25  # Event-loop seconds.
+
+
+class Push:
+    def __init__(
+        self,
+        context: Context,
+        actuator: Actuator,
+        experiment: Experiment,
+        neutral: Values,
+        targets: list[Values],
+    ) -> None:
+        """`targets` holds the values of each pulse of `experiment`."""
+        self._context = context
+        self._actuator = actuator
+        self.experiment = experiment
+        self._neutral = neutral
+        self._targets = targets
+        self._trial_seconds = context.configuration.settings.trial_seconds
+        self._tolerance = MAX_EDGE_DELAY_TRIALS * self._trial_seconds
+        self.token: int | None = None
+        self.release: ReleaseLease | None = None
+        self.started_pulse_count = 0
+        self._expires_at = -math.inf  # Service time.
+        self._next_request_time = -math.inf
+        self._was_denied = False
+        self._rise: Move | None = None
+        self._fall: Move | None = None
+        self._applied_pulses: list[AppliedPulse] = []
+        self._extra_error = 0.0
+        context.needs_clock_sync = True
+
+    def abort(self, reason: VoidReason) -> None:
+        if self.release is None:
+            self.release = ReleaseLease(self.experiment.id, self.token, void_reason=reason)
+            if self.token is not None and self.started_pulse_count:
+                self._actuator.revoke_token(self.token)
+
+    def add_clock_error(self, seconds: float) -> None:
+        if self.started_pulse_count:
+            self._extra_error = max(self._extra_error, seconds)
+
+    def handle_grant(self, grant: LeaseGranted) -> None:
+        if self.token is None:
+            self.token = grant.token
+            self._set_pulse_deadline()
+        if grant.token == self.token and grant.expires_at > self._expires_at:
+            context = self._context
+            lease_seconds = context.configuration.settings.lease_seconds
+            self._expires_at = grant.expires_at
+            renewal_time = grant.expires_at - lease_seconds + lease_seconds / RENEWALS_PER_LEASE
+            release_time = self.experiment.end + context.configuration.ramp_seconds
+            needs_renewal = grant.expires_at < release_time + max(lease_seconds / 4, self._trial_seconds)
+            self._next_request_time = renewal_time - context.clock.offset if needs_renewal else math.inf
+
+    def handle_denial(self, denial: LeaseDenied) -> None:
+        if not denial.is_retryable:
+            self.abort(VoidReason.LEASE_DENIED if self.token is None else VoidReason.LEASE_EXPIRED)
+        elif self.token is None:
+            self._was_denied = True
+            retry_time = self._context.now + DENIED_RETRY_TRIALS * self._trial_seconds
+            self._next_request_time = min(self._next_request_time, retry_time)
+
+    def advance(self) -> None:
+        if self.release is not None:
+            return
+        context = self._context
+        if self.token is None:
+            if context.is_due(self.experiment.start - context.clock.offset + self._tolerance):
+                self.abort(VoidReason.LEASE_DENIED if self._was_denied else VoidReason.LATE_GRANT)
+            elif context.is_due(self._next_request_time):
+                self._send_request(AcquireLease(self.experiment.id))
+            return
+        error = context.clock.compute_error(context.now)
+        if error > self._tolerance:
+            self.abort(VoidReason.CLOCK_ERROR)
+        elif context.is_due(self._expires_at - context.clock.offset - self._tolerance):
+            self.abort(VoidReason.LEASE_EXPIRED)
+        else:
+            self._advance_pulse()
+        if self.release is None and context.is_due(self._next_request_time):
+            self._send_request(RenewLease(self.experiment.id, self.token))
+
+    def _send_request(self, request: AcquireLease | RenewLease) -> None:
+        context = self._context
+        context.messages.append(request)
+        interval = max(UNANSWERED_RETRY_TRIALS * self._trial_seconds, MIN_RETRY_SECONDS * context.speed)
+        self._next_request_time = context.now + interval
+        context.is_due(self._next_request_time)
+
+    def _set_pulse_deadline(self) -> None:
+        """Set the time at which a fence or a watchdog ends the next pulse; the agent voids earlier."""
+        context = self._context
+        end = self.experiment.pulses[len(self._applied_pulses)].end - context.clock.offset
+        self._actuator.push_deadline = end + context.configuration.ramp_seconds + 2 * self._tolerance
+
+    def _advance_pulse(self) -> None:
+        context, index = self._context, len(self._applied_pulses)
+        pulse = self.experiment.pulses[index]
+        start, end = pulse.start - context.clock.offset, pulse.end - context.clock.offset
+        is_last = index == len(self._targets) - 1
+        if self._rise is None:
+            if not self._can_start_edge(start):
+                return
+            self._rise = self._actuator.start_move(self._targets[index], self.token)
+            self.started_pulse_count += 1
+        if self._fall is None:
+            if not self._is_edge_finished(self._rise, start) or not self._can_start_edge(end):
+                return
+            if is_last and self.token is not None:
+                self._actuator.revoke_token(self.token)
+            self._fall = self._actuator.start_move(self._neutral)
+        if not self._is_edge_finished(self._fall, end):
+            return
+        self._applied_pulses.append(
+            AppliedPulse(*self._bound_edge(self._rise), *self._bound_edge(self._fall))
+        )
+        self._rise = self._fall = None
+        if is_last:
+            self._complete_experiment()
+        else:
+            self._set_pulse_deadline()
+            self._advance_pulse()
+
+    def _can_start_edge(self, planned_time: float) -> bool:
+        if self._context.now > planned_time + self._tolerance:
+            self.abort(VoidReason.LATE_PUSH)
+        elif self._actuator.resolution_time > -math.inf:
+            self.abort(VoidReason.ACTUATOR_ERROR)
+        return self.release is None and self._context.is_due(planned_time)
+
+    def _is_edge_finished(self, move: Move, planned_time: float) -> bool:
+        deadline = planned_time + self._context.configuration.ramp_seconds + self._tolerance
+        if move.failure_count:
+            self.abort(VoidReason.ACTUATOR_ERROR)
+        elif move.finished_at is not None and move.finished_at <= deadline:
+            return True
+        elif self._context.is_due(deadline):
+            self.abort(VoidReason.ACTUATOR_ERROR if move.mismatch_count else VoidReason.LATE_PUSH)
+        return False
+
+    def _bound_edge(self, move: Move) -> tuple[float, float]:
+        assert move.started_at is not None and move.finished_at is not None
+        clock = self._context.clock
+        return (
+            move.started_at + clock.offset - clock.compute_error(move.started_at),
+            move.finished_at + clock.offset + clock.compute_error(move.finished_at),
+        )
+
+    def _complete_experiment(self) -> None:
+        error = self._extra_error
+        pulses = tuple(
+            AppliedPulse(
+                p.rise_earliest - error, p.rise_latest + error, p.fall_earliest - error, p.fall_latest + error
+            )
+            for p in self._applied_pulses
+        )
+        self.release = ReleaseLease(self.experiment.id, self.token, pulses)

@@ -1,0 +1,82 @@
+"""Writes outside a hold: at start-up, and while a push may be in force after a hold has ended."""
+
+import math
+
+from vantra.agent.actuator import Actuator
+from vantra.agent.context import Context
+from vantra.agent.hold import TunerState
+from vantra.agent.limits import Values
+from vantra.agent.marker import HoldMarker, Marker
+
+
+class Recovery:
+    def __init__(self, context: Context, actuator: Actuator, tuner: TunerState) -> None:
+        self._context = context
+        self._actuator = actuator
+        self._tuner = tuner
+        self.blocks_trials = False
+        # No marker proves that an earlier incarnation left no push in force.
+        self.is_state_unknown = False
+        self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
+        self._targets: list[Values] = []
+        self._started_at = math.inf
+
+    @property
+    def is_active(self) -> bool:
+        return self._started_at < math.inf
+
+    def adopt_marker(self, marker: Marker) -> None:
+        """Plan the writes that end the hold and the push of the incarnation that saved `marker`."""
+        self.hold_marker = hold = marker.hold
+        restore_values = hold.restore_values if hold else None
+        self._tuner.values = self._tuner.values or restore_values
+        if marker.push:
+            self._actuator.adopt_push(marker.push.token, marker.push.is_write_pending)
+            # With a dwell time, a stop at neutral would prolong the hold.
+            if not (restore_values and marker.loop.min_dwell_seconds):
+                self._targets.append(hold.neutral_values if hold else marker.loop.get_neutral_values())
+        if restore_values:
+            self._actuator.changed_at = self._context.now
+            self._targets.append(restore_values)
+
+    def advance(self) -> None:
+        """Call only while no hold controls the actuator."""
+        context, actuator, tuner = self._context, self._actuator, self._tuner
+        configuration = context.configuration
+        parameters = configuration.loop.parameters
+        if self.is_state_unknown and parameters.keys() <= (tuner.values or {}).keys():
+            self.is_state_unknown = False  # The tuner has overwritten every parameter.
+        if actuator.move and actuator.move.finished_at is not None:
+            self.is_state_unknown = False
+            actuator.release_control()
+        has_push = actuator.push_token is not None or actuator.revoked_token is not None
+        if max(tuner.trial_started_at, tuner.values_changed_at) > self._started_at:
+            # The tuner has resumed, so its pre-hold parameters are outdated.
+            self._targets.clear()
+            if actuator.move and not has_push and not self.is_state_unknown:
+                actuator.release_control()
+            elif actuator.move:
+                actuator.move.target = configuration.owner_limits.clamp_values(self._get_safe_values())
+        if actuator.move is None and context.can_apply:
+            if self._targets:
+                actuator.start_move(self._targets.pop(0))
+            elif has_push:
+                actuator.start_move(self._get_safe_values(), ignores_dwell=True)
+            elif self.is_state_unknown and not tuner.running_trial_count:
+                actuator.start_move(self._get_safe_values())
+        if actuator.move:
+            self._started_at = min(self._started_at, context.now)
+            timeout = context.call_timeout_seconds + 2 * configuration.transition_seconds
+            if context.is_due(self._started_at + timeout):
+                self.blocks_trials = False
+            elif self.hold_marker or self.is_state_unknown:
+                self.blocks_trials = True
+        elif self.is_active:
+            if self.hold_marker or not parameters.keys() <= (tuner.values or {}).keys():
+                tuner.start_rest(context)  # The loop was at neutral until now.
+            self._started_at, self.blocks_trials, self.hold_marker = math.inf, False, None
+
+    def _get_safe_values(self) -> Values:
+        """Return the tuner's parameters where they are known, else neutral."""
+        neutral = self._context.configuration.loop.get_neutral_values()
+        return {name: (self._tuner.values or neutral).get(name, value) for name, value in neutral.items()}

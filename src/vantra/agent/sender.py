@@ -1,0 +1,186 @@
+"""Runs a hold's experiments in order, and releases each lease once neutral is proven."""
+
+import math
+from collections import deque
+
+from vantra.agent.actuator import Actuator
+from vantra.agent.context import Context
+from vantra.agent.limits import SECONDS_PER_DAY, Values
+from vantra.agent.marker import PushMarker
+from vantra.agent.outbox import Outbox
+from vantra.agent.push import ACQUIRE_LEAD_TRIALS, MAX_EDGE_DELAY_TRIALS, Push
+from vantra.fleet.model import Loop
+from vantra.protocol.messages import GuardrailViolation, LeaseDenied, LeaseGranted, ReleaseLease
+from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import Experiment
+
+# For these reasons, the return to neutral does not wait for `min_dwell_seconds`.
+URGENT_REASONS = frozenset(
+    {VoidReason.GUARDRAIL, VoidReason.GUARDRAIL_STALE, VoidReason.EMERGENCY_STOP, VoidReason.OWNER_VETO}
+)
+
+
+class Sender:
+    def __init__(self, context: Context, actuator: Actuator, outbox: Outbox) -> None:
+        self._context = context
+        self._actuator = actuator
+        self._outbox = outbox
+        self._loop = context.configuration.loop
+        self._experiments: deque[Experiment] = deque()
+        self.push: Push | None = None
+        self.pulse_times: tuple[float, ...] = ()  # Service times, for `max_pushes_per_day`.
+        self.highest_token = 0
+        self._violation: GuardrailViolation | None = None
+        self._unproven_releases: dict[str, ReleaseLease] = {}
+
+    def schedule_experiments(self, loop: Loop, experiments: tuple[Experiment, ...]) -> None:
+        """`loop` has the hold's parameters as its neutral."""
+        self._loop = loop
+        self._experiments = deque(sorted(experiments, key=lambda experiment: experiment.start))
+        self._violation = None
+
+    def skip_experiment(self, experiment: Experiment, reason: VoidReason) -> None:
+        if experiment.id not in self._unproven_releases:
+            self._outbox.add_release(ReleaseLease(experiment.id, None, void_reason=reason))
+
+    def abort_experiments(self, reason: VoidReason) -> None:
+        while self._experiments:
+            self.skip_experiment(self._experiments.popleft(), reason)
+        self._abort_push(reason)
+
+    def release_lease(self, release: ReleaseLease) -> None:
+        """End the experiment that `release` voids, and send `release` once neutral is proven."""
+        experiment_id = release.experiment_id
+        self._experiments = deque(e for e in self._experiments if e.id != experiment_id)
+        if experiment_id in ((self.push.experiment.id,) if self.push else self._unproven_releases):
+            self._abort_push(release.void_reason or VoidReason.CANCELLED)
+        self._unproven_releases.setdefault(experiment_id, release)
+
+    def handle_reply(self, reply: LeaseGranted | LeaseDenied) -> None:
+        push = self.push
+        if isinstance(reply, LeaseGranted):
+            self.highest_token = max(self.highest_token, reply.token)
+        if push is None or push.experiment.id != reply.experiment_id:
+            return
+        if isinstance(reply, LeaseDenied):
+            push.handle_denial(reply)
+            return
+        if push.token is None and self._unproven_releases:
+            # The locks were free although this agent sent no proof, so an operator released them.
+            self._actuator.forget_unbounded_writes()
+        push.handle_grant(reply)
+
+    def handle_guardrail_result(self, violation: GuardrailViolation | None) -> None:
+        self._violation = violation
+        if violation:
+            self._abort_push(self._classify_violation(violation))
+
+    def advance(self, held_at: float) -> None:
+        """`held_at` is when the loop was confirmed at neutral."""
+        context = self._context
+        lead_seconds = ACQUIRE_LEAD_TRIALS * context.configuration.settings.trial_seconds
+        while True:
+            if self.push:
+                self.push.advance()
+                if self.push.release is None:
+                    return
+                self._finish_push(self.push)
+            if not self._experiments:
+                return
+            if not context.is_due(self._experiments[0].start - context.clock.offset - lead_seconds):
+                return
+            experiment = self._experiments.popleft()
+            targets = self._compute_targets(experiment)
+            if reason := self._find_refusal(experiment, targets, held_at):
+                self.skip_experiment(experiment, reason)
+            else:
+                self.push = Push(
+                    context, self._actuator, experiment, self._loop.get_neutral_values(), targets
+                )
+
+    def send_proven_releases(self) -> None:
+        if self._unproven_releases and self._actuator.has_neutral_proof:
+            for release in self._unproven_releases.values():
+                self._outbox.add_release(release)
+            self._unproven_releases.clear()
+
+    def list_reserved_pulse_times(self) -> tuple[float, ...]:
+        """Return `pulse_times` with all pulses of the current push, which a crash must not forget."""
+        if self.push is None or self._loop.max_pushes_per_day is None:
+            return self.pulse_times
+        return self.pulse_times + tuple(pulse.start for pulse in self.push.experiment.pulses)
+
+    def build_push_marker(self, incarnation: str) -> PushMarker | None:
+        if self.push and self.push.token is not None:
+            release = ReleaseLease(self.push.experiment.id, self.push.token)
+        elif self._unproven_releases:
+            release = max(self._unproven_releases.values(), key=lambda release: release.token or 0)
+        else:
+            return None
+        configuration = self._context.configuration
+        # Where a replacement can resolve a pending write by itself, the flag stays set, so that no
+        # edge waits for a disk write.
+        is_resolvable = configuration.loop.fenced_actuator or configuration.max_apply_seconds < math.inf
+        return PushMarker(
+            release.experiment_id,
+            release.token or 0,
+            release.incarnation or incarnation,
+            self._actuator.push_deadline,
+            is_resolvable or self._actuator.is_push_write_pending,
+        )
+
+    def _compute_targets(self, experiment: Experiment) -> list[Values] | None:
+        """Return each pulse's values, or None if `experiment` does not fit the loop's configuration."""
+        loop, pulses = self._loop, experiment.pulses
+        if 0 < experiment.amplitude <= 1 and all(0 <= p.probe_index < loop.probe_count for p in pulses):
+            return [loop.compute_push_values(pulse.probe_index, experiment.amplitude) for pulse in pulses]
+        return None
+
+    def _find_refusal(
+        self, experiment: Experiment, targets: list[Values] | None, held_at: float
+    ) -> VoidReason | None:
+        context = self._context
+        tolerance = MAX_EDGE_DELAY_TRIALS * context.configuration.settings.trial_seconds
+        start = experiment.start - context.clock.offset
+        if held_at > start - tolerance or context.now > start + tolerance:
+            return VoidReason.NOT_STARTED
+        if targets is None:
+            return VoidReason.LOCAL_LIMIT
+        for target in targets:
+            if violation := context.configuration.owner_limits.find_violation(target):
+                context.warnings.append(f"refused experiment {experiment.id}: {violation}")
+                return VoidReason.LOCAL_LIMIT
+        if self._loop.max_pushes_per_day is not None:
+            window_start = experiment.start - SECONDS_PER_DAY - 2 * tolerance
+            self.pulse_times = tuple(time for time in self.pulse_times if time > window_start)
+            if len(self.pulse_times) + len(targets) > self._loop.max_pushes_per_day:
+                return VoidReason.LOCAL_LIMIT
+        if self._actuator.move is None or self._actuator.move.finished_at is None:
+            return VoidReason.ACTUATOR_ERROR
+        return self._classify_violation(self._violation) if self._violation else None
+
+    def _classify_violation(self, violation: GuardrailViolation) -> VoidReason:
+        if math.isnan(violation.value):
+            return VoidReason.GUARDRAIL_STALE
+        has_pushed = self.push and self.push.started_pulse_count
+        return VoidReason.GUARDRAIL if has_pushed else VoidReason.GUARDRAIL_PREEXISTING
+
+    def _abort_push(self, reason: VoidReason) -> None:
+        if self.push:
+            self.push.abort(reason)
+            self._finish_push(self.push)
+        if reason in URGENT_REASONS and self._actuator.move and self._actuator.push_token is not None:
+            self._actuator.move.ignores_dwell = True
+
+    def _finish_push(self, push: Push) -> None:
+        release = push.release
+        assert release is not None
+        self.push = None
+        if self._loop.max_pushes_per_day is not None:
+            self.pulse_times += tuple(p.start for p in push.experiment.pulses[: push.started_pulse_count])
+        if not push.started_pulse_count:
+            self._outbox.add_release(release)
+            return
+        self._unproven_releases[release.experiment_id] = release
+        if release.void_reason is not None:
+            self._actuator.start_move(self._loop.get_neutral_values())

@@ -1,0 +1,78 @@
+"""Keeps an agent connected to one of the coordinators. Durations are event-loop seconds."""
+
+import asyncio
+import random
+
+from vantra.agent.driver import Driver
+from vantra.agent.machine import AgentMachine
+from vantra.agent.transport import Connection, Connector
+from vantra.clock import Clock
+from vantra.protocol.messages import Rejected
+
+HELLO_INTERVAL_SECONDS = 1.0
+MIN_WELCOME_TIMEOUT_SECONDS = 2.0
+MAX_WELCOME_TIMEOUT_SECONDS = 5.0
+MIN_BACKOFF_SECONDS = 0.1
+MAX_BACKOFF_SECONDS = 3.2
+
+
+class SessionRunner:
+    def __init__(
+        self, machine: AgentMachine, driver: Driver, connector: Connector, clock: Clock, rng: random.Random
+    ) -> None:
+        self._machine = machine
+        self._driver = driver
+        self._connector = connector
+        self._clock = clock
+        self._rng = rng
+        self._hello_timer: asyncio.TimerHandle | None = None
+
+    async def run_sessions(self) -> None:
+        backoff_seconds = MIN_BACKOFF_SECONDS
+        while True:
+            try:
+                connection = await self._connector.connect()
+                welcome_timeout = min(
+                    MIN_WELCOME_TIMEOUT_SECONDS + backoff_seconds, MAX_WELCOME_TIMEOUT_SECONDS
+                )
+                await self._run_session(connection, welcome_timeout)
+            except OSError as error:
+                self._driver.log_warning(f"no session with a coordinator: {str(error) or 'timed out'}")
+            if self._machine.is_connected:
+                backoff_seconds = MIN_BACKOFF_SECONDS
+            self._machine.handle_disconnect()
+            await asyncio.sleep(backoff_seconds * self._rng.uniform(0.25, 1.0))
+            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    async def _run_session(self, connection: Connection, welcome_timeout: float) -> None:
+        machine = self._machine
+        self._driver.connection = connection
+        try:
+            self._send_hello(connection)
+            async with asyncio.timeout(welcome_timeout) as timeout:
+                while True:
+                    message = await connection.receive()
+                    if isinstance(message, Rejected):
+                        raise ConnectionError(message.reason)
+                    machine.context.now = self._clock.get_time()
+                    machine.handle_message(message)
+                    self._driver.advance_machine()
+                    if self._hello_timer and machine.is_connected:
+                        timeout.reschedule(None)
+                        self._cancel_hello_timer()
+        finally:
+            self._cancel_hello_timer()
+            self._driver.connection = None
+            connection.close()
+
+    def _send_hello(self, connection: Connection) -> None:
+        self._machine.context.now = self._clock.get_time()
+        connection.send(self._machine.build_hello())
+        self._hello_timer = asyncio.get_running_loop().call_later(
+            HELLO_INTERVAL_SECONDS, self._send_hello, connection
+        )
+
+    def _cancel_hello_timer(self) -> None:
+        if self._hello_timer:
+            self._hello_timer.cancel()
+            self._hello_timer = None

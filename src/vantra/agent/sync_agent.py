@@ -1,0 +1,172 @@
+"""The synchronous interface through which a tuner joins the fleet."""
+
+import asyncio
+import atexit
+import contextlib
+import inspect
+import os
+import threading
+from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
+from concurrent.futures import Future
+from typing import Any, Self, TypeVar
+
+from vantra.agent.async_agent import AsyncAgent
+from vantra.agent.callbacks import ApplyCallback, Readings, wrap_blocking_callback
+from vantra.agent.trial import Trial
+from vantra.clock import Clock
+from vantra.fleet.model import Loop
+
+_Result = TypeVar("_Result")
+
+
+def _wrap_callback(name: str, callback: Any) -> Any:
+    if inspect.iscoroutinefunction(callback):
+        raise TypeError(f"{name} is the coroutine function {callback!r}; use vantra.AsyncAgent")
+    return wrap_blocking_callback(callback) if callable(callback) else callback
+
+
+class Agent:
+    """One loop's agent. Use it as a context manager. Its methods are thread-safe.
+
+    The arguments are those of `AsyncAgent`. The agent runs in its own thread, and each callback
+    in another, so callbacks may block and may run concurrently with each other and with the tuner.
+    """
+
+    def __init__(
+        self,
+        loop_id: str,
+        endpoints: str | Sequence[str] = (),
+        *,
+        apply: ApplyCallback | None = None,
+        read: Callable[[], Readings],
+        read_parameters: Callable[[], Readings] | None = None,
+        can_participate: Callable[[], bool] | None = None,
+        limits: Mapping[str, tuple[float, float]] | None = None,
+        max_hold_seconds: float | None = None,
+        max_apply_seconds: float | None = None,
+        credential: str | None = None,
+        ca_file: str | os.PathLike[str] | None = None,
+        state_directory: str | os.PathLike[str] | None = None,
+        clock: Clock | None = None,
+    ) -> None:
+        self.loop_id = loop_id
+        self._agent = AsyncAgent(
+            loop_id,
+            endpoints,
+            apply=_wrap_callback("apply", apply),
+            read=_wrap_callback("read", read),
+            read_parameters=_wrap_callback("read_parameters", read_parameters),
+            can_participate=_wrap_callback("can_participate", can_participate),
+            limits=limits,
+            max_hold_seconds=max_hold_seconds,
+            max_apply_seconds=max_apply_seconds,
+            credential=credential,
+            ca_file=ca_file,
+            state_directory=state_directory,
+            clock=clock,
+        )
+        self._event_loop: asyncio.AbstractEventLoop | None = None
+        self._thread: threading.Thread | None = None
+        self._lock = threading.RLock()  # Orders submissions to the event loop against its shutdown.
+
+    @property
+    def is_held(self) -> bool:
+        """Whether a new trial would wait."""
+        return self._agent.is_held
+
+    @property
+    def is_connected(self) -> bool:
+        return self._agent.is_connected
+
+    @property
+    def loop_configuration(self) -> Loop | None:
+        """The loop's entry in the fleet, or None if the agent has never received it."""
+        return self._agent.loop_configuration
+
+    def __enter__(self) -> Self:
+        self.start()
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def start(self) -> None:
+        """See `AsyncAgent.start`."""
+        if self._thread is not None:
+            raise RuntimeError(f"the agent of loop {self.loop_id!r} was already started")
+        self._event_loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(
+            target=self._run_event_loop, args=(self._event_loop,), name=f"vantra-{self.loop_id}", daemon=True
+        )
+        self._thread.start()
+        atexit.register(self.close)
+        try:
+            self._submit_coroutine(self._agent.start()).result()
+        except BaseException:
+            self.close()
+            raise
+
+    def close(self) -> None:
+        """End any push and hold, report them if a coordinator is reachable, and release the lock."""
+        atexit.unregister(self.close)
+        with self._lock:
+            if self._event_loop:
+                self._event_loop.call_soon_threadsafe(self._event_loop.stop)
+            self._event_loop = None
+        if self._thread:
+            self._thread.join()
+
+    @contextlib.contextmanager
+    def trial(self) -> Iterator[Trial]:
+        """Return the context of one trial. Entering it waits out a hold, never the network.
+
+        The tuner may change parameters only inside a trial.
+        """
+        future = self._submit_coroutine(self._agent.begin_trial())
+        try:
+            trial = future.result()
+        except BaseException:  # For example KeyboardInterrupt; the trial may still begin.
+            future.add_done_callback(self._discard_trial)
+            raise
+        try:
+            yield trial
+        finally:
+            with contextlib.suppress(RuntimeError):  # Another thread has closed the agent.
+                self._call_agent(lambda: self._agent.end_trial(trial))
+
+    def record_parameters(self, values: Mapping[str, float]) -> None:
+        """See `AsyncAgent.record_parameters`."""
+        self._call_agent(lambda: self._agent.record_parameters(values))
+
+    def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
+        """See `AsyncAgent.set_hold_parameters`."""
+        self._call_agent(lambda: self._agent.set_hold_parameters(values))
+
+    def abort_experiment(self) -> None:
+        """Start to end the current push and hold, if any, and to restore the pre-hold parameters."""
+        with self._lock:
+            if self._event_loop:
+                self._event_loop.call_soon_threadsafe(self._agent.abort_experiment)
+
+    def _run_event_loop(self, event_loop: asyncio.AbstractEventLoop) -> None:
+        with asyncio.Runner(loop_factory=lambda: event_loop) as runner:
+            event_loop.run_forever()
+            runner.run(self._agent.close())
+
+    def _discard_trial(self, future: Future[Trial]) -> None:
+        with self._lock:
+            if self._event_loop and not future.cancelled() and future.exception() is None:
+                self._event_loop.call_soon_threadsafe(self._agent.end_trial, future.result())
+
+    def _submit_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
+        with self._lock:
+            if self._event_loop is None:
+                coroutine.close()
+                raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
+            return asyncio.run_coroutine_threadsafe(coroutine, self._event_loop)
+
+    def _call_agent(self, function: Callable[[], None]) -> None:
+        async def call_function() -> None:
+            function()
+
+        self._submit_coroutine(call_function()).result()
