@@ -1,0 +1,238 @@
+"""Apply one hold's observation to its receiver's state."""
+
+import math
+import zlib
+
+import msgspec
+import numpy as np
+
+from vantra.detection import budget, cfar, noise, phases, screening, sensor
+from vantra.detection.decisions import Decisions
+from vantra.detection.design import Design
+from vantra.detection.evidence import encode_evidence
+from vantra.detection.exposure import Exposure
+from vantra.detection.lag_estimation import get_coupling_lag, score_lags
+from vantra.detection.ledger import Ledger
+from vantra.detection.measurement import Estimate, measure_channel
+from vantra.detection.phases import CompletedPush, HoldContext
+from vantra.detection.receiver import summarize_demand
+from vantra.detection.regression import fit_regression
+from vantra.experiment.trains import recover_schedule
+from vantra.protocol.records import Observation, VoidReason
+from vantra.protocol.rounds import TrainDesign
+from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, UndecidedReason, Verdict
+
+__all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
+
+# Holds without a newly screened sender, after which the unscreened ones count as background noise.
+MAX_STALLED_HOLDS = 4
+MAX_CARRIED_LEVEL = 0.4
+
+
+class HoldAnalysis(msgspec.Struct, frozen=True):
+    state: ReceiverState
+    demand: ReceiverDemand
+    new_verdicts: list[Verdict]
+    traces: list[EvidenceTrace]
+    voids: dict[str, VoidReason]  # By experiment id, for this receiver.
+
+
+class _HoldAnalyzer:
+    def __init__(
+        self, ledger: Ledger, state: ReceiverState, observation: Observation, context: HoldContext
+    ) -> None:
+        self.ledger = ledger
+        self.observation = observation
+        self.context = context
+        self.hold = context.round_index.holds[observation.loop]
+        self.decisions = Decisions(ledger, state, observation.end)
+        self.traces: list[EvidenceTrace] = []
+        self.pushes, self.voids = phases.list_pushes(observation, context)
+        # These are fixed before this hold's readings are used, so they are independent of its draws.
+        self.suspects = ledger.select_suspects()
+        self.neighbor_effects = ledger.compute_neighbor_effects()
+        self.is_unscreened = ledger.mark_senders(np.isinf(ledger.tests["error"]))
+        self.is_required = ledger.mark_senders(~ledger.tests["is_cleared"])
+        pending = np.flatnonzero(~ledger.tests["is_cleared"])
+        keys = ledger.tests[["sender", "channel", "probe"]][pending].tolist()
+        self.test_indexes = dict(zip(keys, pending.tolist(), strict=True))
+        self.empty_senders: set[int] = set()
+        self.measured_senders: set[int] = set()
+        self.empty_reason = UndecidedReason.MISSING_READINGS
+
+    def analyze_channels(self) -> None:
+        ledger = self.ledger
+        for push in self.pushes:
+            is_planned = self.hold.start < push.start and push.end < self.hold.end - ledger.trial_seconds / 2
+            is_covered = phases.is_covered(push, self.observation, ledger.trial_seconds)
+            if (
+                isinstance(push, CompletedPush)
+                and is_planned
+                and not is_covered
+                and self.observation.abort_reason
+            ):
+                self.voids[push.experiment.id] = VoidReason.MISSING_PHASE
+        senders = [ledger.sender_indexes[p.sender] for p in self.pushes if p.sender in ledger.sender_indexes]
+        for channel, model in enumerate(ledger.evidence.channels):
+            if self.is_required[channel, senders].any() or not noise.is_calibrated(model.noise):
+                self._analyze_channel(channel)
+        for sender in self.measured_senders | self.empty_senders:
+            pair = ledger.evidence.pairs[sender]
+            pair.experiment_count += 1
+            pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0
+        ledger.update_min_effects()
+        screening.clear_tests(ledger.evidence, ledger.tests, ledger.min_effects, ledger.settings)
+        self.decisions.close_cleared_pairs()
+        self.decisions.abandon_exhausted_pairs(self.empty_reason)
+
+    def _build_exposure(self, channel: int) -> Exposure:
+        ledger, model = self.ledger, self.ledger.evidence.channels[channel]
+        # The planner holds every available neighbor of an uncalibrated channel if it may, so one
+        # without a hold is offline or excluded, and is part of the background.
+        is_background = model.stalled_hold_count >= MAX_STALLED_HOLDS or (
+            ledger.settings.max_held_fraction == 1 and not noise.is_calibrated(model.noise)
+        )
+        effects, rows = self.neighbor_effects[channel], []
+        for sender in np.flatnonzero(self.is_unscreened[channel] | (effects > 0)).tolist():
+            hold = self.context.round_index.holds.get(ledger.evidence.pairs[sender].sender)
+            if hold:
+                rows.append((hold.start, hold.end, effects[sender] or math.nan))
+            elif effects[sender] or not is_background:
+                rows.append((math.inf, math.inf, effects[sender] or math.nan))
+        table = np.array(rows).reshape(-1, 3)
+        return Exposure(table[:, :2], table[:, 2])
+
+    def _analyze_channel(self, channel: int) -> None:
+        ledger, model = self.ledger, self.ledger.evidence.channels[channel]
+        resources = ledger.loop.get_channel_resources(ledger.loop.channels[channel])
+        pushes = [push for push in self.pushes if not push.resources.isdisjoint(resources)]
+        baseline_count = model.baseline_count
+        measurement = measure_channel(
+            model, self.observation, pushes, self._build_exposure(channel), ledger.trial_seconds
+        )
+        # An undithered quantizer repeats its error for as long as the baseline stays the same.
+        is_repetition = model.baseline_count == baseline_count and sensor.is_coarse(model)
+        if measurement.is_stuck or is_repetition:
+            self.empty_reason = UndecidedReason.STUCK_SENSOR
+        for push, reason in measurement.voids:
+            sender = ledger.sender_indexes.get(push.sender)
+            if sender is not None and self.is_required[channel, sender]:
+                self.voids[push.experiment.id] = reason
+                if reason is VoidReason.MISSING_PHASE:
+                    self.empty_senders.add(sender)
+        model.stalled_hold_count += bool(measurement.estimates)
+        for estimate in measurement.estimates:
+            push, sender = estimate.push, ledger.sender_indexes.get(estimate.push.sender)
+            index = self.test_indexes.get((sender, channel, estimate.probe))
+            if sender is None or index is None or measurement.design is None:
+                continue
+            if self.is_unscreened[channel, sender]:
+                model.stalled_hold_count = 0
+            is_suspect = self.suspects.get(sender) == index and ledger.is_open[sender]
+            is_redundant = is_repetition and ledger.tests["error"][index] ** 2 < 1.2 * estimate.variance
+            if is_redundant and abs(estimate.effect) < model.quantum / 2 and not is_suspect:
+                self.empty_senders.add(sender)
+                continue
+            sign = math.copysign(1.0, ledger.tests["effect"][index])
+            self._pool_estimate(sender, index, estimate)
+            if is_suspect and push.experiment.train and push.experiment.id in self.hold.confirmations:
+                self._confirm_suspect(index, sign, push, push.experiment.train, measurement.design)
+
+    def _pool_estimate(self, sender: int, index: int, estimate: Estimate) -> None:
+        tests, pair = self.ledger.tests, self.ledger.evidence.pairs[sender]
+        amplitude = estimate.push.experiment.amplitude
+        if amplitude < pair.amplitude:
+            if not self.ledger.is_open[sender]:
+                return
+            # A response need not be linear, so estimates at a larger amplitude no longer apply.
+            is_outdated = (tests["sender"] == sender) & ~tests["is_cleared"]
+            tests["error"][is_outdated] = tests["look_error"][is_outdated] = math.inf
+            pair.amplitude = amplitude
+        screening.pool_estimate(tests, index, estimate.effect, estimate.variance)
+        self.measured_senders.add(sender)
+        if self.ledger.is_open[sender] and estimate.push.token not in pair.tokens:
+            pair.tokens.append(estimate.push.token)
+
+    def _are_required_loops_held(self, channel: int, push: CompletedPush, train: TrainDesign) -> bool:
+        """Return whether every loop that could relay the push to the channel held throughout."""
+        train_end = train.start + (train.cell_count + 0.5) * train.cell_seconds
+        for sender in np.flatnonzero(self.is_required[channel]).tolist():
+            loop_id = self.ledger.evidence.pairs[sender].sender
+            start, end = self.context.reported_holds.get(loop_id, (math.inf, -math.inf))
+            if loop_id != push.sender and (start > train.start or end < train_end):
+                return False
+        return True
+
+    def _confirm_suspect(
+        self, index: int, sign: float, push: CompletedPush, train: TrainDesign, design: Design
+    ) -> None:
+        ledger, evidence = self.ledger, self.ledger.evidence
+        sender, channel, probe = ledger.tests[index].item()[:3]
+        pair, model = evidence.pairs[sender], evidence.channels[channel]
+        if not self._are_required_loops_held(channel, push, train):
+            self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
+            return
+        attempt, pair.attempt = pair.attempt, None
+        if attempt is None or (attempt.channel, attempt.probe) != (channel, probe):
+            attempt = budget.start_attempt(
+                evidence, pair, channel, probe, sign, ledger.settings.false_alarm_rate
+            )
+        attempt.tokens.append(push.token)
+        sums, weights = cfar.compute_cell_sums(design, push, train, get_coupling_lag(model))
+        rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
+        schedule = recover_schedule(train, push.experiment.pulses)
+        edges = cfar.evaluate_edges(schedule, sums, weights, attempt.sign, attempt.level, rng)
+        if edges.is_detection:
+            budget.refund_attempt(evidence, attempt)
+            self.decisions.add_verdict(index, attempt.tokens, edges)
+            self.traces.append(_build_trace(ledger.loop.id, model.configuration.id, push, design))
+        elif math.isinf(edges.threshold) and attempt.level * edges.e_value > attempt.initial_level / 2:
+            attempt.level = min(attempt.level * edges.e_value, MAX_CARRIED_LEVEL)
+            pair.attempt = attempt
+        else:
+            ledger.tests["failure_count"][index] += 1
+
+
+def _build_trace(receiver: str, channel: str, push: CompletedPush, design: Design) -> EvidenceTrace:
+    margin = (push.end - push.start) / 4
+    is_near = (design.times > push.start - margin) & (design.times < push.end + margin)
+    is_shown = is_near & ((design.extra_variances < 0.01) | (design.times > push.start))
+    times, readings = design.times[is_shown].tolist(), design.values[is_shown].tolist()
+    windows = [(start, end) for start, end in push.edges.tolist()]
+    return EvidenceTrace(push.sender, receiver, channel, push.token, times, readings, windows)
+
+
+def analyze_hold(state: ReceiverState, observation: Observation, context: HoldContext) -> HoldAnalysis:
+    """Return the state after `observation`. One that is already counted or outdated changes nothing."""
+    index = context.round_index
+    topology = index.topology
+    is_current = observation.round_id > state.last_round_id and index.plan.sweep_id == state.sweep_id
+    if not is_current or observation.loop not in index.holds:
+        return HoldAnalysis(state, summarize_demand(topology, state), [], [], {})
+    ledger = Ledger(topology, state)
+    analyzer = _HoldAnalyzer(ledger, state, observation, context)
+    channel_ids = [model.configuration.id for model in ledger.evidence.channels]
+    if state.open_senders and observation.times and channel_ids == [c.id for c in ledger.loop.channels]:
+        analyzer.analyze_channels()
+    decisions = analyzer.decisions
+    verdicts = {verdict.sender: verdict for verdict in (*state.verdicts, *decisions.verdicts)}
+    state = msgspec.structs.replace(
+        state,
+        version=state.version + 1,
+        last_round_id=observation.round_id,
+        verdicts=tuple(verdicts[sender] for sender in sorted(verdicts)),
+        open_senders=tuple(s for s in state.open_senders if ledger.is_open[ledger.sender_indexes[s]]),
+        undecided=state.undecided | decisions.undecided,
+        evidence=encode_evidence(ledger.evidence, ledger.tests),
+    )
+    return HoldAnalysis(
+        state, summarize_demand(topology, state), decisions.verdicts, analyzer.traces, analyzer.voids
+    )
+
+
+def compile_detector() -> None:
+    """Compile or load the detector's kernels, so that the first observation does not wait for them."""
+    values = np.arange(1.0, 9.0)
+    fit_regression(values, values, values[None], np.ones(1), values)
+    score_lags(values, values, np.empty((0, 2)), values, values)
+    cfar.compute_edges(np.ones((1, 6), bool), values, values)

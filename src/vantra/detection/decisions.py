@@ -1,0 +1,109 @@
+"""Close pairs: build verdicts, and stop work on pairs that cannot be decided."""
+
+import numpy as np
+
+from vantra.detection import screening
+from vantra.detection.budget import donate_budget
+from vantra.detection.cfar import EdgeResult
+from vantra.detection.lag_estimation import get_coupling_lag
+from vantra.detection.ledger import Ledger
+from vantra.experiment.demand import compute_held_limit
+from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
+
+MAX_EXPERIMENT_COUNT = 60
+MAX_EMPTY_COUNT = 10
+MAX_FAILURE_COUNT = 8
+
+
+class Decisions:
+    """The pairs that one hold closes."""
+
+    def __init__(self, ledger: Ledger, state: ReceiverState, time: float) -> None:
+        self._ledger = ledger
+        self._state = state
+        self._time = time
+        self.verdicts: list[Verdict] = []
+        self.undecided: dict[str, UndecidedReason] = {}
+
+    def add_verdict(
+        self, index: int, tokens: list[int], edges: EdgeResult | None, margin: float = 0.0
+    ) -> None:
+        """Close the pair of test `index`: coupled with `edges`, else uncoupled with a confidence `margin`."""
+        ledger = self._ledger
+        sender, channel, probe, effect, error = ledger.tests[index].item()[:5]
+        pair, model = ledger.evidence.pairs[sender], ledger.evidence.channels[channel]
+        verdict = Verdict(
+            pair.sender,
+            ledger.loop.id,
+            coupled=edges is not None,
+            channel=model.configuration.id,
+            probe_index=probe,
+            rise=edges.rise if edges else effect,
+            fall=edges.fall if edges else -effect,
+            threshold=edges.threshold
+            if edges
+            else max(float(ledger.min_effects[index]) - margin, abs(effect)),
+            effect=effect,
+            effect_error=error,
+            ruled_out_effect=0.0 if edges else abs(effect) + margin,
+            baseline=model.baseline,
+            amplitude=pair.amplitude,
+            p_value=edges.p_value if edges else None,
+            tokens=tuple(tokens),
+            version=self._state.version + 1,
+            sweep_id=self._state.sweep_id,
+            decided_at=self._time,
+        )
+        self.verdicts.append(verdict)
+        ledger.is_open[sender] = False
+        pair.tokens = []
+
+    def close_cleared_pairs(self) -> None:
+        """Give an uncoupled verdict to each pair whose tests are all cleared, citing the weakest one."""
+        ledger, tests = self._ledger, self._ledger.tests
+        is_cleared = ledger.is_open.copy()
+        is_cleared[tests["sender"][~tests["is_cleared"]]] = False
+        margins = screening.compute_boundaries(tests["look_count"] - 1, ledger.settings) * tests["error"]
+        bounds = (np.abs(tests["effect"]) + margins) / ledger.min_effects
+        indexes = np.flatnonzero(is_cleared[tests["sender"]])
+        indexes = indexes[np.argsort(bounds[indexes], kind="stable")]
+        for sender, index in dict(
+            zip(tests["sender"][indexes].tolist(), indexes.tolist(), strict=True)
+        ).items():
+            pair = ledger.evidence.pairs[sender]
+            self.add_verdict(index, pair.tokens, None, float(margins[index]))
+            donate_budget(ledger.evidence, pair)
+
+    def abandon_pair(self, sender: int, reason: UndecidedReason) -> None:
+        if self._ledger.is_open[sender]:
+            self._ledger.is_open[sender] = False
+            self.undecided[self._ledger.evidence.pairs[sender].sender] = reason
+
+    def abandon_exhausted_pairs(self, empty_reason: UndecidedReason) -> None:
+        """Bound the effort per pair. `empty_reason` explains experiments without usable readings."""
+        ledger, tests = self._ledger, self._ledger.tests
+        exhausted = set(tests["sender"][tests["failure_count"] >= MAX_FAILURE_COUNT].tolist())
+        for sender in np.flatnonzero(ledger.is_open).tolist():
+            pair = ledger.evidence.pairs[sender]
+            if pair.empty_count >= MAX_EMPTY_COUNT:
+                self.abandon_pair(sender, empty_reason)
+            elif sender in exhausted or pair.experiment_count >= MAX_EXPERIMENT_COUNT:
+                self.abandon_pair(sender, self._explain_exhaustion(sender))
+        held_limit = compute_held_limit(ledger.topology)
+        if held_limit <= len(ledger.is_open):
+            # Closed pairs that are not cleared must hold during every later confirmation.
+            required_counts = (ledger.mark_senders(~tests["is_cleared"]) & ~ledger.is_open).sum(axis=1)
+            suspects = ledger.select_suspects()
+            is_screening_done = len(suspects) == ledger.is_open.sum()
+            if is_screening_done:
+                required_counts = ledger.mark_senders(~tests["is_cleared"]).sum(axis=1) - 1
+            for sender, index in suspects.items():
+                if required_counts[tests["channel"][index]] + 2 > held_limit:
+                    self.abandon_pair(sender, UndecidedReason.HELD_FRACTION)
+
+    def _explain_exhaustion(self, sender: int) -> UndecidedReason:
+        ledger, tests = self._ledger, self._ledger.tests
+        channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
+        settling = max(get_coupling_lag(ledger.evidence.channels[c]).settling_seconds for c in channels)
+        is_slow = settling + 8 * ledger.trial_seconds > ledger.loop.get_max_hold_seconds(ledger.settings) / 2
+        return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE

@@ -1,0 +1,110 @@
+"""The regression model of one channel in one hold.
+
+Every experiment's probe has a free amplitude, so only neutral readings act as references.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.phases import CompletedPush, Push
+from vantra.detection.regression import FREE_PRECISION, Fit, fit_regression
+from vantra.experiment.lag import FloatArray, Lag
+
+# Relative errors allowed for a fitted transient: of its time constant, and of each reading.
+TIME_CONSTANT_ERROR = 0.03
+TRANSIENT_ERROR = 0.01
+# Prior standard deviation of linear drift, in noise units per trial.
+DRIFT_PER_TRIAL = 0.1
+
+
+class Design(NamedTuple):
+    times: FloatArray
+    values: FloatArray
+    trial_seconds: float
+    # The first rows are the responses to `probes`; drift and transients follow.
+    regressors: FloatArray
+    precisions: FloatArray
+    extra_variances: FloatArray
+    probes: list[tuple[CompletedPush, int]]
+
+    def fit_samples(self, selection: NDArray[np.bool_] | slice = slice(None)) -> Fit:
+        return fit_regression(
+            self.times[selection] / self.trial_seconds,
+            self.values[selection],
+            self.regressors[:, selection],
+            self.precisions,
+            self.extra_variances[selection],
+        )
+
+
+def mark_intervals(times: FloatArray, pushes: Sequence[Push], delay: float = 0.0) -> NDArray[np.bool_]:
+    """Mark the times from the start of any push until `delay` after its end."""
+    intervals = np.array([(push.start, push.end + delay) for push in pushes]).reshape(-1, 2)
+    return np.asarray(((times >= intervals[:, :1]) & (times <= intervals[:, 1:])).any(axis=0))
+
+
+def find_ambiguous_readings(
+    times: FloatArray, time_errors: FloatArray, pushes: Sequence[CompletedPush], lag: Lag
+) -> NDArray[np.bool_]:
+    """Mark guard cells: readings whose position relative to an edge is too uncertain to model."""
+    if not pushes:
+        return np.zeros(len(times), bool)
+    edges = np.concatenate([push.bounds for push in pushes]).reshape(-1, 2) + lag.delay
+    earliest, latest = edges[:, :1] - time_errors, edges[:, 1:] + time_errors
+    is_ambiguous = (times >= earliest) & (times <= latest) & (latest - earliest >= lag.time_constant / 2)
+    return np.asarray(is_ambiguous.any(axis=0))
+
+
+def _build_responses(
+    times: FloatArray, pushes: Sequence[CompletedPush], lag: Lag
+) -> tuple[list[tuple[CompletedPush, int]], FloatArray]:
+    probes: list[tuple[CompletedPush, int]] = []
+    rows: list[int] = []
+    for push in pushes:
+        indexes = sorted({pulse.probe_index for pulse in push.experiment.pulses})
+        rows += [len(probes) + indexes.index(pulse.probe_index) for pulse in push.experiment.pulses]
+        probes += [(push, index) for index in indexes]
+    if not probes:
+        return probes, np.empty((0, len(times)))
+    steps = lag.compute_step_responses(times, np.concatenate([push.edges for push in pushes]).ravel())
+    return probes, (np.arange(len(probes))[:, None] == rows) @ (steps[::2] - steps[1::2])
+
+
+def build_design(
+    times: FloatArray,
+    values: FloatArray,
+    trial_seconds: float,
+    pushes: Sequence[CompletedPush],
+    coupling_lag: Lag,
+    transient_starts: Sequence[float],
+    own_lag: Lag,
+    noise_scale: float,
+) -> Design:
+    """Model `values` as responses to `pushes`, drift, and a decay from each of `transient_starts`."""
+    probes, responses = _build_responses(times, pushes, coupling_lag)
+    trials = (times - times[-1]) / trial_seconds
+    half = len(times) // 2
+    slope = compute_median((values[-half:] - values[:half]) / (trials[-half:] - trials[:half]))
+    regressors = [*responses, trials]
+    precisions = [FREE_PRECISION] * len(probes) + [1 / (DRIFT_PER_TRIAL**2 + (slope / noise_scale) ** 2)]
+    extra_variances = np.zeros(len(times))
+    if own_lag.time_constant:
+        level = compute_median(values)
+        for first in sorted(set(times.searchsorted(transient_starts).tolist()) - {len(times)}):
+            elapsed = np.clip((times - times[first]) / own_lag.time_constant, 0.0, 40.0)
+            decay = np.exp(-elapsed) * (times >= times[first])
+            size = 1 + abs(values[first] - level) / noise_scale
+            regressors += [decay, elapsed * decay]
+            precisions += [FREE_PRECISION, FREE_PRECISION + (TIME_CONSTANT_ERROR * size) ** -2]
+            extra_variances += (TRANSIENT_ERROR * size * decay) ** 2
+    return Design(
+        times, values, trial_seconds, np.array(regressors), np.array(precisions), extra_variances, probes
+    )
+
+
+def compute_median(values: FloatArray) -> float:
+    """Return the upper median, which is one of `values`."""
+    return float(np.sort(values)[len(values) // 2])

@@ -1,0 +1,91 @@
+"""The stored form of a receiver's pooled evidence: `ReceiverState.evidence`."""
+
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.experiment.lag import Lag
+from vantra.fleet.model import Channel
+
+# One test per sender, channel and probe, sorted by sender.
+TEST_DTYPE = np.dtype(
+    [
+        ("sender", "<u2"),
+        ("channel", "<u2"),
+        ("probe", "<u2"),
+        ("effect", "<f4"),  # Pooled estimate, in the channel's unit.
+        ("error", "<f4"),  # Its standard error; infinite without evidence.
+        ("look_error", "<f4"),  # `error` at the last comparison with the clearing boundary.
+        ("look_count", "u1"),
+        ("failure_count", "u1"),  # Failed confirmations.
+        ("is_cleared", "?"),
+        ("was_coupled", "?"),  # The pair's previous verdict was coupled through this test.
+    ]
+)
+Tests = NDArray[Any]
+
+
+class NoiseModel(msgspec.Struct, array_like=True):
+    """Sufficient statistics of a channel's noise. The first three have one entry per noise shape."""
+
+    log_prior: list[float] = []
+    log_determinants: list[float] = []
+    residual_sums: list[float] = []
+    degrees_of_freedom: float = 0.0
+    # Half the mean squared change between trials, per block of trials, as float32 values.
+    block_variances: bytes = b""
+
+
+class ChannelModel(msgspec.Struct, array_like=True):
+    configuration: Channel
+    noise: NoiseModel = msgspec.field(default_factory=NoiseModel)
+    measured_lag: Lag | None = None
+    lag_quality: float = 0.0
+    quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
+    baseline: float = 0.0
+    baseline_count: int = 0  # Holds whose baseline differed from the previous hold's.
+    stalled_hold_count: int = 0  # Consecutive holds that screened no sender for the first time.
+
+
+class Attempt(msgspec.Struct, array_like=True):
+    """A confirmation whose false-alarm level is debited and whose trains span several holds."""
+
+    channel: int
+    probe: int
+    sign: float
+    level: float  # For the next train, given the earlier ones.
+    initial_level: float
+    pool_debit: float
+    tokens: list[int] = []
+
+
+class PairEvidence(msgspec.Struct, array_like=True):
+    sender: str
+    false_alarm_budget: float
+    amplitude: float = 1.0
+    tokens: list[int] = []
+    experiment_count: int = 0
+    empty_count: int = 0  # Consecutive experiments in which an open test got no usable reading.
+    attempt: Attempt | None = None
+
+
+class Evidence(msgspec.Struct, array_like=True):
+    channels: list[ChannelModel] = []
+    pairs: list[PairEvidence] = []
+    tests: bytes = b""
+    false_alarm_pool: float = 0.0  # Budget that cleared pairs did not use.
+
+
+_decode_evidence = msgspec.msgpack.Decoder(Evidence).decode
+
+
+def decode_evidence(data: bytes) -> tuple[Evidence, Tests]:
+    """Return a mutable copy of the evidence and its tests."""
+    evidence = _decode_evidence(data) if data else Evidence()
+    return evidence, np.frombuffer(bytearray(evidence.tests), TEST_DTYPE)
+
+
+def encode_evidence(evidence: Evidence, tests: Tests) -> bytes:
+    return msgspec.msgpack.encode(msgspec.structs.replace(evidence, tests=tests.tobytes()))

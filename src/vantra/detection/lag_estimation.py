@@ -1,0 +1,104 @@
+"""Measure a channel's lag from the loop's own transients, which far exceed the noise."""
+
+import numpy as np
+
+from vantra.detection.evidence import ChannelModel
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray, Lag
+
+# Quality is the transient's norm over the residual's standard deviation.
+MIN_QUALITY = 15.0
+# The start of a hold shows the delay only to within a trial, so it never ends the estimation.
+MAX_SETTLING_QUALITY = 150.0
+FINAL_QUALITY = 300.0
+# Log-likelihood that excluding one more reading at the start of the hold must gain.
+EXCLUSION_PENALTY = 8.0
+
+
+def get_own_lag(model: ChannelModel) -> Lag:
+    """Return the lag of the channel's response to its own loop."""
+    return model.measured_lag or Lag(model.configuration.lag_seconds)
+
+
+def get_coupling_lag(model: ChannelModel) -> Lag:
+    """Return the lag assumed for neighbors, whose path may be slower than the loop's own."""
+    declared = model.configuration.lag_seconds
+    if model.measured_lag is None:
+        return Lag(1.25 * declared)
+    lag = model.measured_lag
+    return Lag(max(lag.time_constant, declared / 2 - lag.delay), lag.delay)
+
+
+@compile_kernel
+def score_lags(
+    times: FloatArray, values: FloatArray, pulses: FloatArray, time_constants: FloatArray, delays: FloatArray
+) -> tuple[float, float, float]:
+    """Return the best time constant and delay of a grid, and the fit's quality.
+
+    The model is a line, a decay from time 0, and a response to each (start, end) row of `pulses`.
+    """
+    best = (np.inf, 0.0, 0.0, 0.0)
+    sample_count, row_count = len(times), len(pulses) + 4
+    rows = np.empty((row_count, sample_count))
+    for delay in delays:
+        first = 0
+        while first < sample_count and times[first] < delay:
+            first += 1
+        freedom = sample_count - first - row_count
+        if freedom < 3:
+            continue
+        for time_constant in time_constants:
+            for sample in range(first, sample_count):
+                time = times[sample]
+                rows[0, sample], rows[1, sample], rows[-1, sample] = 1.0, time, values[sample]
+                rows[2, sample] = np.exp(max((times[first] - time) / time_constant, -40.0))
+                for pulse in range(len(pulses)):
+                    rise = min(max(time - delay - pulses[pulse, 0], 0.0) / time_constant, 40.0)
+                    fall = min(max(time - delay - pulses[pulse, 1], 0.0) / time_constant, 40.0)
+                    rows[3 + pulse, sample] = 0.0 if rise == fall else np.exp(-fall) - np.exp(-rise)
+            explained = norm = 0.0
+            for row in range(row_count):  # Modified Gram-Schmidt; the last row becomes the residual.
+                norm = 1e-30
+                for sample in range(first, sample_count):
+                    norm += rows[row, sample] ** 2
+                for other in range(row + 1, row_count):
+                    product = 0.0
+                    for sample in range(first, sample_count):
+                        product += rows[row, sample] * rows[other, sample]
+                    for sample in range(first, sample_count):
+                        rows[other, sample] -= product / norm * rows[row, sample]
+                    if row >= 2 and other == row_count - 1:
+                        explained += product**2 / norm
+            score = sample_count / 2 * np.log(norm / freedom) + EXCLUSION_PENALTY * first
+            if score < best[0] - 1e-3:
+                best = (score, time_constant, delay, np.sqrt(explained * freedom / norm))
+    return best[1], best[2], best[3]
+
+
+def update_lag(
+    model: ChannelModel, times: FloatArray, values: FloatArray, own_pulses: FloatArray, trial_seconds: float
+) -> None:
+    """Keep the best lag estimate so far. `times` and `own_pulses` count from the start of the hold."""
+    limit = FINAL_QUALITY if len(own_pulses) else MAX_SETTLING_QUALITY
+    if model.lag_quality >= limit or len(times) < 8:
+        return
+    duration = float(times[-1])
+    max_delay = min(duration / 3, max(2 * model.configuration.lag_seconds, 6 * trial_seconds))
+    delay_step = max(trial_seconds / 2, max_delay / 16)
+    delays = np.arange(0.0, max_delay, delay_step)
+    ratio = (25 * duration / trial_seconds) ** (1 / 13)
+    time_constants = trial_seconds / 50 * ratio ** np.arange(14.0)
+    offsets = np.linspace(-1, 1, 5)
+    for _ in range(7):
+        time_constant, delay, quality = score_lags(times, values, own_pulses, time_constants, delays)
+        if quality < MIN_QUALITY / 2:
+            return
+        time_constants = time_constant * ratio**offsets
+        delays = np.maximum(delay + delay_step * offsets, 0.0) if len(own_pulses) else delays[delays <= delay]
+        ratio, delay_step = ratio**0.5, delay_step * 0.6
+    if quality > max(MIN_QUALITY, model.lag_quality):
+        is_instant = delay + 8 * time_constant < trial_seconds
+        model.measured_lag = (
+            Lag(0.0, delay * (delay > trial_seconds / 2)) if is_instant else Lag(time_constant, delay)
+        )
+        model.lag_quality = min(quality, limit)

@@ -1,0 +1,63 @@
+"""A mutable working copy of one receiver's evidence."""
+
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection import screening
+from vantra.detection.evidence import decode_evidence
+from vantra.experiment.demand import NEIGHBOR_DTYPE
+from vantra.experiment.lag import FloatArray
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import ReceiverState
+
+
+class Ledger:
+    def __init__(self, topology: Topology, state: ReceiverState) -> None:
+        self.topology = topology
+        self.settings = topology.settings
+        self.loop = topology.loops[state.receiver]
+        self.trial_seconds = self.loop.get_trial_seconds(self.settings)
+        self.evidence, self.tests = decode_evidence(state.evidence)
+        self.sender_indexes = {pair.sender: index for index, pair in enumerate(self.evidence.pairs)}
+        self.is_open = np.zeros(len(self.sender_indexes), bool)
+        self.is_open[[self.sender_indexes[sender] for sender in state.open_senders]] = True
+        self.update_min_effects()
+
+    def update_min_effects(self) -> None:
+        self.min_effects = screening.compute_min_effects(self.evidence, self.tests, self.settings)
+
+    def select_suspects(self) -> dict[int, int]:
+        """Return, by sender index, the one test through which an open pair is to be confirmed."""
+        tests = self.tests
+        indexes = np.flatnonzero(
+            screening.find_suspects(tests, self.min_effects) & self.is_open[tests["sender"]]
+        )
+        suspects = tests[indexes]
+        scores = np.abs(suspects["effect"]) / suspects["error"] / (1.0 + suspects["failure_count"])
+        # A sender's receivers share one train if they agree on the probe, so the first is preferred.
+        scores *= np.where(suspects["probe"] == 0, 1.5, 1.0)
+        order = np.argsort(scores, kind="stable")
+        return dict(zip(suspects["sender"][order].tolist(), indexes[order].tolist(), strict=True))
+
+    def compute_neighbor_effects(self) -> FloatArray:
+        """Return the size of each suspected or confirmed effect, by channel and sender; else 0."""
+        suspects = self.tests[screening.find_suspects(self.tests, self.min_effects)]
+        effects = np.zeros((len(self.evidence.channels), len(self.is_open)))
+        np.maximum.at(effects, (suspects["channel"], suspects["sender"]), np.abs(suspects["effect"]))
+        return effects
+
+    def mark_senders(self, selection: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return, by channel and sender, whether `selection` contains one of their tests."""
+        marks = np.zeros((len(self.evidence.channels), len(self.is_open)), bool)
+        marks[self.tests["channel"][selection], self.tests["sender"][selection]] = True
+        return marks
+
+    def list_neighbors(self) -> NDArray[Any]:
+        """Return the senders that are not cleared on a channel, and so could relay a push to it."""
+        channels, senders = np.nonzero(self.mark_senders(~self.tests["is_cleared"]))
+        neighbors = np.zeros(len(senders), NEIGHBOR_DTYPE)
+        neighbors["channel"], neighbors["sender"] = channels, senders
+        neighbors["is_noisy"] = self.compute_neighbor_effects()[channels, senders] > 0
+        return neighbors

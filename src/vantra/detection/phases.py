@@ -1,0 +1,98 @@
+"""Phase validation (P2, P5): which experiments may supply evidence to a hold."""
+
+import math
+from collections.abc import Mapping, Sequence
+
+import msgspec
+import numpy as np
+
+from vantra.experiment.lag import FloatArray
+from vantra.experiment.round_index import RoundIndex
+from vantra.protocol.records import Lease, LeaseState, Observation, VoidReason
+from vantra.protocol.rounds import Experiment
+
+
+class HoldContext(msgspec.Struct, frozen=True):
+    """What happened around a hold."""
+
+    round_index: RoundIndex
+    # The record of each experiment that reaches the loop, and of unfinished earlier leases.
+    leases: Sequence[Lease]
+    # The reported (start, end) of those of `Hold.required_loops` that reported.
+    reported_holds: Mapping[str, tuple[float, float]]
+
+
+class Push(msgspec.Struct, frozen=True):
+    """An interval in which a sender was, or may have been, away from neutral."""
+
+    sender: str
+    resources: frozenset[str]
+    start: float
+    end: float
+
+
+class CompletedPush(Push, frozen=True):
+    experiment: Experiment
+    token: int
+    bounds: FloatArray  # One `AppliedPulse` per row.
+    edges: FloatArray  # One (start, end) per row: the midpoints of the bounds.
+
+
+def is_lease_usable(lease: Lease, experiment: Experiment) -> bool:
+    """Return whether the experiment is recorded as completed under a current token (P2)."""
+    return lease.state is LeaseState.COMPLETED and len(lease.pulses) == len(experiment.pulses)
+
+
+def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Push], dict[str, VoidReason]]:
+    """Return all pushes that can affect the hold, and why the incomplete experiments are void."""
+    loops = context.round_index.topology.loops
+    leases = {lease.experiment_id: lease for lease in context.leases}
+    pushes: list[Push] = []
+    voids: dict[str, VoidReason] = {}
+    for experiment in context.round_index.list_reaching_experiments(observation.loop):
+        if experiment.start >= observation.end:
+            break
+        sender, lease = experiment.sender, leases.get(experiment.id)
+        resources = frozenset(loops[sender].resources)
+        if lease is not None and is_lease_usable(lease, experiment):
+            del leases[experiment.id]
+            start, end = lease.pulses[0].rise_earliest, lease.pulses[-1].fall_latest
+            if end > observation.start:
+                bounds = np.array([msgspec.structs.astuple(pulse) for pulse in lease.pulses])
+                edges = (bounds[:, ::2] + bounds[:, 1::2]) / 2
+                pushes.append(
+                    CompletedPush(sender, resources, start, end, experiment, lease.token, bounds, edges)
+                )
+            continue
+        if lease is None:
+            pushes.append(Push(sender, resources, experiment.start, math.inf))
+        if experiment.end > observation.start:
+            voids[experiment.id] = (lease.void_reason if lease else None) or VoidReason.NOT_STARTED
+    for lease in leases.values():
+        end = math.inf if lease.closed_at is None else lease.closed_at
+        if lease.state is not LeaseState.CANCELLED and end > observation.start:
+            start = lease.pulses[0].rise_earliest if lease.state is LeaseState.COMPLETED else lease.granted_at
+            pushes.append(Push(lease.sender, frozenset(lease.locks), start, end))
+    return pushes, voids
+
+
+def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bool:
+    """Return whether the receiver held from before the push until after it."""
+    margin = 0.55 * trial_seconds
+    return observation.start <= push.start - margin and push.end + margin <= observation.end
+
+
+def is_contaminated(push: Push, channel_pushes: Sequence[Push]) -> bool:
+    """Return whether another push reached the channel during `push`."""
+    return any(
+        other.start < push.end and push.start < other.end for other in channel_pushes if other is not push
+    )
+
+
+def has_complete_phases(push: CompletedPush, times: FloatArray, neutral_times: FloatArray) -> bool:
+    """Return whether each phase has a usable reading: neutral, every probe's push, and neutral."""
+    if not len(neutral_times) or neutral_times[0] > push.start or neutral_times[-1] < push.end:
+        return False
+    probes = [pulse.probe_index for pulse in push.experiment.pulses]
+    ranges = times.searchsorted(push.edges).tolist()
+    return {probe for probe, (first, last) in zip(probes, ranges, strict=True) if last > first} == set(probes)

@@ -1,0 +1,106 @@
+"""Generalized least squares under each of a fixed set of noise shapes."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray
+
+# Relative to white noise of variance 1: the random walk's variance per trial, and the
+# Ornstein-Uhlenbeck term's variance and correlation time in trials.
+NOISE_SHAPES = np.array(
+    [
+        (0.0003, 0.0, 1.0),
+        (0.004, 0.0, 1.0),
+        (0.002, 0.1, 5.0),
+        (0.02, 0.0, 1.0),
+        (0.01, 0.3, 5.0),
+        (0.08, 0.0, 1.0),
+        (0.01, 1.0, 2.0),
+        (0.3, 0.0, 1.0),
+        (0.03, 3.0, 3.0),
+        (1.5, 0.0, 1.0),
+        (0.1, 20.0, 3.0),
+        (20.0, 0.0, 1.0),
+    ]
+)
+# Squared noise unit of each shape.
+SHAPE_UNIT_VARIANCES = 1 + NOISE_SHAPES[:, 0] / 2 - NOISE_SHAPES[:, 1] * np.expm1(-1 / NOISE_SHAPES[:, 2])
+# Prior precision of an unconstrained coefficient; it keeps collinear designs solvable.
+FREE_PRECISION = 1e-10
+
+
+class Fit(NamedTuple):
+    """Results with one row per noise shape. Variances are relative to the white noise's."""
+
+    coefficients: FloatArray
+    variances: FloatArray
+    residual_sums: FloatArray
+    log_determinants: FloatArray
+    degrees_of_freedom: float
+
+
+@compile_kernel
+def whiten_series(
+    trials: FloatArray, series: FloatArray, extra_variances: FloatArray, shapes: FloatArray, units: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the standardized Kalman innovations of each column of `series`, and log determinants."""
+    sample_count, column_count = series.shape
+    innovations = np.empty((len(shapes), sample_count, column_count))
+    log_determinants = np.zeros(len(shapes))
+    for shape in range(len(shapes)):
+        walk_rate, stationary_variance, correlation_trials = shapes[shape]
+        walk, process = np.zeros(column_count), np.zeros(column_count)
+        walk_variance, covariance, process_variance = 1e8, 0.0, stationary_variance
+        for sample in range(sample_count):
+            step = trials[sample] - trials[max(sample - 1, 0)]
+            decay = np.exp(-step / correlation_trials)
+            walk_variance += walk_rate * step
+            covariance *= decay
+            process_variance = stationary_variance + decay**2 * (process_variance - stationary_variance)
+            walk_gain, process_gain = walk_variance + covariance, process_variance + covariance
+            variance = walk_gain + process_gain + 1.0 + extra_variances[sample] * units[shape]
+            walk_variance -= walk_gain**2 / variance
+            covariance -= walk_gain * process_gain / variance
+            process_variance -= process_gain**2 / variance
+            log_determinants[shape] += np.log(variance)
+            walk_gain, process_gain, scale = walk_gain / variance, process_gain / variance, variance**-0.5
+            for column in range(column_count):
+                innovation = series[sample, column] - walk[column] - decay * process[column]
+                walk[column] += walk_gain * innovation
+                process[column] = decay * process[column] + process_gain * innovation
+                innovations[shape, sample, column] = innovation * scale
+    return innovations, log_determinants
+
+
+def fit_regression(
+    trials: FloatArray,
+    values: FloatArray,
+    regressors: FloatArray,
+    precisions: FloatArray,
+    extra_variances: FloatArray,
+) -> Fit:
+    """Regress `values` on the rows of `regressors` and an unknown level.
+
+    `trials` are the sample times in trials, `precisions` the coefficients' prior precisions, and
+    `extra_variances` each sample's additional white variance in squared noise units.
+    """
+    series = np.empty((len(values), len(regressors) + 1))
+    series[:, :-1], series[:, -1] = regressors.T, values - values[-1]
+    whitened, log_determinants = whiten_series(
+        trials, series, extra_variances, NOISE_SHAPES, SHAPE_UNIT_VARIANCES
+    )
+    products = whitened.transpose(0, 2, 1) @ whitened
+    information = products[:, :-1, :-1] + np.diag(precisions)
+    covariances = np.linalg.inv(information)
+    coefficients = np.linalg.solve(information, products[:, :-1, -1:])
+    residuals = whitened[:, :, -1] - (whitened[:, :, :-1] @ coefficients)[:, :, 0]
+    variances = np.abs(np.diagonal(covariances, axis1=1, axis2=2))
+    return Fit(
+        coefficients[:, :, 0],
+        variances,
+        np.einsum("ij,ij->i", residuals, residuals),
+        log_determinants + np.linalg.slogdet(information)[1],
+        max(0.0, len(values) - 1 - len(regressors) + float(variances[0] @ precisions)),
+    )

@@ -1,0 +1,130 @@
+"""Choose the next measurement for each open pair."""
+
+import functools
+import math
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import ndtri
+
+from vantra.detection import noise, screening
+from vantra.detection.budget import compute_next_level
+from vantra.detection.evidence import ChannelModel
+from vantra.detection.lag_estimation import get_coupling_lag, get_own_lag
+from vantra.detection.ledger import Ledger
+from vantra.detection.regression import FREE_PRECISION, SHAPE_UNIT_VARIANCES, fit_regression
+from vantra.experiment import demand
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
+
+# Standard deviations by which an uncoupled test should pass its first look, and a later one.
+FIRST_LOOK_MARGIN = 1.7
+LATER_LOOK_MARGIN = 1.3
+# The same for a coupled pair's confirmation.
+CONFIRMATION_MARGIN = 1.3
+# A screening pulse lasts this many trials plus this many time constants.
+PULSE_TRIALS = 4.0
+PULSE_TIME_CONSTANTS = 2.0
+# A confirmation waits until at most this many senders on its channel are still being screened.
+MAX_OPEN_NEIGHBORS = 1
+# Candidate values of (min_effect / standard error) squared for one more experiment.
+_INFORMATION_GRID = np.geomspace(2.0, 100.0, 60)[:, None]
+
+
+@functools.cache
+def _compute_pulse_variances(pulse_trials: int, time_constant_trials: float) -> FloatArray:
+    """Return the variance of one pulse's estimate per noise shape, in squared noise units."""
+    trials = np.arange(-pulse_trials, 2 * pulse_trials) + 0.5
+    steps = Lag(time_constant_trials).compute_step_responses(trials, np.array([0.0, pulse_trials]))
+    zeros = np.zeros(len(trials))
+    fit = fit_regression(trials, zeros, steps[:1] - steps[1:], np.array([FREE_PRECISION]), zeros)
+    return np.asarray(fit.variances[:, 0] / SHAPE_UNIT_VARIANCES)
+
+
+def _describe_pulse(ledger: Ledger, model: ChannelModel) -> tuple[float, float, float]:
+    """Return a pulse's width, the part of it lost to lag, and the information per further second."""
+    trial_seconds = ledger.trial_seconds
+    time_constant = min(get_coupling_lag(model).time_constant, 1000 * trial_seconds)
+    trials = round(PULSE_TRIALS + PULSE_TIME_CONSTANTS * time_constant / trial_seconds)
+    variances = _compute_pulse_variances(trials, round(time_constant / trial_seconds, 1))
+    min_effect = ledger.settings.min_effect
+    if model.configuration.min_effect_absolute and noise.is_calibrated(model.noise):
+        unit = max(noise.estimate_noise_unit(model.noise), model.quantum / math.sqrt(12))
+        min_effect = model.configuration.min_effect_absolute / unit
+    information = min_effect**2 / float(noise.compute_shape_weights(model.noise) @ variances)
+    return trials * trial_seconds, time_constant, information / (trials * trial_seconds - time_constant)
+
+
+def _compute_screening_information(ledger: Ledger, indexes: NDArray[np.intp]) -> FloatArray:
+    """Return the information after which each test, if uncoupled, is likely to be cleared."""
+    tests, min_effects = ledger.tests[indexes], ledger.min_effects[indexes]
+    known = np.nan_to_num((min_effects / tests["error"]) ** 2)
+    sizes = np.nan_to_num(np.abs(tests["effect"]) / min_effects)
+    margins = np.where(np.isinf(tests["error"]), FIRST_LOOK_MARGIN, LATER_LOOK_MARGIN)
+    total = known + _INFORMATION_GRID
+    # A significant estimate is a weak coupling, which more data does not pull toward zero.
+    persistent = np.where(sizes**2 * known > screening.SUSPECT_SCORE**2, 0.8 * _INFORMATION_GRID, 0.0)
+    bounds = (sizes * (known + persistent) + margins * np.sqrt(_INFORMATION_GRID)) / total
+    bounds += screening.compute_boundaries(tests["look_count"], ledger.settings) / np.sqrt(total)
+    information = _INFORMATION_GRID[np.minimum((bounds > 1).sum(axis=0), len(_INFORMATION_GRID) - 1), 0]
+    return np.asarray(np.clip(information, 0.3 * known, np.maximum(30.0, 0.3 * known)))
+
+
+def _size_train(
+    ledger: Ledger, index: int, time_constant: float, information_rate: float
+) -> tuple[int, float]:
+    """Return the least cell count and the duration of a train that is likely to confirm the test."""
+    test = ledger.tests[index]
+    pair = ledger.evidence.pairs[test["sender"]]
+    level = compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate)
+    cell_count = MIN_CELL_COUNT
+    while count_schedules(cell_count) * level < 8:
+        cell_count += 2
+    size = (abs(float(test["effect"])) - 0.5 * float(test["error"])) / float(ledger.min_effects[index])
+    size = 1.0 if math.isnan(size) else max(size, screening.SUSPECT_EFFECT)
+    information = ((CONFIRMATION_MARGIN - ndtri(level)) / size) ** 2 * 1.3 ** int(test["failure_count"])
+    seconds = 2.5 * information / information_rate
+    # Short cells are attenuated by the lag, so a lagged train shrinks slowly as the effect grows.
+    seconds += (seconds * (cell_count * time_constant) ** 2) ** (1 / 3) + 4 * ledger.trial_seconds
+    return cell_count, max(seconds, cell_count * ledger.trial_seconds)
+
+
+def build_payload(ledger: Ledger) -> bytes:
+    """Return the encoded `DemandPayload` of the ledger's open pairs."""
+    tests, models = ledger.tests, ledger.evidence.channels
+    pulses = np.array([_describe_pulse(ledger, model) for model in models])
+    suspects = ledger.select_suspects()
+    is_screened_pair = ledger.is_open.copy()
+    is_screened_pair[list(suspects)] = False
+    screened = np.flatnonzero(is_screened_pair[tests["sender"]] & ~tests["is_cleared"])
+    neighbors = ledger.list_neighbors()
+    open_counts = np.bincount(neighbors["channel"], is_screened_pair[neighbors["sender"]], len(models))
+    confirmed = [i for i in suspects.values() if open_counts[tests["channel"][i]] <= MAX_OPEN_NEIGHBORS]
+
+    selected = tests[np.concatenate([screened, np.array(confirmed, np.intp)])]
+    requests = np.zeros(len(selected), demand.REQUEST_DTYPE)
+    for name in ("sender", "channel", "probe"):
+        requests[name] = selected[name]
+    requests["is_first"] = np.isinf(selected["error"])
+    _, lost_seconds, rates = pulses[tests["channel"][screened]].T
+    requests["seconds"][: len(screened)] = (
+        lost_seconds + _compute_screening_information(ledger, screened) / rates
+    )
+    for request, index in zip(requests[len(screened) :], confirmed, strict=True):
+        request["cell_count"], request["seconds"] = _size_train(
+            ledger, index, *pulses[request["channel"], 1:]
+        )
+
+    channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
+    for index, model in enumerate(models):
+        lag = get_coupling_lag(model)
+        channels[index] = (
+            get_own_lag(model).settling_seconds,
+            lag.delay + lag.time_constant,
+            pulses[index, 0],
+            noise.is_calibrated(model.noise),
+        )
+    checksum = demand.compute_layout_checksum(ledger.sender_indexes, (m.configuration.id for m in models))
+    payload = demand.DemandPayload(checksum, requests.tobytes(), channels.tobytes(), neighbors.tobytes())
+    return msgspec.msgpack.encode(payload)

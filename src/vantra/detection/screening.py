@@ -1,0 +1,74 @@
+"""The sequential test that clears a sender, channel and probe, or makes it a suspect."""
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import ndtri
+
+from vantra.detection.evidence import Evidence, Tests
+from vantra.detection.noise import BLOCK_TRIALS, count_blocks
+from vantra.detection.sensor import compute_min_effect
+from vantra.experiment.lag import FloatArray
+from vantra.fleet.model import Settings
+
+# Look k may miss with this share of the miss budget; later looks repeat the last share.
+MISS_SHARES = np.array([0.62, 0.24, 0.08, 0.03, 0.012, 0.006, 0.002, 0.0002])
+# A look spends budget only if `min_effect` is this many standard errors and the error has fallen.
+MIN_LOOK_DEFLECTION = 2.3
+MAX_LOOK_ERROR_RATIO = 0.92
+# A suspect's estimate exceeds this many standard errors and this fraction of `min_effect`.
+SUSPECT_SCORE = 3.5
+SUSPECT_EFFECT = 0.62
+PREVIOUS_SUSPECT_SCORE = 1.5
+
+
+def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) -> FloatArray:
+    """Return each test's smallest effect of interest, or NaN where it is not known yet."""
+    min_effects = np.array([compute_min_effect(model, settings) for model in evidence.channels])
+    return np.asarray(min_effects[tests["channel"]])
+
+
+def compute_boundaries(look_counts: NDArray[np.uint8], settings: Settings) -> FloatArray:
+    """Return by how many standard errors the next look must exclude `min_effect`."""
+    shares = MISS_SHARES[np.minimum(look_counts, len(MISS_SHARES) - 1)]
+    return np.asarray(-ndtri((1 - settings.detection_probability) * shares))
+
+
+def pool_estimate(tests: Tests, index: int, effect: float, variance: float) -> None:
+    test = tests[index]
+    old_weight, weight = float(test["error"]) ** -2, 1 / variance
+    test["effect"] = (old_weight * float(test["effect"]) + weight * effect) / (old_weight + weight)
+    test["error"] = (old_weight + weight) ** -0.5
+
+
+def find_suspects(tests: Tests, min_effects: FloatArray) -> NDArray[np.bool_]:
+    """Mark the tests that are cheaper to confirm than to clear."""
+    sizes = np.abs(tests["effect"])
+    is_expected = tests["was_coupled"] & (tests["failure_count"] == 0)
+    scores = np.where(is_expected, PREVIOUS_SUSPECT_SCORE, SUSPECT_SCORE)
+    is_small = sizes < SUSPECT_EFFECT * min_effects
+    return np.asarray(~tests["is_cleared"] & (sizes > scores * tests["error"]) & ~is_small)
+
+
+def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, settings: Settings) -> None:
+    """Clear each test whose confidence bound excludes `min_effect`, and count the look."""
+    # A relative `min_effect` inherits the sampling variance of the noise unit.
+    unit_variances = np.array(
+        [
+            0.0
+            if model.configuration.min_effect_absolute
+            else 0.4 / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
+            for model in evidence.channels
+        ]
+    )
+    errors = np.sqrt(tests["error"].astype(float) ** 2 + unit_variances[tests["channel"]] * min_effects**2)
+    is_look = (
+        ~tests["is_cleared"]
+        & (min_effects > MIN_LOOK_DEFLECTION * errors)
+        & (tests["error"] < MAX_LOOK_ERROR_RATIO * tests["look_error"])
+    )
+    bounds = np.abs(tests["effect"]) + compute_boundaries(tests["look_count"], settings) * errors
+    # A coupling is reported as resolved only after a retest.
+    needs_retest = tests["was_coupled"] & (tests["look_count"] == 0)
+    tests["is_cleared"] |= is_look & (bounds < min_effects) & ~needs_retest
+    tests["look_count"] += is_look
+    tests["look_error"][is_look] = tests["error"][is_look]

@@ -1,0 +1,63 @@
+"""Sensor defects, and the smallest effect of interest on a channel."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.evidence import ChannelModel
+from vantra.detection.noise import estimate_noise_unit, is_calibrated
+from vantra.experiment.lag import FloatArray
+from vantra.fleet.model import Settings
+
+# Identical consecutive readings from which a sensor counts as stuck.
+STUCK_RUN_LENGTH = 3
+QUANTIZED_STUCK_RUN_LENGTH = 14
+
+
+def update_quantum(model: ChannelModel, values: FloatArray) -> None:
+    """Learn the sensor's resolution from finite `values` that repeat and lie on a lattice."""
+    gaps = np.diff(np.unique(values))
+    if len(gaps) < 2 or len(gaps) + 3 > len(values):
+        return
+    quantum = min(float(gaps.min()), model.quantum or math.inf)
+    multiples = gaps / quantum
+    is_lattice = np.abs(multiples - np.round(multiples)).max() < 0.05
+    model.quantum = quantum if is_lattice else 0.0
+
+
+def is_coarse(model: ChannelModel) -> bool:
+    """Return whether the noise is too small to dither the quantizer, so that averaging gains nothing.
+
+    A level on a quantization boundary alone gives a variance of up to `quantum**2 / 4`, so the
+    limit starts above that and falls as more baselines are seen.
+    """
+    if not model.quantum or not is_calibrated(model.noise):
+        return bool(model.quantum)
+    limit = 0.15 + 0.11 / max(model.baseline_count, 1)
+    return estimate_noise_unit(model.noise) ** 2 < limit * model.quantum**2
+
+
+def find_stuck_readings(model: ChannelModel, values: FloatArray) -> NDArray[np.bool_]:
+    """Mark runs of identical finite `values` that the channel's noise does not explain."""
+    is_run_start = np.ones(len(values), bool)
+    is_run_start[1:] = values[1:] != values[:-1]
+    if is_run_start.all() or is_coarse(model):
+        return np.zeros(len(values), bool)
+    runs = np.cumsum(is_run_start) - 1
+    lengths = np.bincount(runs)
+    if model.quantum:
+        return np.asarray(lengths >= min(QUANTIZED_STUCK_RUN_LENGTH, len(values)))[runs]
+    # A value to which the channel keeps returning is its idle level, such as an empty queue.
+    _, inverse, counts = np.unique(values[is_run_start], return_inverse=True, return_counts=True)
+    return np.asarray((lengths >= STUCK_RUN_LENGTH) & (counts[inverse] < 3))[runs]
+
+
+def compute_min_effect(model: ChannelModel, settings: Settings) -> float:
+    """Return the smallest effect of interest in the channel's unit, or NaN if it is not known yet."""
+    if not is_calibrated(model.noise):
+        return math.nan
+    if model.configuration.min_effect_absolute is not None:
+        return model.configuration.min_effect_absolute
+    unit = model.quantum / math.sqrt(12) if is_coarse(model) else estimate_noise_unit(model.noise)
+    return settings.min_effect * unit

@@ -1,0 +1,13 @@
+"""Just-in-time compilation of numeric kernels."""
+
+from collections.abc import Callable
+from typing import Any, TypeVar, cast
+
+import numba
+
+Kernel = TypeVar("Kernel", bound=Callable[..., Any])
+
+
+def compile_kernel(function: Kernel) -> Kernel:
+    """Compile `function` on first use. The result is cached on disk and releases the GIL."""
+    return cast(Kernel, numba.njit(cache=True, nogil=True, error_model="numpy")(function))

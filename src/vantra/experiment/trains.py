@@ -1,0 +1,37 @@
+"""The schedule distribution of a confirmation, shared by the planner and the detector.
+
+A train has an even number of equal cells. A uniformly random half of them are pushed, and one
+more neutral cell lies before the first and after the last.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.protocol.rounds import Pulse, TrainDesign
+
+MIN_CELL_COUNT = 4
+
+
+def count_schedules(cell_count: int) -> int:
+    return math.comb(cell_count, cell_count // 2)
+
+
+def draw_schedules(cell_count: int, schedule_count: int, rng: np.random.Generator) -> NDArray[np.bool_]:
+    """Return one row per schedule, true in the pushed cells."""
+    cells = np.arange(cell_count) < cell_count // 2
+    return rng.permuted(np.tile(cells, (schedule_count, 1)), axis=1)
+
+
+def draw_pulses(design: TrainDesign, rng: np.random.Generator) -> tuple[Pulse, ...]:
+    schedule = draw_schedules(design.cell_count, 1, rng)[0]
+    edges = design.start + design.cell_seconds * np.flatnonzero(np.diff(np.pad(schedule, 1)))
+    return tuple(Pulse(start, end, design.probe_index) for start, end in edges.reshape(-1, 2).tolist())
+
+
+def recover_schedule(design: TrainDesign, pulses: tuple[Pulse, ...]) -> NDArray[np.bool_]:
+    """Return the schedule from which `draw_pulses` made `pulses`."""
+    centers = design.start + design.cell_seconds * (np.arange(design.cell_count) + 0.5)
+    edges = [time for pulse in pulses for time in (pulse.start, pulse.end)]
+    return np.asarray(np.searchsorted(edges, centers) % 2 == 1)

@@ -1,0 +1,51 @@
+"""Array helpers for the round planner."""
+
+from collections.abc import Sequence
+from itertools import chain
+from typing import Any, NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+IntArray = NDArray[np.int64]
+
+
+class RaggedArray(NamedTuple):
+    """Rows of different lengths: row i is `values[offsets[i]:offsets[i + 1]]`."""
+
+    offsets: IntArray
+    values: IntArray
+
+
+def build_ragged_array(rows: Sequence[Sequence[int]]) -> RaggedArray:
+    return RaggedArray(compute_offsets([len(row) for row in rows]), np.fromiter(chain(*rows), np.int64))
+
+
+def group_values(rows: IntArray, values: IntArray, row_count: int) -> RaggedArray:
+    """Group `values` by their sorted row indexes."""
+    return RaggedArray(compute_offsets(np.bincount(rows, minlength=row_count)), values)
+
+
+def compute_offsets(lengths: Sequence[int] | IntArray) -> IntArray:
+    return np.concatenate([[0], np.cumsum(lengths, dtype=np.int64)])
+
+
+def gather_rows(array: RaggedArray, rows: IntArray) -> tuple[IntArray, IntArray]:
+    """Return, for each value in `rows`, its index into `rows` and the value."""
+    starts = array.offsets[rows]
+    lengths = array.offsets[rows + 1] - starts
+    owners = np.repeat(np.arange(len(rows)), lengths)
+    return owners, array.values[np.arange(len(owners)) + (starts - compute_offsets(lengths)[:-1])[owners]]
+
+
+def reduce_groups(
+    function: np.ufunc, groups: IntArray, values: NDArray[Any], initial: NDArray[Any]
+) -> NDArray[Any]:
+    """Combine `initial[g]` with each value of group g."""
+    result = initial.astype(np.result_type(initial, values))
+    function.at(result, groups, values.astype(result.dtype, copy=False))
+    return result
+
+
+def round_up(values: NDArray[Any]) -> IntArray:
+    return np.asarray(np.ceil(values - 1e-6), np.int64)

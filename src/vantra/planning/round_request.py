@@ -1,0 +1,28 @@
+"""The input of the round planner."""
+
+import math
+from collections.abc import Mapping
+
+import msgspec
+
+from vantra.protocol.verdicts import ReceiverDemand
+
+
+class LoopConstraint(msgspec.Struct, frozen=True):
+    available_at: float = 0.0  # Service time at which the loop's rest is over.
+    is_available: bool = True
+    can_send: bool = True
+    amplitude: float = 1.0
+    remaining_hold_seconds: float = math.inf
+    remaining_pulses: int | None = None
+
+
+class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
+    round_id: int
+    sweep_id: int
+    earliest_start: float
+    latest_end: float = math.inf
+    demands: Mapping[str, ReceiverDemand]
+    constraints: Mapping[str, LoopConstraint] = msgspec.field(default_factory=dict)
+    blocked_resources: frozenset[str] = frozenset()
+    seed: int = 0

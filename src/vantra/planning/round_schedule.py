@@ -1,0 +1,232 @@
+"""A schedule of jobs over the next rounds, and its cost: the total time that loops hold.
+
+In each round a loop holds from its first job to its last, so jobs that share participants should
+be adjacent or simultaneous. This is the talent scheduling problem with exclusive resources.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray
+from vantra.planning.round_arrays import IntArray, RaggedArray
+
+UNSCHEDULED = -1
+NO_HOLD = 1 << 30
+# Mean time between the tuner's last trial boundary and the planned start of a hold, in cells.
+HOLD_OVERHEAD = 0.5
+
+
+class Problem(NamedTuple):
+    # By job. A job with a standalone cost of 0 has no participants and is never scheduled.
+    lengths: IntArray
+    earliest_starts: IntArray
+    latest_starts: IntArray
+    standalone_costs: FloatArray
+    delay_costs: FloatArray
+    locks: RaggedArray
+    quiet_resources: RaggedArray
+    quiet_costs: NDArray[np.float32]
+    participants: RaggedArray
+    # By entry of `participants`.
+    participant_jobs: IntArray
+    befores: IntArray
+    afters: IntArray
+    # By loop.
+    participations: RaggedArray
+    cap_cells: IntArray
+    lock_count: int
+    horizon: int
+    round_count: int
+    held_limit: int
+    push_limit: int
+
+
+class Schedule(NamedTuple):
+    rounds: IntArray  # By job.
+    starts: IntArray
+    holds: NDArray[np.int32]  # By loop and round: (start, end).
+    held_counts: IntArray  # By round.
+    push_counts: NDArray[np.int32]  # By round and cell.
+    owners: NDArray[np.int32]  # By lock, round and cell: the job, or UNSCHEDULED.
+    push_costs: NDArray[np.float32]  # By lock, round and cell: what a push there contaminates.
+    scratch: NDArray[np.float32]
+
+
+def create_schedule(problem: Problem) -> Schedule:
+    job_count, round_count = len(problem.lengths), problem.round_count
+    shape = (problem.lock_count, round_count, problem.horizon)
+    return Schedule(
+        np.full(job_count, UNSCHEDULED),
+        np.zeros(job_count, np.int64),
+        np.full((len(problem.cap_cells), round_count, 2), (NO_HOLD, 0), np.int32),
+        np.zeros(round_count, np.int64),
+        np.zeros(shape[1:], np.int32),
+        np.full(shape, UNSCHEDULED, np.int32),
+        np.zeros(shape if len(problem.quiet_costs) else (0, 0, 0), np.float32),
+        np.zeros((3, problem.horizon + 2), np.float32),
+    )
+
+
+@compile_kernel
+def compute_cell_costs(
+    problem: Problem, schedule: Schedule, job: int, round_index: int, first: int, last: int
+) -> None:
+    """Set `scratch[0, first:last]` to the cost of the collisions on mixed channels in each cell."""
+    scratch, quiet = schedule.scratch, problem.quiet_resources
+    for cell in range(first, last):
+        scratch[0, cell] = 0.0
+    if len(problem.quiet_costs):
+        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+            lock = problem.locks.values[entry]
+            for cell in range(first, last):
+                scratch[0, cell] += schedule.push_costs[lock, round_index, cell]
+        for entry in range(quiet.offsets[job], quiet.offsets[job + 1]):
+            resource, cost = quiet.values[entry], problem.quiet_costs[entry]
+            for cell in range(first, last):
+                scratch[0, cell] += cost * (schedule.owners[resource, round_index, cell] >= 0)
+
+
+@compile_kernel
+def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> float:
+    """Occupy (`change` 1) or free (-1) the job's cells. Return its cost apart from holds."""
+    round_index, start = schedule.rounds[job], schedule.starts[job]
+    if round_index == UNSCHEDULED:
+        return float(1.2 * problem.standalone_costs[job] + problem.delay_costs[job] * problem.round_count)
+    end = start + problem.lengths[job]
+    for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+        for cell in range(start, end):
+            schedule.owners[problem.locks.values[entry], round_index, cell] = (
+                job if change > 0 else UNSCHEDULED
+            )
+    quiet = problem.quiet_resources
+    for entry in range(quiet.offsets[job], quiet.offsets[job + 1]):
+        for cell in range(start, end):
+            schedule.push_costs[quiet.values[entry], round_index, cell] += change * problem.quiet_costs[entry]
+    compute_cell_costs(problem, schedule, job, round_index, start, end)
+    cost = problem.delay_costs[job] * (round_index + start / problem.horizon)
+    for cell in range(start, end):
+        schedule.push_counts[round_index, cell] += change
+        cost += schedule.scratch[0, cell]
+    return float(cost)
+
+
+@compile_kernel
+def set_hold(schedule: Schedule, loop: int, round_index: int, start: int, end: int) -> float:
+    """Replace a loop's hold and return the change in cost."""
+    old_start, old_end = schedule.holds[loop, round_index, 0], schedule.holds[loop, round_index, 1]
+    schedule.holds[loop, round_index, 0], schedule.holds[loop, round_index, 1] = start, end
+    count_change = int(start != NO_HOLD) - int(old_start != NO_HOLD)
+    schedule.held_counts[round_index] += count_change
+    return float(max(end - start, 0) - max(old_end - old_start, 0) + HOLD_OVERHEAD * count_change)
+
+
+@compile_kernel
+def add_job(problem: Problem, schedule: Schedule, job: int, round_index: int, start: int) -> float:
+    """Add a job whose locks are free. Return the change in cost, infinite if it breaks a limit."""
+    schedule.rounds[job], schedule.starts[job] = round_index, start
+    cost = mark_job(problem, schedule, job, np.int64(1))
+    if round_index == UNSCHEDULED:
+        return cost
+    for entry in range(problem.participants.offsets[job], problem.participants.offsets[job + 1]):
+        loop = problem.participants.values[entry]
+        first = min(schedule.holds[loop, round_index, 0], start - problem.befores[entry])
+        last = max(schedule.holds[loop, round_index, 1], start + problem.afters[entry])
+        if first != schedule.holds[loop, round_index, 0] or last != schedule.holds[loop, round_index, 1]:
+            cost += set_hold(schedule, loop, round_index, first, last)
+            if last - first > problem.cap_cells[loop]:
+                cost = np.inf
+    for cell in range(start, start + problem.lengths[job]):
+        if schedule.push_counts[round_index, cell] > problem.push_limit:
+            cost = np.inf
+    return cost if schedule.held_counts[round_index] <= problem.held_limit else np.inf
+
+
+@compile_kernel
+def remove_job(problem: Problem, schedule: Schedule, job: int) -> float:
+    """Remove a job and return the change in cost."""
+    cost = -mark_job(problem, schedule, job, np.int64(-1))
+    round_index, start = schedule.rounds[job], schedule.starts[job]
+    schedule.rounds[job] = UNSCHEDULED
+    if round_index == UNSCHEDULED:
+        return cost
+    for entry in range(problem.participants.offsets[job], problem.participants.offsets[job + 1]):
+        loop = problem.participants.values[entry]
+        if (
+            schedule.holds[loop, round_index, 0] < start - problem.befores[entry]
+            and schedule.holds[loop, round_index, 1] > start + problem.afters[entry]
+        ):
+            continue
+        first, last = NO_HOLD, 0
+        for index in range(problem.participations.offsets[loop], problem.participations.offsets[loop + 1]):
+            other_entry = problem.participations.values[index]
+            other = problem.participant_jobs[other_entry]
+            if schedule.rounds[other] == round_index:
+                first = min(first, schedule.starts[other] - problem.befores[other_entry])
+                last = max(last, schedule.starts[other] + problem.afters[other_entry])
+        cost += set_hold(schedule, loop, round_index, np.int64(first), np.int64(last))
+    return cost
+
+
+@compile_kernel
+def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
+    """Add a job at its cheapest feasible position and return the change in cost."""
+    length, scratch = problem.lengths[job], schedule.scratch
+    best_round, best_start = np.int64(UNSCHEDULED), np.int64(0)
+    best_cost = mark_job(problem, schedule, job, np.int64(1))
+    for round_index in range(problem.round_count):
+        low, high = problem.earliest_starts[job], problem.latest_starts[job]
+        # scratch[1, cell] becomes the number of free cells from there on.
+        for cell in range(low, high + length):
+            scratch[1, cell] = schedule.push_counts[round_index, cell] < problem.push_limit
+        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+            lock = problem.locks.values[entry]
+            for cell in range(low, high + length):
+                scratch[1, cell] *= schedule.owners[lock, round_index, cell] < 0
+        free_count, first_free, last_free = 0, high + 1, -1
+        for cell in range(high + length - 1, low - 1, -1):
+            free_count = free_count + 1 if scratch[1, cell] else 0
+            scratch[1, cell] = free_count
+            if free_count >= length:
+                first_free, last_free = cell, max(last_free, cell)
+        if last_free < 0:
+            continue
+
+        # The hold cost is convex and piecewise linear in the start; scratch[2] has its slope changes.
+        low, high = first_free, last_free
+        for cell in range(first_free, last_free + 1):
+            scratch[2, cell] = 0.0
+        slope = problem.delay_costs[job] / problem.horizon
+        cost = problem.delay_costs[job] * round_index + slope * first_free
+        held_count = schedule.held_counts[round_index]
+        for entry in range(problem.participants.offsets[job], problem.participants.offsets[job + 1]):
+            loop, before, after = (
+                problem.participants.values[entry],
+                problem.befores[entry],
+                problem.afters[entry],
+            )
+            first, last = schedule.holds[loop, round_index, 0], schedule.holds[loop, round_index, 1]
+            if first == NO_HOLD:
+                cost += before + after + HOLD_OVERHEAD
+                held_count += 1
+                continue
+            low = max(low, last - problem.cap_cells[loop] + before)
+            high = min(high, first + problem.cap_cells[loop] - after)
+            cost += max(first + before - first_free, 0) + max(first_free + after - last, 0)
+            slope -= 1
+            scratch[2, min(max(first + before, first_free), last_free)] += 1
+            scratch[2, min(max(last - after, first_free), last_free)] += 1
+        if held_count > problem.held_limit or low > high:
+            continue
+        compute_cell_costs(problem, schedule, job, round_index, first_free, high + length)
+        for cell in range(first_free, first_free + length - 1):
+            cost += scratch[0, cell]
+        for start in range(first_free, high + 1):
+            cost += scratch[0, start + length - 1]
+            if cost < best_cost and start >= low and scratch[1, start] >= length:
+                best_cost, best_round, best_start = cost, round_index, start
+            slope += scratch[2, start]
+            cost += slope - scratch[0, start]
+    return add_job(problem, schedule, job, best_round, best_start)
