@@ -1,0 +1,49 @@
+"""The parameters of a generated scenario."""
+
+import dataclasses
+from pathlib import Path
+
+from vantra.fleet.validation import MAX_LOOPS, MAX_RESOURCE_MEMBERS
+from vantra.simulation.scenario import ScenarioError
+
+
+@dataclasses.dataclass(frozen=True)
+class GeneratorOptions:
+    """docs/simulation.md describes each option. A `_fraction` of a feature counts loops."""
+
+    loop_count: int = 400
+    seed: int = 0
+    mixed_channels: bool = False
+    exact_effects: bool = False
+    harsh: bool = False
+    trace_directory: Path | None = None
+    faults: bool = False
+    single_channel: bool = False
+    mixed_trial_periods: bool = False
+    crowded_resources: tuple[int, ...] = ()  # The member count of each.
+    coupled_fraction: float = 0.03  # Of the pairs on each resource.
+    max_effect: float = 12.0  # In units of the channel's `sigma`.
+    max_hold_seconds: float | None = None
+    max_held_fraction: float = 1.0
+    guardrail_fraction: float = 0.0
+    faulty_sensor_fraction: float = 0.0
+    reactive_fraction: float = 0.0
+    equipment_limit_fraction: float = 0.0
+    monitor_only_fraction: float = 0.0
+
+    def validate_fields(self) -> None:
+        validate_range("loop_count", self.loop_count, 2, MAX_LOOPS)
+        validate_range("max_effect", self.max_effect, 1, 1e6)
+        for field in dataclasses.fields(self):
+            if field.name.endswith("_fraction"):
+                validate_range(field.name, getattr(self, field.name), 0, 1)
+        for index, member_count in enumerate(self.crowded_resources):
+            validate_range(f"crowded_resources[{index}]", member_count, 2, MAX_RESOURCE_MEMBERS)
+        validate_range("the sum of crowded_resources", sum(self.crowded_resources), 0, self.loop_count)
+        if self.trace_directory is not None and not self.harsh:
+            raise ScenarioError(f"trace_directory is {str(self.trace_directory)!r}: requires harsh")
+
+
+def validate_range(name: str, value: float, minimum: float, maximum: float) -> None:
+    if not minimum <= value <= maximum:
+        raise ScenarioError(f"{name} is {value}: must be from {minimum:g} to {maximum:g}")

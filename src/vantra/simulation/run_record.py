@@ -1,0 +1,82 @@
+"""The JSON Lines files that a simulation or a demo writes."""
+
+import dataclasses
+from collections.abc import Iterable, Iterator
+from pathlib import Path
+from typing import Literal, TypeVar
+
+import msgspec
+
+VERDICTS_FILE = "verdicts.jsonl"
+ACTUATIONS_FILE = "actuations.jsonl"
+FAULTS_FILE = "faults.jsonl"
+
+Mode = Literal["optimize", "hold", "push"]
+RowT = TypeVar("RowT")
+
+
+class ActuationRow(msgspec.Struct, frozen=True, gc=False):
+    time: float
+    loop: str
+    mode: Mode
+    token: int | None = None
+
+
+class FaultRow(msgspec.Struct, frozen=True, gc=False):
+    start: float
+    end: float
+    kind: str
+    target: str
+
+
+class VerdictRow(msgspec.Struct, frozen=True, gc=False):
+    sender: str
+    receiver: str
+    coupled: bool
+    channel: str
+    rise: float
+    fall: float
+    threshold: float
+    effect: float
+    token: int
+    tokens: tuple[int, ...]
+
+
+@dataclasses.dataclass
+class RunRecord:
+    verdicts: list[VerdictRow] = dataclasses.field(default_factory=list)
+    actuations: list[ActuationRow] = dataclasses.field(default_factory=list)
+    faults: list[FaultRow] = dataclasses.field(default_factory=list)
+
+
+def write_rows(path: Path, rows: Iterable[object]) -> None:
+    encode = msgspec.json.Encoder().encode
+    with path.open("wb") as file:
+        file.writelines(encode(row) + b"\n" for row in rows)
+
+
+def read_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
+    decode = msgspec.json.Decoder(row_type).decode
+    with path.open("rb") as file:
+        for line_number, line in enumerate(file, 1):
+            try:
+                if not line.isspace():
+                    yield decode(line)
+            except msgspec.DecodeError as error:
+                raise ValueError(f"{path}, line {line_number}: {error}") from None
+
+
+def save_run_record(record: RunRecord, directory: Path) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    write_rows(directory / VERDICTS_FILE, record.verdicts)
+    write_rows(directory / ACTUATIONS_FILE, record.actuations)
+    write_rows(directory / FAULTS_FILE, record.faults)
+
+
+def load_run_record(directory: Path) -> RunRecord:
+    faults_path = directory / FAULTS_FILE
+    return RunRecord(
+        list(read_rows(directory / VERDICTS_FILE, VerdictRow)),
+        list(read_rows(directory / ACTUATIONS_FILE, ActuationRow)),
+        list(read_rows(faults_path, FaultRow)) if faults_path.exists() else [],
+    )

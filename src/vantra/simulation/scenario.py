@@ -1,0 +1,222 @@
+"""A scenario directory: the operator's `fleet.json` and the ground truth in `plant.json`."""
+
+import dataclasses
+import math
+from collections.abc import Iterator, Mapping, Sequence
+from pathlib import Path
+from typing import Annotated, Literal
+
+import msgspec
+
+from vantra.fleet.errors import FleetError, raise_problems
+from vantra.fleet.loading import load_fleet
+from vantra.fleet.model import Fleet, Loop
+
+_MAX_MAGNITUDE = 1e100  # Squares and sums of such values stay finite.
+Finite = Annotated[float, msgspec.Meta(ge=-_MAX_MAGNITUDE, le=_MAX_MAGNITUDE)]
+NonNegative = Annotated[float, msgspec.Meta(ge=0, le=_MAX_MAGNITUDE)]
+Duration = Annotated[float, msgspec.Meta(ge=0.001, le=_MAX_MAGNITUDE)]
+Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
+FaultKind = Literal["pause", "partition", "crash"]
+FaultTarget = Literal["sender", "receiver", "coordinator", "store"]
+
+
+class ScenarioError(FleetError):
+    """An invalid scenario or generator option."""
+
+
+class _Model(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    pass
+
+
+class ChannelModel(_Model, frozen=True, gc=False):
+    sigma: NonNegative
+    offset: Finite = 0.0
+    own_gain: Finite = 0.0
+    time_constant_seconds: NonNegative = 0.0
+    delay_seconds: NonNegative = 0.0
+    quantum: NonNegative = 0.0
+    tail_df: NonNegative = 0.0
+    ar_sigma: NonNegative = 0.0
+    ar_seconds: NonNegative = 0.0
+    walk_sigma: NonNegative = 0.0
+    ramp_per_hour: Finite = 0.0
+    cycle_amplitude: Finite = 0.0
+    cycle_seconds: NonNegative = 0.0
+    trace: str | None = None
+    dropout: Probability = 0.0
+    nan_probability: Probability = 0.0
+    # In this fraction of the intervals of `stuck_seconds`, the sensor repeats its last reading.
+    stuck_fraction: Probability = 0.0
+    stuck_seconds: Duration = 600.0
+
+
+class Coupling(_Model, frozen=True, gc=False):
+    sender: str
+    parameter: str
+    resource: str
+    receiver: str
+    channel: str
+    shape: Literal["linear", "dead_zone", "saturation", "threshold", "quadratic"]
+    gain: Finite
+    knee: Probability = 0.5
+    side: Literal["both", "high", "low"] = "both"
+
+    def compute_response(self, position: float) -> float:
+        """Return the steady-state change of the channel at the parameter's `position` (-1 to 1)."""
+        if position == 0 or self.side == ("low" if position > 0 else "high"):
+            return 0.0
+        magnitude = abs(position)
+        match self.shape:
+            case "quadratic":
+                return self.gain * position * position
+            case "dead_zone":
+                magnitude = max(0.0, magnitude - self.knee) / (1 - self.knee)
+            case "saturation":
+                magnitude = min(1.0, magnitude / self.knee)
+            case "threshold":
+                magnitude = float(magnitude > self.knee)
+        return self.gain * math.copysign(magnitude, position)
+
+
+class Disturbance(_Model, frozen=True):
+    resource: str
+    kind: Literal["periodic", "burst", "step"]
+    interval_seconds: Duration
+    amplitude: Finite
+    duration_seconds: Duration | None = None  # Required unless `kind` is "step".
+
+
+class FaultModel(_Model, frozen=True):
+    kind: FaultKind
+    target: FaultTarget
+    mean_interval_seconds: Duration
+    duration_seconds: NonNegative
+
+
+class ReactiveTuner(_Model, frozen=True):
+    """Sets each position to `gain` times the channel's deviation from its moving average."""
+
+    channel: str
+    gain: Finite
+    average_seconds: Duration = 300.0
+
+
+class PlantModel(_Model, frozen=True):
+    channels: dict[str, dict[str, ChannelModel]]
+    couplings: tuple[Coupling, ...] = ()
+    disturbances: tuple[Disturbance, ...] = ()
+    faults: tuple[FaultModel, ...] = ()
+    reactive_tuners: dict[str, ReactiveTuner] = msgspec.field(default_factory=dict)
+
+
+@dataclasses.dataclass(frozen=True)
+class Scenario:
+    fleet: Fleet
+    plant: PlantModel
+    traces: Mapping[str, Sequence[float]] = dataclasses.field(default_factory=dict)  # By relative path.
+
+
+def load_scenario(directory: Path) -> Scenario:
+    """Return the validated scenario in `directory`, or raise `ScenarioError`."""
+    plant_path = directory / "plant.json"
+    try:
+        fleet = load_fleet(directory / "fleet.json")
+        plant = _decode_plant(plant_path.read_bytes())
+        raise_problems(f"{plant_path}: {problem}" for problem in _find_problems(fleet, plant))
+    except FleetError as error:
+        raise ScenarioError(*error.problems) from None
+    except OSError as error:
+        raise ScenarioError(f"{plant_path}: cannot read the plant: {error.strerror}") from None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ScenarioError(f"{plant_path}: {error}") from None
+    paths = {model.trace for models in plant.channels.values() for model in models.values() if model.trace}
+    return Scenario(fleet, plant, {path: load_trace(directory / path) for path in sorted(paths)})
+
+
+def save_scenario(scenario: Scenario, directory: Path) -> None:
+    directory.mkdir(parents=True, exist_ok=True)
+    (directory / "fleet.json").write_bytes(msgspec.json.encode(scenario.fleet) + b"\n")
+    (directory / "plant.json").write_bytes(msgspec.json.encode(scenario.plant) + b"\n")
+    for path, values in scenario.traces.items():
+        (directory / path).parent.mkdir(parents=True, exist_ok=True)
+        (directory / path).write_text("".join(f"{value!r}\n" for value in values))
+
+
+def load_trace(path: Path) -> list[float]:
+    try:
+        values = [float(word) for word in path.read_text().split()]
+    except (OSError, ValueError) as error:
+        raise ScenarioError(f"{path}: cannot read the trace: {error}") from None
+    if not values or not all(map(math.isfinite, values)):
+        raise ScenarioError(f"{path}: a trace must have one finite number per line")
+    return values
+
+
+class _RawChannels(msgspec.Struct):
+    channels: dict[str, dict[str, msgspec.Raw]]
+
+
+def _decode_plant(data: bytes) -> PlantModel:
+    try:
+        return msgspec.json.decode(data, type=PlantModel)
+    except msgspec.ValidationError:
+        # msgspec omits dictionary keys from error paths, so locate an invalid channel separately.
+        for loop_id, models in msgspec.json.decode(data, type=_RawChannels).channels.items():
+            for channel_id, model in models.items():
+                try:
+                    msgspec.json.decode(model, type=ChannelModel)
+                except msgspec.ValidationError as error:
+                    raise msgspec.ValidationError(
+                        f"channels[{loop_id!r}][{channel_id!r}] is {bytes(model).decode()[:400]}: {error}"
+                    ) from None
+        raise
+
+
+def _find_problems(fleet: Fleet, plant: PlantModel) -> Iterator[str]:
+    loops = {loop.id: loop for loop in fleet.loops}
+    reach = {(loop.id, c.id): loop.get_channel_resources(c) for loop in fleet.loops for c in loop.channels}
+    for loop_id, channel_id in reach:
+        if channel_id not in plant.channels.get(loop_id, ()):
+            yield f"channels[{loop_id!r}][{channel_id!r}] is missing"
+    for loop_id, models in plant.channels.items():
+        for channel_id, model in models.items():
+            location = f"channels[{loop_id!r}][{channel_id!r}]"
+            if (loop_id, channel_id) not in reach:
+                yield f"{location} is not a channel of the fleet"
+            if 0 < model.tail_df <= 2:
+                yield f"{location}.tail_df is {model.tail_df}: must be above 2"
+            if model.ar_sigma and not model.ar_seconds:
+                yield f"{location}.ar_seconds is 0: must be positive with ar_sigma"
+            if model.cycle_amplitude and not model.cycle_seconds:
+                yield f"{location}.cycle_seconds is 0: must be positive with cycle_amplitude"
+    for index, coupling in enumerate(plant.couplings):
+        if problem := _find_coupling_problem(coupling, loops, reach):
+            yield f"couplings[{index}].{problem}"
+    resource_ids = {resource.id for resource in fleet.resources}
+    for index, disturbance in enumerate(plant.disturbances):
+        if disturbance.resource not in resource_ids:
+            yield f"disturbances[{index}].resource is {disturbance.resource!r}: must be in the fleet"
+        if disturbance.kind != "step" and disturbance.duration_seconds is None:
+            yield f"disturbances[{index}].duration_seconds is required for kind {disturbance.kind!r}"
+    for loop_id, tuner in plant.reactive_tuners.items():
+        if (loop_id, tuner.channel) not in reach:
+            yield f"reactive_tuners[{loop_id!r}].channel is {tuner.channel!r}: must be a channel of that loop"
+
+
+def _find_coupling_problem(
+    coupling: Coupling, loops: Mapping[str, Loop], reach: Mapping[tuple[str, str], Sequence[str]]
+) -> str | None:
+    sender = loops.get(coupling.sender)
+    if sender is None or coupling.sender == coupling.receiver:
+        return f"sender is {coupling.sender!r}: must be a loop of the fleet other than the receiver"
+    if coupling.parameter not in sender.parameters:
+        return f"parameter is {coupling.parameter!r}: must be a parameter of {sender.id!r}"
+    resources = reach.get((coupling.receiver, coupling.channel))
+    if resources is None:
+        return f"channel is {coupling.channel!r}: must be a channel of the receiver {coupling.receiver!r}"
+    if coupling.resource not in resources or coupling.resource not in sender.resources:
+        return f"resource is {coupling.resource!r}: must belong to the sender and the receiver's channel"
+    if (coupling.shape, coupling.knee) in (("dead_zone", 1), ("saturation", 0)):
+        return f"knee is {coupling.knee}: shape {coupling.shape!r} is undefined for it"
+    return None

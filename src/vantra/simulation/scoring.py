@@ -1,0 +1,299 @@
+"""Scores a run record against the scenario's ground truth and the plant's account of the run."""
+
+import math
+import statistics
+from collections import defaultdict
+from collections.abc import Sequence
+from itertools import pairwise
+from pathlib import Path
+
+import msgspec
+from scipy.special import bdtrc
+
+from vantra.fleet.model import Loop, Settings
+from vantra.fleet.topology import Topology
+from vantra.simulation.ground_truth import MARGINAL_RATIO, compute_true_effects
+from vantra.simulation.run_record import RunRecord, VerdictRow, load_run_record
+from vantra.simulation.scenario import Scenario
+from vantra.simulation.timeline import (
+    Interval,
+    Timeline,
+    compute_peak_concurrency,
+    count_overlaps,
+    has_overlap,
+    is_covered,
+)
+
+# A count breaks a statistical promise when its binomial tail probability is below this level.
+SIGNIFICANCE = 0.005
+MAX_SWEEP_HOURS = 7 * 24
+TIME_TOLERANCE = 1e-6
+ZERO_TOLERANCE_COUNTS = (
+    "pairs_without_verdict",
+    "duplicate_verdicts",
+    "malformed_verdicts",
+    "verdicts_without_both_edges",
+    "verdicts_without_complete_phases",
+    "verdicts_with_stale_token",
+    "contaminated_verdicts",
+    "overlapping_pushes",
+    "token_order_errors",
+    "holds_over_cap",
+    "short_rests",
+    "loops_left_held",
+)
+
+
+class Score(msgspec.Struct):
+    candidate_pairs: int = 0
+    pairs_without_verdict: int = 0
+    duplicate_verdicts: int = 0
+    malformed_verdicts: int = 0
+    uncoupled_pairs: int = 0
+    detections: int = 0
+    false_detections: int = 0
+    relevant_pairs: int = 0
+    misses: int = 0
+    marginal_pairs: int = 0
+    marginal_misses: int = 0
+    median_effect_error: float = 0.0
+    verdicts_without_both_edges: int = 0
+    verdicts_without_complete_phases: int = 0
+    verdicts_with_stale_token: int = 0
+    contaminated_verdicts: int = 0
+    held_loop_hours: float = 0.0
+    push_loop_hours: float = 0.0
+    most_held_loop_hours: float = 0.0
+    sweep_hours: float = 0.0
+    longest_hold_seconds: float = 0.0
+    peak_held_fraction: float = 0.0
+    holds_over_cap: int = 0
+    short_rests: int = 0
+    loops_left_held: int = 0
+    overlapping_pushes: int = 0
+    token_order_errors: int = 0
+    fault_count: int = 0
+    false_alarm_rate: float = 0.0
+    precision: float = 1.0
+    recall: float = 1.0
+    marginal_recall: float = 1.0
+    violations: list[str] = msgspec.field(default_factory=list)  # Names of the fields that break a promise.
+
+
+def score_directory(scenario: Scenario, run_directory: Path) -> Score:
+    return score_run(scenario, load_run_record(run_directory))
+
+
+def score_run(scenario: Scenario, record: RunRecord) -> Score:
+    topology = Topology(scenario.fleet)
+    timeline = Timeline(record.actuations, record.faults)
+    verdicts = _select_well_formed(topology, record.verdicts)
+    score = Score(fault_count=len(record.faults), malformed_verdicts=len(record.verdicts) - len(verdicts))
+    _score_verdicts(score, scenario, topology, verdicts)
+    _score_holds(score, topology, timeline)
+    _score_pushes(score, topology, timeline)
+    evidence = EvidenceChecker(topology, timeline, record)
+    for verdict in verdicts:
+        score.verdicts_without_complete_phases += not evidence.has_complete_phases(verdict)
+        score.verdicts_with_stale_token += evidence.has_stale_token(verdict)
+        score.contaminated_verdicts += evidence.is_contaminated(verdict)
+    score.violations = _list_violations(score, scenario)
+    return score
+
+
+def exceeds_rate(count: int, trial_count: int, rate: float, significance: float = SIGNIFICANCE) -> bool:
+    """Return whether P(X >= `count`) is below `significance` for X ~ Binomial(`trial_count`, `rate`)."""
+    return count > trial_count or (count > 0 and bool(bdtrc(count - 1, trial_count, rate) < significance))
+
+
+def _list_violations(score: Score, scenario: Scenario) -> list[str]:
+    settings = scenario.fleet.settings
+    miss_rate = 1 - settings.detection_probability
+    checks = {name: getattr(score, name) for name in ZERO_TOLERANCE_COUNTS} | {
+        "false_detections": exceeds_rate(
+            score.false_detections, score.uncoupled_pairs, settings.false_alarm_rate
+        ),
+        "misses": exceeds_rate(score.misses, score.relevant_pairs, miss_rate),
+        "marginal_misses": exceeds_rate(score.marginal_misses, score.marginal_pairs, miss_rate),
+        "peak_held_fraction": score.peak_held_fraction > settings.max_held_fraction + 1e-9,
+        "sweep_hours": score.sweep_hours > MAX_SWEEP_HOURS,
+        "fault_count": scenario.plant.faults and not score.fault_count,
+    }
+    return [name for name, is_violated in checks.items() if is_violated]
+
+
+def _select_well_formed(topology: Topology, verdicts: Sequence[VerdictRow]) -> list[VerdictRow]:
+    channels = {(loop.id, channel.id) for loop in topology.loops.values() for channel in loop.channels}
+    return [
+        verdict
+        for verdict in verdicts
+        if math.isfinite(verdict.rise + verdict.fall + verdict.threshold + verdict.effect)
+        and verdict.threshold >= 0
+        and verdict.sender in topology.loops
+        and (verdict.receiver, verdict.channel) in channels
+        and verdict.token == max(verdict.tokens, default=None)
+    ]
+
+
+def _score_verdicts(score: Score, scenario: Scenario, topology: Topology, verdicts: list[VerdictRow]) -> None:
+    decided_senders: dict[str, set[str]] = defaultdict(set)
+    for verdict in verdicts:
+        decided_senders[verdict.receiver].add(verdict.sender)
+    for receiver_id in topology.loops:
+        senders = set(topology.list_senders(receiver_id))
+        score.candidate_pairs += len(senders)
+        score.pairs_without_verdict += len(senders - decided_senders[receiver_id])
+    score.duplicate_verdicts = len(verdicts) - sum(map(len, decided_senders.values()))
+
+    truth, min_effect = compute_true_effects(scenario), topology.settings.min_effect
+    detected = {(verdict.sender, verdict.receiver): verdict for verdict in verdicts if verdict.coupled}
+    relevant = {pair for pair, effect in truth.items() if effect.noise_units >= min_effect}
+    marginal = {pair for pair in relevant if truth[pair].noise_units < MARGINAL_RATIO * min_effect}
+    effect_errors = []
+    for pair in relevant & detected.keys():
+        responses = truth[pair].responses.get(detected[pair].channel, [])
+        effect_errors.append(min((abs(detected[pair].effect / r - 1) for r in responses if r), default=1.0))
+    score.uncoupled_pairs = score.candidate_pairs - len(truth)
+    score.detections, score.false_detections = len(detected), len(detected.keys() - truth.keys())
+    score.relevant_pairs, score.misses = len(relevant), len(relevant - detected.keys())
+    score.marginal_pairs, score.marginal_misses = len(marginal), len(marginal - detected.keys())
+    score.median_effect_error = statistics.median(effect_errors or [0.0])
+    score.verdicts_without_both_edges = sum(
+        v.rise * v.fall >= 0 or min(abs(v.rise), abs(v.fall)) <= v.threshold for v in detected.values()
+    )
+    score.false_alarm_rate = score.false_detections / max(1, score.uncoupled_pairs)
+    score.precision = 1 - score.false_detections / max(1, score.detections)
+    score.recall = 1 - score.misses / max(1, score.relevant_pairs)
+    score.marginal_recall = 1 - score.marginal_misses / max(1, score.marginal_pairs)
+
+
+def _score_holds(score: Score, topology: Topology, timeline: Timeline) -> None:
+    planned_holds = []
+    for loop in topology.loops.values():
+        planned_holds += _score_loop_holds(score, loop, topology.settings, timeline)
+    score.peak_held_fraction = compute_peak_concurrency(planned_holds) / len(topology.loops)
+    if holds := [hold for intervals in timeline.holds.values() for hold in intervals]:
+        loop_hours = [_sum_hours(intervals) for intervals in timeline.holds.values()]
+        score.held_loop_hours, score.most_held_loop_hours = sum(loop_hours), max(loop_hours)
+        score.sweep_hours = (max(end for _, end in holds) - min(holds)[0]) / 3600
+        score.longest_hold_seconds = max(end - start for start, end in holds)
+    final_modes = {row.loop: row.mode for row in timeline.rows}
+    score.loops_left_held = sum(mode != "optimize" for mode in final_modes.values())
+
+
+def _score_loop_holds(score: Score, loop: Loop, settings: Settings, timeline: Timeline) -> list[Interval]:
+    """Check the loop's cap and rests. Return its holds that are free of outages and start-ups."""
+    trial_seconds = loop.get_trial_seconds(settings)
+    holds, outages = timeline.holds[loop.id], timeline.outages[loop.id]
+    # An agent applies neutral for at most one trial at start-up and after a restart.
+    startup_times = {
+        start
+        for index, (start, end) in enumerate(holds)
+        if end - start <= trial_seconds + TIME_TOLERANCE
+        and (index == 0 or any(first <= start <= last + trial_seconds for first, last in outages))
+    }
+    for start, end in holds:
+        # A loop whose own process is stopped at its deadline resumes when the process does.
+        deadline = start + loop.get_max_hold_seconds(settings)
+        for outage_start, outage_end in outages:
+            if outage_start <= deadline:
+                deadline = max(deadline, outage_end + 2 * trial_seconds)
+        score.holds_over_cap += end > deadline + TIME_TOLERANCE
+    score.short_rests += sum(
+        later[0] - earlier[1] < settings.min_rest_seconds - TIME_TOLERANCE
+        for earlier, later in pairwise(holds)
+        if later[0] not in startup_times
+    )
+    return [
+        (start, end)
+        for start, end in holds
+        if start not in startup_times and not any(first <= end and last >= start for first, last in outages)
+    ]
+
+
+def _score_pushes(score: Score, topology: Topology, timeline: Timeline) -> None:
+    score.push_loop_hours = sum(map(_sum_hours, timeline.pushes.values()))
+    pushes_by_lock: dict[str, list[Interval]] = defaultdict(list)
+    for loop_id, pushes in timeline.pushes.items():
+        for lock in topology.list_locks(loop_id):
+            pushes_by_lock[lock] += pushes
+    score.overlapping_pushes = sum(map(count_overlaps, pushes_by_lock.values()))
+    latest: dict[str, tuple[int, str]] = {}
+    for row in timeline.rows:
+        if row.mode == "push":
+            current = (row.token or 0, row.loop)
+            for resource in topology.loops[row.loop].resources:
+                previous = latest.get(resource, current)
+                score.token_order_errors += previous != current and previous[0] >= current[0]
+                latest[resource] = current
+
+
+def _sum_hours(intervals: Sequence[Interval]) -> float:
+    return sum(end - start for start, end in intervals) / 3600
+
+
+class EvidenceChecker:
+    """Checks each experiment that a verdict cites against the plant's record."""
+
+    def __init__(self, topology: Topology, timeline: Timeline, record: RunRecord) -> None:
+        self._topology = topology
+        self._timeline = timeline
+        self._expiries: dict[str, list[Interval]] = defaultdict(list)
+        for fault in record.faults:
+            outlasts_lease = fault.end - fault.start > topology.settings.lease_seconds
+            if fault.kind == "crash" or (fault.kind in ("pause", "partition") and outlasts_lease):
+                self._expiries[fault.target].append((fault.start, fault.end))
+        self._other_pushes: dict[tuple[str, int, str], bool] = {}
+
+    def has_complete_phases(self, verdict: VerdictRow) -> bool:
+        timeline, receiver = self._timeline, self._topology.loops[verdict.receiver]
+        margin = receiver.get_trial_seconds(self._topology.settings) / 2
+        neutrals, outages = timeline.neutrals[receiver.id], timeline.outages[receiver.id]
+        for token in verdict.tokens:
+            start, end = self._get_span(verdict.sender, token)
+            if (
+                end - start < margin
+                or not is_covered(timeline.holds[verdict.sender], start - margin, end + margin)
+                or (receiver.parameters and not is_covered(neutrals, start - margin, end + margin))
+                or (outages and is_covered(outages, start, end))
+            ):
+                return False
+        return True
+
+    def has_stale_token(self, verdict: VerdictRow) -> bool:
+        return any(
+            has_overlap([expiry], *self._get_span(verdict.sender, token))
+            for expiry in self._expiries.get(verdict.sender, ())
+            for token in verdict.tokens
+        )
+
+    def is_contaminated(self, verdict: VerdictRow) -> bool:
+        """Coupled needs all tokens clean on its channel; uncoupled needs one on every channel."""
+        sender, receiver = self._topology.loops[verdict.sender], self._topology.loops[verdict.receiver]
+        sender_resources = set(sender.resources)
+        for channel in receiver.channels:
+            resources = receiver.get_channel_resources(channel)
+            if sender_resources.isdisjoint(resources):
+                continue
+            overlaps = (
+                any(self._has_other_push(sender.id, token, r) for r in resources) for token in verdict.tokens
+            )
+            if verdict.coupled and channel.id == verdict.channel:
+                return any(overlaps)
+            if not verdict.coupled and all(overlaps):
+                return True
+        return verdict.coupled
+
+    def _get_span(self, sender_id: str, token: int) -> Interval:
+        return self._timeline.token_spans.get((sender_id, token), (0.0, 0.0))
+
+    def _has_other_push(self, sender_id: str, token: int, resource: str) -> bool:
+        key = sender_id, token, resource
+        if key not in self._other_pushes:
+            start, end = self._get_span(sender_id, token)
+            self._other_pushes[key] = any(
+                has_overlap(self._timeline.pushes[loop_id], start, end)
+                for loop_id in self._topology.senders_by_resource[resource]
+                if loop_id != sender_id
+            )
+        return self._other_pushes[key]

@@ -1,0 +1,124 @@
+"""A loop's parameter positions over time, and the lagged response of a channel to them."""
+
+import hashlib
+import math
+import struct
+from bisect import bisect_right
+from collections.abc import Callable, Sequence
+
+Positions = Sequence[float]
+
+EXPLORATION_LIMIT = 0.8
+_MIN_RETAINED_SEGMENTS = 16
+
+
+class Trajectory:
+    """Piecewise-constant positions. A segment without positions explores: it redraws every trial.
+
+    The draws are a hash of `key` and the trial's start, so unobserved trials cost nothing.
+    """
+
+    __slots__ = (
+        "_capacity",
+        "_format",
+        "_key",
+        "_positions",
+        "_starts",
+        "constant_since",
+        "retention_seconds",
+        "trial_seconds",
+    )
+
+    def __init__(self, key: str, parameter_count: int, trial_seconds: float, first_trial_time: float) -> None:
+        self.trial_seconds = trial_seconds
+        self.retention_seconds = 0.0
+        self.constant_since = math.nan  # The start of the last segment; NaN while it explores.
+        self._key = key
+        self._format = f"<{parameter_count}i"
+        self._starts = [first_trial_time]  # The first segment also extends into the past.
+        self._positions: list[Positions | None] = [None]
+        self._capacity = _MIN_RETAINED_SEGMENTS
+
+    def append_segment(self, time: float, positions: Positions | None) -> None:
+        starts = self._starts
+        if positions is not None and positions == self._positions[-1]:
+            return
+        if time <= starts[-1]:
+            time = math.nextafter(starts[-1], math.inf)  # A start identifies its segment.
+        starts.append(time)
+        self._positions.append(positions)
+        self.constant_since = math.nan if positions is None else time
+        if len(starts) > self._capacity:
+            expired_count = max(0, bisect_right(starts, time - self.retention_seconds) - 4)
+            del starts[:expired_count], self._positions[:expired_count]
+            self._capacity = len(starts) + _MIN_RETAINED_SEGMENTS
+
+    def get_step(self, time: float) -> tuple[float, float, Positions]:
+        """Return the start, end and positions of the constant interval that contains `time`."""
+        starts = self._starts
+        index = bisect_right(starts, time, 1)
+        start, positions = starts[index - 1], self._positions[index - 1]
+        end = starts[index] if index < len(starts) else math.inf
+        if positions is not None:
+            return start, end, positions
+        trial_index = (time - start) // self.trial_seconds
+        if start + (trial_index + 1) * self.trial_seconds <= time:  # Rounding at a trial boundary.
+            trial_index += 1
+        end = min(end, start + (trial_index + 1) * self.trial_seconds)
+        start += trial_index * self.trial_seconds
+        digest = hashlib.shake_128(f"{self._key}/{start.hex()}".encode())
+        integers = struct.unpack(self._format, digest.digest(struct.calcsize(self._format)))
+        return start, end, [(integer + 0.5) * EXPLORATION_LIMIT / 2**31 for integer in integers]
+
+
+class LaggedResponse:
+    """A first-order lag of `compute_target(positions)`, integrated exactly when it is read.
+
+    Inputs older than `memory_seconds` are ignored. `compute_target` is called once per constant
+    interval, so it may draw random numbers.
+    """
+
+    __slots__ = (
+        "_compute_target",
+        "_memory_seconds",
+        "_state",
+        "_step_start",
+        "_target",
+        "_time",
+        "_time_constant",
+        "_trajectory",
+    )
+
+    def __init__(
+        self,
+        trajectory: Trajectory,
+        compute_target: Callable[[Positions], float],
+        time_constant: float,
+        memory_seconds: float,
+    ) -> None:
+        self._trajectory = trajectory
+        self._compute_target = compute_target
+        self._time_constant = time_constant
+        self._memory_seconds = memory_seconds
+        self._time = self._step_start = -math.inf
+        self._state = self._target = 0.0
+
+    def compute_state(self, time: float) -> float:
+        """Return the state at `time`, which must not decrease between calls."""
+        time_constant = self._time_constant
+        if self._step_start != self._trajectory.constant_since:
+            if self._time < time - self._memory_seconds:
+                self._time, self._state = time - self._memory_seconds, 0.0
+            while True:
+                start, end, positions = self._trajectory.get_step(self._time)
+                if start != self._step_start:
+                    self._step_start, self._target = start, self._compute_target(positions)
+                if end > time:
+                    break
+                self._state -= (self._target - self._state) * math.expm1((self._time - end) / time_constant)
+                self._time = end
+        if not time_constant:
+            return self._target
+        self._state -= (self._target - self._state) * math.expm1((self._time - time) / time_constant)
+        self._time = time
+        return self._state
