@@ -6,7 +6,7 @@ import msgspec
 
 
 class UndecidedReason(StrEnum):
-    """Why a sweep stopped working on a pair without a verdict."""
+    """Why a sweep stopped working on a pair without a verdict. Archives store the index: only append."""
 
     LOOP_OFFLINE = "loop_offline"
     LOOP_EXCLUDED = "loop_excluded"
@@ -21,6 +21,10 @@ class UndecidedReason(StrEnum):
     STUCK_SENSOR = "stuck_sensor"
     MISSING_READINGS = "missing_readings"
     INCONCLUSIVE = "inconclusive"
+    SWEEP_CANCELLED = "sweep_cancelled"
+    EMERGENCY_STOP = "emergency_stop"
+    PLAN_LIMIT = "plan_limit"
+    BLACKOUT = "blackout"
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
