@@ -1,0 +1,56 @@
+"""The durable log of operators' actions."""
+
+import random
+
+import msgspec
+
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.store.codec import Codec
+from vantra.store.interface import Put, Store
+
+AUDIT_PREFIX = "audit/"
+MAX_TEXT_LENGTH = 2000
+_MAX_MICROSECONDS = 10**18
+
+
+class AuditRecord(msgspec.Struct, frozen=True):
+    id: str  # Newer records sort first.
+    time: float
+    actor: str
+    action: str
+    target: str
+    detail: str
+
+
+_CODEC = Codec(AuditRecord)
+
+
+def validate_text(**texts: str) -> None:
+    for name, text in texts.items():
+        if len(text) > MAX_TEXT_LENGTH:
+            raise ValueError(f"{name} must have at most {MAX_TEXT_LENGTH} characters, got {len(text)}")
+
+
+class AuditLog:
+    def __init__(self, store: Store, clock: ServiceClock, rng: random.Random) -> None:
+        self._store = store
+        self._clock = clock
+        self._rng = rng
+        self._last_microseconds = 0
+
+    def build_put(self, actor: str, action: str, target: str = "", detail: str = "") -> Put:
+        """Return a record for the transaction that performs the action."""
+        validate_text(actor=actor, action=action, target=target, detail=detail)
+        time = self._clock.get_time()
+        self._last_microseconds = max(self._last_microseconds + 1, int(time * 1e6))
+        record_id = f"{_MAX_MICROSECONDS - self._last_microseconds:018d}-{self._rng.getrandbits(32):08x}"
+        record = AuditRecord(record_id, time, actor, action, target, detail)
+        return Put(AUDIT_PREFIX + record_id, _CODEC.encode(record))
+
+    async def append_record(self, actor: str, action: str, target: str = "", detail: str = "") -> None:
+        await self._store.commit([], [self.build_put(actor, action, target, detail)])
+
+    async def list_records(self, limit: int = 100, start_after: str = "") -> list[AuditRecord]:
+        """Return records, newest first. `start_after` is the last id of the previous page."""
+        page = await self._store.get_range(AUDIT_PREFIX, start_after=AUDIT_PREFIX + start_after, limit=limit)
+        return [_CODEC.decode(entry.value) for entry in page.entries]

@@ -1,0 +1,117 @@
+"""Decides whether a guardrail of any loop, on any node, forbids a push.
+
+Alarms travel with presence, so every node has them and the sender's own node ends the push.
+"""
+
+import asyncio
+from collections.abc import Iterable
+
+from vantra.coordinator.presence import Presence
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.tasks import Observable
+from vantra.fleet.model import Loop
+from vantra.fleet.topology import Topology
+from vantra.protocol.records import VoidReason
+
+# A push continues for this many trials after a loop with a guardrail disconnects, so that an agent
+# can move to another node.
+RECONNECT_TRIALS = 0.5
+
+
+def has_guardrail(loop: Loop) -> bool:
+    return any(channel.has_guardrail for channel in loop.channels)
+
+
+def _list_guarded_resources(loop: Loop, channel_index: int | None = None) -> list[str]:
+    return [
+        resource
+        for index, channel in enumerate(loop.channels)
+        if (channel.has_guardrail if channel_index is None else index == channel_index)
+        for resource in loop.get_channel_resources(channel)
+    ]
+
+
+class Guardrails(Observable[[]]):
+    """Listeners are called when pushes in progress must be checked again."""
+
+    def __init__(self, presence: Presence, clock: ServiceClock) -> None:
+        super().__init__()
+        self._presence = presence
+        self._clock = clock
+        self._topology: Topology | None = None
+        self._guarded_resources: set[str] = set()
+        # By resource: the loops on it that have an alarm, or have a guardrail and are offline.
+        self._suspects: dict[str, dict[str, Loop]] = {}
+        self._offline_deadlines: dict[str, float] = {}  # Event-loop time, in increasing order.
+        self._has_deadlines = asyncio.Event()
+        presence.add_listener(self._apply_presence)
+
+    def set_topology(self, topology: Topology) -> None:
+        self._topology, self._suspects, self._guarded_resources = topology, {}, set()
+        for loop in topology.loops.values():
+            self._guarded_resources.update(_list_guarded_resources(loop))
+            self._index_loop(loop)
+
+    def is_guarded(self, resources: Iterable[str]) -> bool:
+        return not self._guarded_resources.isdisjoint(resources)
+
+    def find_objection(
+        self, resources: Iterable[str], since: float, push_start: float, *, is_granted: bool
+    ) -> VoidReason | None:
+        """Return why a lease that is, or would be, held from `since` must not push, if it must not."""
+        objection = None
+        for resource in resources:
+            for loop in self._suspects.get(resource, {}).values():
+                is_reconnecting = is_granted and loop.id in self._offline_deadlines
+                is_offline = not self._presence.is_online(loop.id) and not is_reconnecting
+                if is_offline and resource in _list_guarded_resources(loop):
+                    objection = VoidReason.GUARDRAIL_STALE
+                for alarm in self._presence.list_alarms(loop.id):
+                    if alarm.end < since or resource not in _list_guarded_resources(
+                        loop, alarm.channel_index
+                    ):
+                        continue
+                    if alarm.reason is not VoidReason.GUARDRAIL:
+                        objection = alarm.reason
+                    elif alarm.start < push_start or not is_granted:
+                        objection = VoidReason.GUARDRAIL_PREEXISTING
+                    else:
+                        return VoidReason.GUARDRAIL
+        return objection
+
+    async def run(self) -> None:
+        event_loop = asyncio.get_running_loop()
+        while True:
+            await self._has_deadlines.wait()
+            first_deadline = next(iter(self._offline_deadlines.values()), 0.0)
+            await asyncio.sleep(first_deadline - event_loop.time())
+            now = max(first_deadline, event_loop.time())
+            self._offline_deadlines = {
+                loop_id: deadline for loop_id, deadline in self._offline_deadlines.items() if deadline > now
+            }
+            if not self._offline_deadlines:
+                self._has_deadlines.clear()
+            self._notify_listeners()
+
+    def _apply_presence(self, loop_id: str) -> None:
+        if not self._topology or not (loop := self._topology.loops.get(loop_id)):
+            return
+        self._offline_deadlines.pop(loop_id, None)
+        if not self._index_loop(loop):
+            return
+        if self._presence.is_online(loop_id):
+            self._notify_listeners()
+        else:
+            seconds = RECONNECT_TRIALS * loop.get_trial_seconds(self._topology.settings) / self._clock.speed
+            self._offline_deadlines[loop_id] = asyncio.get_running_loop().time() + seconds
+            self._has_deadlines.set()
+
+    def _index_loop(self, loop: Loop) -> bool:
+        is_online = self._presence.is_online(loop.id)
+        is_suspect = bool(self._presence.list_alarms(loop.id)) if is_online else has_guardrail(loop)
+        for resource in loop.resources:
+            if is_suspect:
+                self._suspects.setdefault(resource, {})[loop.id] = loop
+            elif resource in self._suspects:
+                self._suspects[resource].pop(loop.id, None)
+        return is_suspect

@@ -1,0 +1,110 @@
+"""The leader's background work on leases. No promise depends on when it runs."""
+
+from collections.abc import AsyncIterator
+from contextlib import suppress
+
+from vantra.clock import sleep_for
+from vantra.coordinator.election import Leadership
+from vantra.coordinator.hold_context import CONTAMINATION_SECONDS, HOLD_PREFIX
+from vantra.coordinator.lease_repository import (
+    INCIDENT_PREFIX,
+    LEASE_PREFIX,
+    RESTORE_ROUND_ID,
+    is_restore_lease,
+    parse_round_id,
+)
+from vantra.coordinator.leases import Leases
+from vantra.coordinator.outcomes import REPORT_PREFIX
+from vantra.coordinator.plans import Plans
+from vantra.coordinator.quarantines import Quarantines
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
+from vantra.store.rounds import RoundRepository
+
+SCANS_PER_LEASE = 2
+MIN_SCAN_SECONDS = 1.0  # Event-loop time.
+SCANS_PER_DELETION = 30
+
+
+class Maintenance:
+    def __init__(
+        self, store: Store, plans: Plans, leases: Leases, quarantines: Quarantines, clock: ServiceClock
+    ) -> None:
+        self._store = store
+        self._plans = plans
+        self._leases = leases
+        self._quarantines = quarantines
+        self._clock = clock
+        self._check_times: dict[str, float] = {}  # By experiment id: when its lease may have expired.
+
+    async def run(self, leadership: Leadership) -> None:
+        scan_count = 0
+        while True:
+            lease_seconds = self._plans.fleets.topology.settings.lease_seconds
+            interval_seconds = max(lease_seconds / SCANS_PER_LEASE, MIN_SCAN_SECONDS * self._clock.speed)
+            with suppress(StoreError):
+                await self._cancel_earlier_timelines(leadership)
+                await self._expire_leases(lease_seconds - interval_seconds if scan_count else 0.0)
+                scan_count += 1
+                if scan_count % SCANS_PER_DELETION == 0:
+                    await self.delete_old_records()
+            await sleep_for(self._clock, interval_seconds)
+
+    async def delete_old_records(self) -> None:
+        """Delete the records of finished rounds without an open lease, and old incidents."""
+        deletes = self._list_incident_deletes()
+        finished = [
+            (prefix, round_id)
+            for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX)
+            async for round_id in self._iterate_round_ids(prefix)
+            if round_id != RESTORE_ROUND_ID
+            and self._plans.get_round(round_id) is None
+            and await self._plans.feed.load_round(round_id) is None
+        ]
+        if finished:  # No lease can be granted in these rounds any more, so this list is complete.
+            open_ids = set(map(parse_round_id, await self._leases.repository.list_open_experiment_ids()))
+            deletes += [
+                Delete(f"{prefix}{round_id}-", is_prefix=True)
+                for prefix, round_id in finished
+                if prefix != LEASE_PREFIX or round_id not in open_ids
+            ]
+        for start in range(0, len(deletes), MAX_TRANSACTION_OPERATIONS):
+            await self._store.commit([], deletes[start : start + MAX_TRANSACTION_OPERATIONS])
+
+    async def _cancel_earlier_timelines(self, leadership: Leadership) -> None:
+        for round_id, active_round in list(self._plans.feed.rounds.items()):
+            if not active_round.is_cancelled and not self._plans.is_active(round_id):
+                await RoundRepository(self._store).cancel_round(
+                    round_id, self._clock.get_time(), [leadership.fence]
+                )
+
+    async def _expire_leases(self, min_remaining_seconds: float) -> None:
+        """`min_remaining_seconds` is the least validity of a lease that no earlier scan has seen."""
+        repository, now = self._leases.repository, self._clock.get_time()
+        self._check_times = {
+            name: self._check_times.get(name, now + min_remaining_seconds)
+            for name in await repository.list_open_experiment_ids()
+        }
+        for record in await repository.read_records(
+            [x for x, time in self._check_times.items() if time <= now]
+        ):
+            self._check_times[record.lease.experiment_id] = record.lease.expires_at
+            await self._leases.expire_if_due(record)
+
+    def _list_incident_deletes(self) -> list[Delete]:
+        starts = [index.plan.start for index in self._plans.list_rounds()]
+        horizon = min([self._clock.get_time(), *starts]) - 2 * CONTAMINATION_SECONDS
+        deletes = []
+        for name, record in self._quarantines.mirror.values.items():
+            if record and record.lease.closed_at is not None and record.lease.closed_at < horizon:
+                if is_restore_lease(record.lease):
+                    deletes.append(Delete(LEASE_PREFIX + name))
+                deletes.append(Delete(INCIDENT_PREFIX + name))
+        return deletes
+
+    async def _iterate_round_ids(self, prefix: str) -> AsyncIterator[int]:
+        start_after = ""
+        while entries := (await self._store.get_range(prefix, start_after=start_after, limit=1)).entries:
+            round_id = entries[0].key.removeprefix(prefix).partition("-")[0]
+            yield int(round_id)
+            start_after = f"{prefix}{round_id}."  # "." follows "-" and precedes every digit.

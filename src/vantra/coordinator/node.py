@@ -1,0 +1,194 @@
+"""One coordinator: all of its services, wired to a store and a clock."""
+
+import asyncio
+import random
+from collections.abc import Callable
+from urllib.parse import quote
+
+from vantra.clock import Clock
+from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.connections import AgentConnection, Connections
+from vantra.coordinator.election import Election, Leadership
+from vantra.coordinator.guardrails import Guardrails
+from vantra.coordinator.lease_repository import LeaseRepository
+from vantra.coordinator.leases import Leases
+from vantra.coordinator.maintenance import Maintenance
+from vantra.coordinator.observations import ObservationRouter
+from vantra.coordinator.outcomes import Outcomes
+from vantra.coordinator.plans import Plans
+from vantra.coordinator.presence import Presence
+from vantra.coordinator.quarantines import Quarantines
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.session import SessionServices
+from vantra.coordinator.statistics import Statistics
+from vantra.coordinator.stop_storage import MemoryStopStorage, StopStorage
+from vantra.coordinator.stops import Stops
+from vantra.coordinator.sweep_driver import SweepDriver
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.protocol.messages import CoordinatorMessage
+from vantra.store.interface import Store
+
+
+class Coordinator:
+    def __init__(
+        self,
+        node_id: str,
+        store: Store,
+        clock: Clock,
+        rng: random.Random,
+        *,
+        get_unix_time: Callable[[], float],
+        timing: CoordinatorTiming | None = None,
+        run_blocking: RunBlocking = run_inline,
+        stop_storage: StopStorage | None = None,
+        clock_domain: str = "",
+    ) -> None:
+        """Create a coordinator, which does nothing until `run` is called.
+
+        `rng` must not repeat the sequence of an earlier process of the same `node_id`.
+        `get_unix_time` only sets the origins of service time and of tokens.
+        Coordinators with the same non-empty `clock_domain` must read the same `clock`.
+        """
+        timing = timing or CoordinatorTiming()
+        self.node_id = node_id
+        self.statistics = Statistics()
+        self.tasks = RequestTasks()
+        self.service_clock = service_clock = ServiceClock(
+            clock, get_unix_time, timing.max_clock_rate_error, clock_domain
+        )
+        incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
+        self.election = Election(incarnation, store, service_clock, rng, timing)
+        self.services = services = SweepServices(store, service_clock, run_blocking)
+        self.fleets, self.sweeps, self.maps = services.fleets, services.sweeps, services.maps
+        plans = Plans(services, self.election)
+        self.audit = AuditLog(store, service_clock, rng)
+        self.presence = Presence(store, self.election, timing)
+        self.stops = Stops(
+            store,
+            stop_storage or MemoryStopStorage(),
+            lambda: plans.topology,
+            self.audit,
+            service_clock,
+            rng,
+            timing,
+        )
+        self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
+        self.outcomes = Outcomes(store, service_clock)
+        self._guardrails = Guardrails(self.presence, service_clock)
+        self.leases = Leases(
+            LeaseRepository(store),
+            plans,
+            self.election,
+            self.stops,
+            self.quarantines,
+            self._guardrails,
+            service_clock,
+            self.statistics,
+        )
+        self._observations = ObservationRouter(
+            store,
+            services,
+            self.leases,
+            self.quarantines,
+            service_clock,
+            self.statistics,
+            run_blocking,
+            timing,
+        )
+        self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)
+        self._rng = rng
+        self._is_loaded = False
+        self._ready = asyncio.Event()
+
+        # These listeners precede those of the sessions, so a lease is revoked before its session closes.
+        self.fleets.add_listener(lambda: self._guardrails.set_topology(self.fleets.topology))
+        services.rounds.add_listener(lambda _: self.leases.revoke_unsafe_leases())
+        for source in (self.election, self.stops, self._guardrails):
+            source.add_listener(self.leases.revoke_unsafe_leases)
+        self.election.add_listener(self._update_readiness)
+        session_services = SessionServices(
+            service_clock,
+            self.election,
+            plans,
+            self.leases,
+            self.quarantines,
+            self.stops,
+            self.presence,
+            self._observations,
+            self.statistics,
+            self.tasks,
+            timing,
+        )
+        self.connections = Connections(session_services, self._ready.is_set)
+
+    @property
+    def is_ready(self) -> bool:
+        """Whether this node has loaded the cluster's state, knows the time and reaches a quorum."""
+        return self._ready.is_set()
+
+    @property
+    def is_leader(self) -> bool:
+        return self.is_ready and self.election.leadership is not None
+
+    async def wait_until_ready(self) -> None:
+        await self._ready.wait()
+
+    def open_session(
+        self,
+        send: Callable[[CoordinatorMessage], None],
+        close: Callable[[], None],
+        authorized_loop: str | None = None,
+    ) -> AgentConnection:
+        """Accept a connection whose credential is for `authorized_loop`, or for any loop if None.
+
+        Neither callback may block or call back into the connection. `close` ends the transport
+        after the messages that were passed to `send`.
+        """
+        return AgentConnection(self.connections, send, close, authorized_loop)
+
+    async def run(self) -> None:
+        """Serve until cancelled. Cancellation writes nothing, so it is equivalent to a crash."""
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self.election.run(self._lead_cluster))
+                for service in (
+                    self.services,
+                    self.presence,
+                    self.stops,
+                    self.quarantines.mirror,
+                    self._guardrails,
+                    self._observations,
+                ):
+                    group.create_task(service.run())
+                for source in (
+                    self.fleets,
+                    self.services.rounds,
+                    self.presence,
+                    self.stops,
+                    self.quarantines.mirror,
+                ):
+                    await source.wait_until_loaded()
+                self._is_loaded = True
+                self._update_readiness()
+        finally:
+            self._is_loaded = False
+            self._ready.clear()
+            self.connections.close_sessions()
+            await self.tasks.close()
+
+    async def _lead_cluster(self, leadership: Leadership) -> None:
+        await self.wait_until_ready()
+        driver = SweepDriver(self.services, self, self.service_clock.local_clock, self._rng)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._maintenance.run(leadership))
+            group.create_task(driver.run(leadership))
+
+    def _update_readiness(self) -> None:
+        is_ready = self._is_loaded and self.service_clock.is_synchronized and self.election.has_quorum
+        if is_ready and self.election.epoch:
+            self._ready.set()
+        else:
+            self._ready.clear()
+        self.connections.refresh_sessions()

@@ -1,0 +1,152 @@
+"""Analyses each observation on the node that received it, and saves the result."""
+
+import asyncio
+import logging
+import math
+from collections import Counter
+
+from msgspec.structs import replace
+
+from vantra.coordinator.batch_writer import BatchWriter
+from vantra.coordinator.hold_context import HoldContextReader
+from vantra.coordinator.leases import Leases
+from vantra.coordinator.outcomes import HoldReport, build_report_put
+from vantra.coordinator.quarantines import Quarantines
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.tasks import RunBlocking, retry_store_errors
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.detection.analysis import HoldContext, analyze_hold
+from vantra.experiment.round_index import RoundIndex
+from vantra.protocol.messages import ObservationProcessed
+from vantra.protocol.records import LeaseState, Observation, VoidReason
+from vantra.store.interface import Compare, Store
+
+logger = logging.getLogger(__name__)
+
+# Enough to keep one core busy while others wait for the store, and few enough to leave the store's
+# connections to lease requests.
+MAX_CONCURRENT_SAVES = 8
+# How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
+MAX_OVERRUN_CAPS = 1.0
+
+
+def validate_observation(observation: Observation, index: RoundIndex) -> None:
+    settings, loop = index.topology.settings, index.topology.loops[observation.loop]
+    hold, times = index.holds[loop.id], observation.times
+    margin = MAX_OVERRUN_CAPS * loop.get_max_hold_seconds(settings)
+    earliest, latest = hold.start - margin, hold.end + margin
+    if observation.start == observation.end and math.isfinite(observation.start) and not times:
+        return
+    if not earliest <= observation.start <= observation.end <= latest:
+        raise ValueError(f"start={observation.start} and end={observation.end} do not match the planned hold")
+    max_count = math.ceil((latest - earliest) / loop.get_trial_seconds(settings))
+    if len(times) > max_count:
+        raise ValueError(f"times may have {max_count} items, got {len(times)}")
+    if not all(a < b for a, b in zip([earliest, *times], [*times, latest], strict=True)):
+        raise ValueError(f"times must increase strictly between {earliest} and {latest}")
+    if len(observation.time_errors) != len(times) or not all(
+        0 <= x < math.inf for x in observation.time_errors
+    ):
+        raise ValueError(f"time_errors must have {len(times)} finite values of at least 0")
+    lengths = {channel_id: len(values) for channel_id, values in observation.readings.items()}
+    if times and lengths != {channel.id: len(times) for channel in loop.channels}:
+        raise ValueError(f"readings must have {len(times)} values for each channel of the loop")
+
+
+class ObservationRouter:
+    def __init__(
+        self,
+        store: Store,
+        services: SweepServices,
+        leases: Leases,
+        quarantines: Quarantines,
+        clock: ServiceClock,
+        statistics: Statistics,
+        run_blocking: RunBlocking,
+        timing: CoordinatorTiming,
+    ) -> None:
+        self._store = store
+        self._services = services
+        self._leases = leases
+        self._quarantines = quarantines
+        self._clock = clock
+        self._statistics = statistics
+        self._run_blocking = run_blocking
+        self._timing = timing
+        self._writer = BatchWriter(store, timing.retry_seconds)
+        self._readers: dict[int, HoldContextReader] = {}
+        self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
+        self._analysis_lock = asyncio.Lock()
+        services.rounds.add_listener(lambda _: self._drop_finished_readers())
+
+    async def run(self) -> None:
+        await self._writer.run()
+
+    async def process_observation(self, loop_id: str, observation: Observation) -> ObservationProcessed:
+        """Return once the result is saved, or the observation is known to be of no use."""
+        if observation.loop != loop_id:
+            raise ValueError(f"observation.loop={observation.loop[:130]!r} is not the session's loop")
+        feed, round_id = self._services.rounds, observation.round_id
+        active_round = feed.rounds.get(round_id) or await feed.load_round(round_id)
+        if active_round is None or loop_id not in active_round.index.holds:
+            self._statistics.counters["observations_discarded"] += 1
+            return ObservationProcessed(round_id)
+        try:
+            validate_observation(observation, active_round.index)
+        except ValueError as error:  # Recorded as a refused hold, so that the round does not wait.
+            logger.warning("Invalid observation from loop %s in round %d: %s", loop_id, round_id, error)
+            self._statistics.counters["invalid_messages"] += 1
+            observation = Observation(loop_id, round_id, 0.0, 0.0, [], [], {}, VoidReason.MISSING_PHASE)
+        reader = self._get_reader(active_round.index)
+        reader.publish_hold(observation, self._writer)
+        retry_seconds = self._timing.retry_seconds
+        context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
+        async with self._save_limit:
+            await retry_store_errors(
+                lambda: self._save_analysis(observation, context, active_round.retained_guard), retry_seconds
+            )
+        return ObservationProcessed(round_id)
+
+    async def _save_analysis(
+        self, observation: Observation, context: HoldContext, round_guard: Compare
+    ) -> None:
+        receivers, event_loop = self._services.receivers, asyncio.get_running_loop()
+        completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
+        report = HoldReport(observation.end - observation.start, observation.abort_reason, {})
+        while True:
+            stored, analysis = await receivers.load_receiver(observation.loop), None
+            if stored.state:
+                async with self._analysis_lock:
+                    analysis = await self._run_blocking(analyze_hold, stored.state, observation, context)
+            if analysis is None or analysis.state is stored.state:  # Already counted, or outdated.
+                put = build_report_put(observation.round_id, observation.loop, report)
+                await self._store.commit([round_guard, Compare(put.key, 0)], [put])
+                return
+            void_counts = Counter(reason for name, reason in analysis.voids.items() if name in completed_ids)
+            put = build_report_put(
+                observation.round_id, observation.loop, replace(report, void_counts=void_counts)
+            )
+            started_at = event_loop.time()
+            if await receivers.save_receiver(
+                stored, analysis.state, analysis.demand, analysis.traces, [round_guard], [put]
+            ):
+                self._statistics.record_latency(VERDICT_SAVE, event_loop.time() - started_at)
+                self._statistics.counters["observations_analyzed"] += 1
+                self._statistics.counters["verdicts_saved"] += len(analysis.new_verdicts)
+                return
+            if await self._services.rounds.load_round(observation.round_id) is None:
+                self._statistics.counters["observations_discarded"] += 1
+                return
+
+    def _get_reader(self, index: RoundIndex) -> HoldContextReader:
+        if index.plan.id not in self._readers:
+            self._readers[index.plan.id] = HoldContextReader(
+                index, self._store, self._leases, self._quarantines, self._clock, self._timing
+            )
+        return self._readers[index.plan.id]
+
+    def _drop_finished_readers(self) -> None:
+        rounds = self._services.rounds.rounds
+        self._readers = {round_id: reader for round_id, reader in self._readers.items() if round_id in rounds}

@@ -1,0 +1,45 @@
+"""The fleet and the rounds, as far as leases and sessions depend on them."""
+
+from vantra.coordinator.election import EPOCH_KEY, TIMELINE_KEY, Election
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.topology import Topology
+from vantra.store.interface import Compare
+
+
+class Plans:
+    def __init__(self, services: SweepServices, election: Election) -> None:
+        self.fleets = services.fleets
+        self.feed = services.rounds
+        self._election = election
+
+    @property
+    def topology(self) -> Topology | None:
+        """None until this node has loaded a fleet."""
+        return self.fleets.topology if self.fleets.version else None
+
+    def get_round(self, round_id: int) -> RoundIndex | None:
+        active_round = self.feed.rounds.get(round_id)
+        return active_round.index if active_round else None
+
+    def list_rounds(self) -> list[RoundIndex]:
+        return [active_round.index for active_round in self.feed.rounds.values()]
+
+    def is_active(self, round_id: int) -> bool:
+        """Return whether the round may push.
+
+        It may not if it was saved in an earlier timeline: its agents could disagree about the time.
+        """
+        active_round = self.feed.rounds.get(round_id)
+        return (
+            active_round is not None
+            and not active_round.is_cancelled
+            and active_round.open_guard.revision > self._election.get_fence(TIMELINE_KEY).revision
+        )
+
+    def list_fences(self, round_id: int) -> list[Compare]:
+        """Return compares that are true while an active round stays active, in the known epoch."""
+        return [
+            self.feed.rounds[round_id].open_guard,
+            *map(self._election.get_fence, (EPOCH_KEY, TIMELINE_KEY)),
+        ]

@@ -1,0 +1,143 @@
+"""Which loops are connected to some node, when they can hold, and their guardrail alarms.
+
+Each node publishes only its own sessions, in shards under `presence/<node>/`. So a node that
+notices a dead connection late cannot overwrite the entry of the node to which the agent moved.
+"""
+
+import asyncio
+import zlib
+from collections import defaultdict
+
+import msgspec
+
+from vantra.coordinator.election import PRESENCE_PREFIX, Election
+from vantra.coordinator.tasks import Observable, wait_for_event
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.protocol.records import VoidReason
+from vantra.store.codec import Codec
+from vantra.store.interface import Put, Store, StoreError
+from vantra.store.mirror import Mirror
+
+SHARD_COUNT = 32
+SHARDS_PER_TRANSACTION = 8
+PUBLISH_INTERVAL_SECONDS = 0.1
+
+
+class GuardrailAlarm(msgspec.Struct, frozen=True, array_like=True):
+    channel_index: int | None  # In `Loop.channels`; None for all channels with a guardrail.
+    reason: VoidReason
+    start: float
+    end: float
+
+
+class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    available_at: float = 0.0  # Service time until which the agent refuses holds.
+    alarms: tuple[GuardrailAlarm, ...] = ()
+
+
+Shard = dict[str, LoopPresence]
+_CODEC = Codec(Shard)
+
+
+class Presence(Observable[[str]]):
+    """Listeners get the id of each loop whose presence changed."""
+
+    def __init__(self, store: Store, election: Election, timing: CoordinatorTiming) -> None:
+        super().__init__()
+        self._store = store
+        self._election = election
+        self._timing = timing
+        self._mirror = Mirror(store, PRESENCE_PREFIX, _CODEC.decode, self._apply_shard)
+        self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
+        self._local_shards: dict[int, Shard] = defaultdict(dict)
+        self._dirty_shards: dict[int, bool] = {}  # True if an alarm changed.
+        self._has_changes = asyncio.Event()
+        self._has_alarm = asyncio.Event()
+
+    @property
+    def online_count(self) -> int:
+        return len(self._entries)
+
+    def is_online(self, loop_id: str) -> bool:
+        return loop_id in self._entries
+
+    def get_available_at(self, loop_id: str) -> float:
+        return max((entry.available_at for entry in self._entries.get(loop_id, {}).values()), default=0.0)
+
+    def list_alarms(self, loop_id: str) -> list[GuardrailAlarm]:
+        return [alarm for entry in self._entries.get(loop_id, {}).values() for alarm in entry.alarms]
+
+    def get_local_presence(self, loop_id: str) -> LoopPresence:
+        return self._entries.get(loop_id, {}).get(self._election.node, LoopPresence())
+
+    def set_local_presence(self, loop_id: str, entry: LoopPresence | None) -> None:
+        """Record a session of this node, or with None its end. This node sees the change at once."""
+        index = zlib.crc32(loop_id.encode()) % SHARD_COUNT
+        shard = self._local_shards[index]
+        if shard.get(loop_id) == entry:
+            return
+        is_urgent = entry is not None and entry.alarms != self.get_local_presence(loop_id).alarms
+        if entry is None:
+            del shard[loop_id]
+        else:
+            shard[loop_id] = entry
+        self._mark_dirty(index, is_urgent)
+        self._set_entry(loop_id, self._election.node, entry)
+
+    async def wait_until_loaded(self) -> None:
+        await self._mirror.wait_until_loaded()
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._mirror.run())
+            while True:
+                await self._has_changes.wait()
+                await self._publish_shards()
+                await wait_for_event(self._has_alarm, PUBLISH_INTERVAL_SECONDS)
+
+    async def _publish_shards(self) -> None:
+        batch = sorted(self._dirty_shards.items(), key=lambda item: not item[1])[:SHARDS_PER_TRANSACTION]
+        # With the heartbeat, shards never exist without a node key, whose failure deletes them.
+        puts = [self._election.build_heartbeat()]
+        for index, _ in batch:
+            del self._dirty_shards[index]
+            key = f"{PRESENCE_PREFIX}{self._election.node}/{index}"
+            puts.append(Put(key, _CODEC.encode(self._local_shards[index])))
+        if not self._dirty_shards:
+            self._has_changes.clear()
+        if not any(self._dirty_shards.values()):
+            self._has_alarm.clear()
+        try:
+            await self._store.commit([], puts)
+        except StoreError:
+            for index, is_urgent in batch:
+                self._mark_dirty(index, is_urgent)
+            await asyncio.sleep(self._timing.retry_seconds)
+
+    def _mark_dirty(self, index: int, is_urgent: bool) -> None:
+        self._dirty_shards[index] = is_urgent or self._dirty_shards.get(index, False)
+        self._has_changes.set()
+        if is_urgent:
+            self._has_alarm.set()
+
+    def _apply_shard(self, name: str, old_shard: Shard | None, new_shard: Shard | None) -> None:
+        node, _, index = name.partition("/")
+        old_shard, new_shard = old_shard or {}, new_shard or {}
+        if node == self._election.node:
+            # The leader declared this node failed, or a write that timed out has landed late.
+            if new_shard != self._local_shards[int(index)]:
+                self._mark_dirty(int(index), False)
+            return
+        for loop_id in old_shard | new_shard:
+            if old_shard.get(loop_id) != new_shard.get(loop_id):
+                self._set_entry(loop_id, node, new_shard.get(loop_id))
+
+    def _set_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
+        entries = self._entries.setdefault(loop_id, {})
+        if entry is None:
+            entries.pop(node, None)
+        else:
+            entries[node] = entry
+        if not entries:
+            del self._entries[loop_id]
+        self._notify_listeners(loop_id)

@@ -1,0 +1,130 @@
+"""All transitions of a lease.
+
+    (no record) --grant--> ACTIVE --release in time, pulses as planned--> COMPLETED
+         |                   |  \\--any other proof of neutral-----------> VOIDED
+         |                   \\--expiry--> QUARANTINED --proof of neutral--> VOIDED
+         \\--never granted--> CANCELLED
+
+Invariants:
+- An open lease (ACTIVE or QUARANTINED) owns its locks. Only proof of neutral closes it.
+- From `expires_at` on, a lease is neither renewed nor completed, whether or not it is marked.
+- COMPLETED, VOIDED and CANCELLED are final.
+
+`now` is service time, and `error` is the bound on its error. Doubt counts against the lease.
+"""
+
+from msgspec.structs import replace
+
+from vantra.fleet.model import Settings
+from vantra.fleet.topology import Topology
+from vantra.protocol.messages import ReleaseLease
+from vantra.protocol.records import AppliedPulse, Lease, LeaseState, VoidReason
+from vantra.protocol.rounds import Experiment
+
+# In units of the fleet-wide `trial_seconds`.
+EARLY_GRANT_TRIALS = 2.0
+GUARD_TRIALS = 0.5
+
+
+def is_open(lease: Lease) -> bool:
+    return lease.state in (LeaseState.ACTIVE, LeaseState.QUARANTINED)
+
+
+def is_valid(lease: Lease, now: float, error: float) -> bool:
+    return lease.state is LeaseState.ACTIVE and now + error < lease.expires_at
+
+
+def compute_grant_window(experiment: Experiment, settings: Settings) -> tuple[float, float]:
+    """Return the earliest and the latest time at which the experiment's lease may be granted."""
+    return (
+        experiment.start - EARLY_GRANT_TRIALS * settings.trial_seconds,
+        experiment.start + GUARD_TRIALS * settings.trial_seconds,
+    )
+
+
+def grant_lease(experiment: Experiment, topology: Topology, incarnation: str, now: float) -> Lease:
+    """Return a new lease. The transaction that takes its locks determines its token."""
+    locks = topology.list_locks(experiment.sender)
+    if experiment.concurrency_index is not None:
+        locks.append(f"concurrency:{experiment.concurrency_index}")
+    return Lease(
+        experiment.id,
+        experiment.sender,
+        LeaseState.ACTIVE,
+        incarnation=incarnation,
+        locks=tuple(dict.fromkeys(locks)),
+        granted_at=now,
+        expires_at=now + topology.settings.lease_seconds,
+    )
+
+
+def cancel_experiment(experiment: Experiment, reason: VoidReason, now: float) -> Lease:
+    """Return the tombstone that makes every later acquire fail."""
+    return Lease(experiment.id, experiment.sender, LeaseState.CANCELLED, closed_at=now, void_reason=reason)
+
+
+def expire_lease(lease: Lease) -> Lease:
+    if lease.state is not LeaseState.ACTIVE:
+        return lease
+    return replace(lease, state=LeaseState.QUARANTINED, void_reason=VoidReason.LEASE_EXPIRED)
+
+
+def renew_lease(lease: Lease, experiment: Experiment, topology: Topology, now: float, error: float) -> Lease:
+    """Extend a valid lease. One that outlasts its experiment is left to expire."""
+    if not is_valid(lease, now, error):
+        return expire_lease(lease)
+    latest_end = experiment.end + topology.loops[lease.sender].compute_ramp_seconds()
+    expires_at = min(now, latest_end) + topology.settings.lease_seconds
+    return replace(lease, expires_at=max(lease.expires_at, expires_at))
+
+
+def void_lease(lease: Lease, reason: VoidReason, closed_at: float) -> Lease:
+    """Close an open lease on proof of neutral. An earlier reason takes precedence over `reason`."""
+    if not is_open(lease):
+        return lease
+    return replace(
+        lease, state=LeaseState.VOIDED, closed_at=closed_at, void_reason=lease.void_reason or reason
+    )
+
+
+def release_lease(
+    lease: Lease,
+    request: ReleaseLease,
+    incarnation: str,
+    objection: VoidReason | None,
+    now: float,
+    error: float,
+) -> Lease:
+    """Apply a release sent by `incarnation`. `objection` is the service's own reason to void."""
+    is_proof = incarnation == lease.incarnation if request.token is None else request.token == lease.token
+    if not is_open(lease) or not is_proof:
+        return lease
+    if not is_valid(lease, now, error):
+        reason: VoidReason | None = VoidReason.LEASE_EXPIRED
+    elif incarnation != lease.incarnation:
+        reason = request.void_reason or VoidReason.AGENT_RESTARTED
+    elif request.token is None:
+        reason = request.void_reason or VoidReason.LATE_GRANT
+    else:
+        reason = request.void_reason or objection
+    if reason:
+        return void_lease(lease, reason, now + error)
+    return replace(lease, state=LeaseState.COMPLETED, closed_at=now + error, pulses=request.pulses)
+
+
+def matches_plan(
+    pulses: tuple[AppliedPulse, ...], experiment: Experiment, topology: Topology, now: float
+) -> bool:
+    """Return whether every planned edge was applied within the guard time, and is not in the future."""
+    guard_seconds = GUARD_TRIALS * topology.settings.trial_seconds
+    late_seconds = guard_seconds + topology.loops[experiment.sender].compute_ramp_seconds()
+    if len(pulses) != len(experiment.pulses) or now < experiment.end - guard_seconds:
+        return False
+    return all(
+        planned_time - guard_seconds <= earliest <= latest <= planned_time + late_seconds
+        for applied, planned in zip(pulses, experiment.pulses, strict=True)
+        for planned_time, earliest, latest in (
+            (planned.start, applied.rise_earliest, applied.rise_latest),
+            (planned.end, applied.fall_earliest, applied.fall_latest),
+        )
+    )
