@@ -96,8 +96,8 @@ def release_lease(
     error: float,
 ) -> Lease:
     """Apply a release sent by `incarnation`. `objection` is the service's own reason to void."""
-    is_proof = incarnation == lease.incarnation if request.token is None else request.token == lease.token
-    if not is_open(lease) or not is_proof:
+    is_proof = (request.incarnation or incarnation) == lease.incarnation
+    if not is_open(lease) or not is_proof or request.token not in (None, lease.token):
         return lease
     if not is_valid(lease, now, error):
         reason: VoidReason | None = VoidReason.LEASE_EXPIRED
