@@ -104,7 +104,7 @@ class Actuator:
     def adopt_push(self, token: int, is_write_pending: bool) -> None:
         """Take responsibility for a push of an earlier incarnation."""
         context = self._context
-        self.push_token = token
+        self._assume_push(token)
         self.changed_at = context.now
         self.revoke_token(token)
         if is_write_pending:
@@ -170,6 +170,13 @@ class Actuator:
             move.started_at = context.now
         self._has_read_position = False
         self._call, self._call_move = context.start_call(CallKind.APPLY, actuation), move
+
+    def _assume_push(self, token: int) -> None:
+        configuration = self._context.configuration
+        self.push_token = token
+        self.push_deadline = (
+            self._context.now + configuration.trial_seconds + configuration.transition_seconds
+        )
 
     def _is_timed_out(self, call: Call, move: Move) -> bool:
         context = self._context
@@ -261,7 +268,7 @@ class Actuator:
         if write.token is not None:
             if context.configuration.loop.fenced_actuator:
                 return True  # The write that revokes the token replaces or excludes this one.
-            self.push_token = write.token
+            self._assume_push(write.token)
         if move and not (call and call.arguments[0] == move.target and write.token is None):
             move.finished_at = self.position = None
             self._has_read_position = False

@@ -14,6 +14,8 @@ from vantra.agent.callbacks import (
     collect_callbacks,
     convert_readings,
 )
+from vantra.agent.check import CheckResult, check_wiring
+from vantra.agent.context import CallKind
 from vantra.agent.driver import Driver
 from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
 from vantra.agent.file_storage import FileMarkerStorage
@@ -23,6 +25,7 @@ from vantra.agent.marker import MarkerStorage
 from vantra.agent.session import SessionRunner
 from vantra.agent.transport import Connector
 from vantra.agent.trial import Trial
+from vantra.agent.watchdog import Watchdog
 from vantra.agent.websocket import WebSocketConnector
 from vantra.clock import Clock, MonotonicClock
 from vantra.fleet.model import Loop
@@ -236,6 +239,24 @@ class AsyncAgent:
         self._machine.context.now = self._clock.get_time()
         self._machine.end_current_hold(VoidReason.OWNER_VETO)
         self._advance_machine()
+
+    async def check_wiring(self) -> list[CheckResult]:
+        """Test the connection, the configuration and each callback except `apply`. Needs no `start`."""
+        return await check_wiring(self.loop_id, self._callbacks, self._limits, self._storage, self._connector)
+
+    def create_watchdog(self) -> Watchdog:
+        """Return a watchdog with this agent's arguments, for a process that does not start the agent."""
+        if CallKind.APPLY not in self._callbacks:
+            raise ValueError(f"the watchdog of loop {self.loop_id!r} needs apply, which is not set")
+        return Watchdog(
+            self.loop_id,
+            apply=self._callbacks[CallKind.APPLY],
+            read_parameters=self._callbacks.get(CallKind.READ_PARAMETERS),
+            marker_storage=self._storage,
+            clock=self._clock,
+            owner_limits=self._limits,
+            connector=self._connector,
+        )
 
     def _advance_machine(self) -> None:
         if self._driver:

@@ -12,6 +12,7 @@ import msgspec
 
 from vantra.agent.callbacks import wrap_blocking_callback
 from vantra.agent.marker import AgentRunningError, Marker
+from vantra.files import write_atomically
 
 logger = logging.getLogger("vantra.agent")
 
@@ -34,7 +35,7 @@ class FileMarkerStorage:
         self.marker_path = self.directory / f"{name}.json"
         self._lock_path = self.directory / f"{name}.lock"
         self._lock_descriptor: int | None = None
-        self._write_in_thread = wrap_blocking_callback(self._write_marker)
+        self._write_in_thread = wrap_blocking_callback(write_atomically)
 
     def acquire_lock(self) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -76,17 +77,4 @@ class FileMarkerStorage:
             return None
 
     def save_marker(self, marker: Marker) -> Awaitable[None]:
-        return self._write_in_thread(msgspec.json.encode(marker))
-
-    def _write_marker(self, data: bytes) -> None:
-        temporary_path = self.marker_path.with_suffix(".tmp")
-        with temporary_path.open("wb") as file:
-            file.write(data)
-            file.flush()
-            os.fsync(file.fileno())
-        temporary_path.replace(self.marker_path)
-        descriptor = os.open(self.directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)
+        return self._write_in_thread(self.marker_path, msgspec.json.encode(marker))

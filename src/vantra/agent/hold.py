@@ -48,6 +48,13 @@ class TunerState:
     hold_values: Values | None = None  # Replaces neutral in later holds.
     rest_until: float = -math.inf
 
+    def compute_values(self, context: Context) -> Values:
+        """Return the tuner's parameters where they are known, else neutral, within the owner's limits."""
+        configuration = context.configuration
+        neutral = configuration.loop.get_neutral_values()
+        values = {name: (self.values or neutral).get(name, value) for name, value in neutral.items()}
+        return configuration.owner_limits.clamp_values(values)
+
     def start_rest(self, context: Context) -> None:
         configuration = context.configuration
         rest_seconds = configuration.settings.min_rest_seconds * (1 + CLOCK_RATE_MARGIN)
@@ -224,7 +231,7 @@ class LocalHold:
                 actuator.changed_at, tuner.values_changed_at if is_recorded else context.now
             )
             neutral = self._loop.get_neutral_values()
-            restore_values = {n: tuner.values.get(n, v) for n, v in neutral.items()} if tuner.values else None
+            restore_values = tuner.compute_values(context) if tuner.values else None
             self.marker = HoldMarker(neutral, restore_values, self.deadline)
             actuator.start_move(neutral)
         self.phase = HoldPhase.ENTERING

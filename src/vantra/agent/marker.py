@@ -14,7 +14,8 @@ class PushMarker(msgspec.Struct, frozen=True):
     experiment_id: str
     token: int
     incarnation: str  # The lease's holder.
-    deadline: float  # Local time by which the current pulse must have ended.
+    # Local time by which the current pulse must have ended; None if only the proof is outstanding.
+    deadline: float | None
     is_write_pending: bool  # A write under `token` may still take effect.
 
 

@@ -2,6 +2,8 @@
 
 import math
 
+from msgspec.structs import replace
+
 from vantra.agent.actuator import Actuator
 from vantra.agent.context import Context
 from vantra.agent.hold import TunerState
@@ -27,7 +29,9 @@ class Recovery:
 
     def adopt_marker(self, marker: Marker) -> None:
         """Plan the writes that end the hold and the push of the incarnation that saved `marker`."""
-        self.hold_marker = hold = marker.hold
+        hold = marker.hold
+        if hold:  # A watchdog waits for this deadline, so that two ramps do not add up.
+            self.hold_marker = replace(hold, deadline=self._context.now + self._compute_timeout())
         restore_values = hold.restore_values if hold else None
         self._tuner.values = self._tuner.values or restore_values
         if marker.push:
@@ -56,27 +60,24 @@ class Recovery:
             if actuator.move and not has_push and not self.is_state_unknown:
                 actuator.release_control()
             elif actuator.move:
-                actuator.move.target = configuration.owner_limits.clamp_values(self._get_safe_values())
+                actuator.move.target = tuner.compute_values(context)
         if actuator.move is None and context.can_apply:
             if self._targets:
                 actuator.start_move(self._targets.pop(0))
             elif has_push:
-                actuator.start_move(self._get_safe_values(), ignores_dwell=True)
+                actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
             elif self.is_state_unknown and not tuner.running_trial_count:
-                actuator.start_move(self._get_safe_values())
+                actuator.start_move(tuner.compute_values(context))
         if actuator.move:
             self._started_at = min(self._started_at, context.now)
-            timeout = context.call_timeout_seconds + 2 * configuration.transition_seconds
-            if context.is_due(self._started_at + timeout):
+            if context.is_due(self._started_at + self._compute_timeout()):
                 self.blocks_trials = False
             elif self.hold_marker or self.is_state_unknown:
                 self.blocks_trials = True
-        elif self.is_active:
+        elif self.is_active or self.hold_marker:
             if self.hold_marker or not parameters.keys() <= (tuner.values or {}).keys():
                 tuner.start_rest(context)  # The loop was at neutral until now.
             self._started_at, self.blocks_trials, self.hold_marker = math.inf, False, None
 
-    def _get_safe_values(self) -> Values:
-        """Return the tuner's parameters where they are known, else neutral."""
-        neutral = self._context.configuration.loop.get_neutral_values()
-        return {name: (self._tuner.values or neutral).get(name, value) for name, value in neutral.items()}
+    def _compute_timeout(self) -> float:
+        return self._context.call_timeout_seconds + 2 * self._context.configuration.transition_seconds

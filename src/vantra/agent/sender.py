@@ -125,26 +125,26 @@ class Sender:
             release.experiment_id,
             release.token or 0,
             release.incarnation or incarnation,
-            self._actuator.push_deadline,
+            self._actuator.push_deadline if self.push or self._actuator.push_token is not None else None,
             is_resolvable or self._actuator.is_push_write_pending,
         )
 
-    def _compute_targets(self, experiment: Experiment) -> list[Values] | None:
-        """Return each pulse's values, or None if `experiment` does not fit the loop's configuration."""
+    def _compute_targets(self, experiment: Experiment) -> list[Values]:
+        """Return each pulse's values, or nothing if `experiment` does not fit the loop's configuration."""
         loop, pulses = self._loop, experiment.pulses
         if 0 < experiment.amplitude <= 1 and all(0 <= p.probe_index < loop.probe_count for p in pulses):
             return [loop.compute_push_values(pulse.probe_index, experiment.amplitude) for pulse in pulses]
-        return None
+        return []
 
     def _find_refusal(
-        self, experiment: Experiment, targets: list[Values] | None, held_at: float
+        self, experiment: Experiment, targets: list[Values], held_at: float
     ) -> VoidReason | None:
         context = self._context
         tolerance = MAX_EDGE_DELAY_TRIALS * context.configuration.settings.trial_seconds
         start = experiment.start - context.clock.offset
         if held_at > start - tolerance or context.now > start + tolerance:
             return VoidReason.NOT_STARTED
-        if targets is None:
+        if not targets:
             return VoidReason.LOCAL_LIMIT
         for target in targets:
             if violation := context.configuration.owner_limits.find_violation(target):

@@ -1,19 +1,47 @@
 """Keeps an agent connected to one of the coordinators. Durations are event-loop seconds."""
 
 import asyncio
+import contextlib
 import random
+from collections.abc import AsyncIterator
+from typing import TypeVar
 
 from vantra.agent.driver import Driver
 from vantra.agent.machine import AgentMachine
 from vantra.agent.transport import Connection, Connector
 from vantra.clock import Clock
-from vantra.protocol.messages import Rejected
+from vantra.protocol.messages import AgentMessage, Hello, Rejected, Welcome
 
 HELLO_INTERVAL_SECONDS = 1.0
 MIN_WELCOME_TIMEOUT_SECONDS = 2.0
 MAX_WELCOME_TIMEOUT_SECONDS = 5.0
 MIN_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3.2
+
+_Reply = TypeVar("_Reply")
+
+
+@contextlib.asynccontextmanager
+async def open_passive_session(
+    connector: Connector, loop_id: str
+) -> AsyncIterator[tuple[Connection, Welcome]]:
+    """Open a short session that gets no assignments and does not displace the loop's agent."""
+    connection = await connector.connect()
+    try:
+        hello = Hello(loop_id, "watchdog", is_watchdog=True)
+        yield connection, await send_request(connection, hello, Welcome)
+    finally:
+        connection.close()
+
+
+async def send_request(connection: Connection, request: AgentMessage, reply_type: type[_Reply]) -> _Reply:
+    """Send `request` once and return the next message of `reply_type`. Raises `OSError` on failure."""
+    connection.send(request)
+    async with asyncio.timeout(MAX_WELCOME_TIMEOUT_SECONDS):
+        while not isinstance(message := await connection.receive(), reply_type):
+            if isinstance(message, Rejected):
+                raise ConnectionError(message.reason)
+    return message
 
 
 class SessionRunner:

@@ -50,7 +50,7 @@ class Agent:
         clock: Clock | None = None,
     ) -> None:
         self.loop_id = loop_id
-        self._agent = AsyncAgent(
+        self.async_agent = AsyncAgent(
             loop_id,
             endpoints,
             apply=_wrap_callback("apply", apply),
@@ -72,16 +72,16 @@ class Agent:
     @property
     def is_held(self) -> bool:
         """Whether a new trial would wait."""
-        return self._agent.is_held
+        return self.async_agent.is_held
 
     @property
     def is_connected(self) -> bool:
-        return self._agent.is_connected
+        return self.async_agent.is_connected
 
     @property
     def loop_configuration(self) -> Loop | None:
         """The loop's entry in the fleet, or None if the agent has never received it."""
-        return self._agent.loop_configuration
+        return self.async_agent.loop_configuration
 
     def __enter__(self) -> Self:
         self.start()
@@ -101,7 +101,7 @@ class Agent:
         self._thread.start()
         atexit.register(self.close)
         try:
-            self._submit_coroutine(self._agent.start()).result()
+            self._submit_coroutine(self.async_agent.start()).result()
         except BaseException:
             self.close()
             raise
@@ -122,7 +122,7 @@ class Agent:
 
         The tuner may change parameters only inside a trial.
         """
-        future = self._submit_coroutine(self._agent.begin_trial())
+        future = self._submit_coroutine(self.async_agent.begin_trial())
         try:
             trial = future.result()
         except BaseException:  # For example KeyboardInterrupt; the trial may still begin.
@@ -132,31 +132,31 @@ class Agent:
             yield trial
         finally:
             with contextlib.suppress(RuntimeError):  # Another thread has closed the agent.
-                self._call_agent(lambda: self._agent.end_trial(trial))
+                self._call_agent(lambda: self.async_agent.end_trial(trial))
 
     def record_parameters(self, values: Mapping[str, float]) -> None:
         """See `AsyncAgent.record_parameters`."""
-        self._call_agent(lambda: self._agent.record_parameters(values))
+        self._call_agent(lambda: self.async_agent.record_parameters(values))
 
     def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
         """See `AsyncAgent.set_hold_parameters`."""
-        self._call_agent(lambda: self._agent.set_hold_parameters(values))
+        self._call_agent(lambda: self.async_agent.set_hold_parameters(values))
 
     def abort_experiment(self) -> None:
         """Start to end the current push and hold, if any, and to restore the pre-hold parameters."""
         with self._lock:
             if self._event_loop:
-                self._event_loop.call_soon_threadsafe(self._agent.abort_experiment)
+                self._event_loop.call_soon_threadsafe(self.async_agent.abort_experiment)
 
     def _run_event_loop(self, event_loop: asyncio.AbstractEventLoop) -> None:
         with asyncio.Runner(loop_factory=lambda: event_loop) as runner:
             event_loop.run_forever()
-            runner.run(self._agent.close())
+            runner.run(self.async_agent.close())
 
     def _discard_trial(self, future: Future[Trial]) -> None:
         with self._lock:
             if self._event_loop and not future.cancelled() and future.exception() is None:
-                self._event_loop.call_soon_threadsafe(self._agent.end_trial, future.result())
+                self._event_loop.call_soon_threadsafe(self.async_agent.end_trial, future.result())
 
     def _submit_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
         with self._lock:

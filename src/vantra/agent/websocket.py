@@ -103,6 +103,10 @@ class WebSocketConnector:
         self._timeout_count = 0
         self._connection: WebSocketConnection | None = None
 
+    @property
+    def endpoint_count(self) -> int:
+        return len(self._endpoints)
+
     async def connect(self) -> WebSocketConnection:
         self._endpoints.rotate()
         endpoint = self._endpoints[0]

@@ -1,0 +1,1 @@
+"""An agent as a separate process, for tuners in any language."""

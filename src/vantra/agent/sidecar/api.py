@@ -1,0 +1,195 @@
+"""The local HTTP API through which a tuner uses the sidecar. See docs/sidecar.md."""
+
+import asyncio
+import hmac
+import secrets
+from collections.abc import Awaitable, Callable
+from http import HTTPStatus
+from pathlib import Path
+from typing import Annotated
+
+import msgspec
+from aiohttp import web
+from aiohttp.typedefs import Handler
+
+from vantra.agent.actuation import Actuation, WriteRejectedError
+from vantra.agent.async_agent import AsyncAgent
+from vantra.agent.limits import OwnerLimits, Values
+from vantra.agent.sidecar.configuration import Seconds
+from vantra.agent.sidecar.plant_client import PlantError, SourceReader
+from vantra.agent.trial import Trial
+from vantra.files import write_atomically
+
+MAX_OPEN_TRIAL_COUNT = 1000
+
+
+class _TrialRequest(msgspec.Struct, forbid_unknown_fields=True):
+    parameters: Values | None = None
+    timeout_seconds: Seconds = 600.0
+    max_wait_seconds: Annotated[float, msgspec.Meta(ge=0, le=86_400)] | None = None
+
+
+class _Participation(msgspec.Struct, forbid_unknown_fields=True):
+    can_participate: bool
+
+
+def _build_response(body: object, status: int = HTTPStatus.OK) -> web.Response:
+    return web.Response(
+        body=msgspec.json.encode(body) + b"\n", status=status, content_type="application/json"
+    )
+
+
+class SidecarApi:
+    def __init__(
+        self,
+        agent: AsyncAgent,
+        apply: Callable[[Actuation], Awaitable[None]] | None,
+        channels: SourceReader,
+        limits: OwnerLimits,
+        veto_path: Path,
+        api_key: str,
+    ) -> None:
+        self._agent = agent
+        self._apply = apply
+        self._channels = channels
+        self._limits = limits
+        self._veto_path = veto_path
+        self._authorization = f"Bearer {api_key}"
+        self._trials: dict[str, tuple[Trial, asyncio.TimerHandle]] = {}
+
+    def create_application(self) -> web.Application:
+        application = web.Application(middlewares=[self._handle_request])
+        application.add_routes(
+            [
+                web.post("/v1/trials", self._begin_trial),
+                web.post("/v1/trials/{id}/end", self._end_trial),
+                web.get("/v1/readings", self._get_readings),
+                web.put("/v1/applied-parameters", self._record_parameters),
+                web.put("/v1/hold-parameters", self._set_hold_parameters),
+                web.put("/v1/participation", self._set_participation),
+                web.post("/v1/abort", self._abort_experiment),
+                web.get("/v1/status", self._get_status),
+            ]
+        )
+        return application
+
+    @web.middleware
+    async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
+        authorization = request.headers.get("Authorization", "")
+        try:
+            if not (authorization.isascii() and hmac.compare_digest(authorization, self._authorization)):
+                raise web.HTTPUnauthorized(
+                    text="Authorization must be 'Bearer KEY', with the key in api_key_file"
+                )
+            return await handler(request)
+        except web.HTTPError as error:
+            return _build_response({"error": error.text}, error.status)
+        except (ValueError, msgspec.DecodeError) as error:
+            return _build_response({"error": str(error)}, HTTPStatus.BAD_REQUEST)
+        except (PlantError, WriteRejectedError) as error:
+            return _build_response({"error": f"apply failed: {error}"}, HTTPStatus.BAD_GATEWAY)
+
+    async def _begin_trial(self, request: web.Request) -> web.Response:
+        body = msgspec.json.decode(await request.read() or b"{}", type=_TrialRequest)
+        if body.parameters:
+            self._validate_write(body.parameters)
+        if len(self._trials) >= MAX_OPEN_TRIAL_COUNT:
+            raise web.HTTPTooManyRequests(text=f"{len(self._trials)} trials are open; end one first")
+        try:
+            async with asyncio.timeout(body.max_wait_seconds):
+                trial = await self._agent.begin_trial()
+        except TimeoutError:
+            text = f"the loop is still held after max_wait_seconds={body.max_wait_seconds:g}"
+            raise web.HTTPConflict(text=text) from None
+        except RuntimeError as error:
+            raise web.HTTPServiceUnavailable(text=str(error)) from error
+        # A client that disconnects must not interrupt the write, nor leave its trial open.
+        write = asyncio.create_task(self._apply_parameters(body.parameters))
+        try:
+            await asyncio.shield(write)
+        except BaseException:
+            write.add_done_callback(lambda _: self._agent.end_trial(trial))
+            raise
+        trial_id = secrets.token_hex(8)
+        timer = asyncio.get_running_loop().call_later(body.timeout_seconds, self._close_trial, trial_id)
+        self._trials[trial_id] = trial, timer
+        return _build_response({"id": trial_id}, HTTPStatus.CREATED)
+
+    def _validate_write(self, parameters: Values) -> None:
+        loop = self._agent.loop_configuration
+        if self._apply is None:
+            raise ValueError("parameters is set, but the sidecar's configuration has no `apply`")
+        if violation := self._limits.find_violation(parameters):
+            raise ValueError(violation)
+        if missing := sorted((self._limits.ranges or {}).keys() - parameters.keys()):
+            raise ValueError(f"parameters lacks {missing}")
+        if loop and (loop.min_dwell_seconds or loop.compute_ramp_seconds()):
+            raise ValueError(
+                "the loop has min_dwell_seconds or max_slew_rate, so its tuner must apply its own "
+                "parameters within them; omit parameters"
+            )
+
+    async def _apply_parameters(self, parameters: Values | None) -> None:
+        if parameters and self._apply:
+            await self._apply(Actuation(parameters))
+            self._agent.record_parameters(parameters)
+
+    def _close_trial(self, trial_id: str) -> Trial:
+        trial, timer = self._trials.pop(trial_id)
+        timer.cancel()
+        self._agent.end_trial(trial)
+        return trial
+
+    async def _end_trial(self, request: web.Request) -> web.Response:
+        trial_id = request.match_info["id"]
+        readings = await self._channels.read_values() if trial_id in self._trials else {}
+        if trial_id not in self._trials:
+            raise web.HTTPNotFound(
+                text=f"trial {trial_id!r} is unknown, ended or expired; discard its result"
+            )
+        trial = self._close_trial(trial_id)
+        return _build_response(
+            {
+                "is_disturbed": trial.is_disturbed,
+                "is_disturbed_by_neighbor": trial.is_disturbed_by_neighbor,
+                "is_disturbed_by_settling": trial.is_disturbed_by_settling,
+                "readings": readings,
+            }
+        )
+
+    async def _get_readings(self, request: web.Request) -> web.Response:
+        return _build_response(await self._channels.read_values())
+
+    async def _record_parameters(self, request: web.Request) -> web.Response:
+        parameters = msgspec.json.decode(await request.read(), type=Values)
+        if violation := self._limits.find_violation(parameters):
+            raise ValueError(violation)
+        self._agent.record_parameters(parameters)
+        return await self._get_status(request)
+
+    async def _set_hold_parameters(self, request: web.Request) -> web.Response:
+        self._agent.set_hold_parameters(msgspec.json.decode(await request.read(), type=Values | None))
+        return await self._get_status(request)
+
+    async def _set_participation(self, request: web.Request) -> web.Response:
+        if msgspec.json.decode(await request.read(), type=_Participation).can_participate:
+            self._veto_path.unlink(missing_ok=True)
+        else:
+            self._agent.abort_experiment()
+            await asyncio.to_thread(write_atomically, self._veto_path, b"")
+        return await self._get_status(request)
+
+    async def _abort_experiment(self, request: web.Request) -> web.Response:
+        self._agent.abort_experiment()
+        return await self._get_status(request)
+
+    async def _get_status(self, request: web.Request) -> web.Response:
+        return _build_response(
+            {
+                "loop": self._agent.loop_id,
+                "is_connected": self._agent.is_connected,
+                "is_held": self._agent.is_held,
+                "can_participate": not self._veto_path.exists(),
+                "open_trial_count": len(self._trials),
+            }
+        )

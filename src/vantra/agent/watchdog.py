@@ -1,0 +1,177 @@
+"""Ends the push and the hold of an agent whose process is dead or stopped.
+
+The watchdog runs in another process on the agent's machine. It reads the agent's marker, and
+never changes it or keeps the agent's lock, so it cannot delay a replacement.
+"""
+
+import asyncio
+import logging
+import math
+
+from vantra.agent.actuator import Actuator
+from vantra.agent.callbacks import ApplyCallback, ReadCallback, collect_callbacks
+from vantra.agent.context import Context
+from vantra.agent.driver import Driver
+from vantra.agent.limits import LoopConfiguration, OwnerLimits, Values
+from vantra.agent.marker import Marker, MarkerStorage
+from vantra.agent.session import open_passive_session, send_request
+from vantra.agent.transport import Connector
+from vantra.clock import Clock, sleep_for
+from vantra.fleet.model import Loop, Settings
+from vantra.protocol.messages import LeaseClosed, ReleaseLease
+from vantra.protocol.records import VoidReason
+
+logger = logging.getLogger("vantra.agent")
+
+POLLS_PER_TRIAL = 3
+MAX_POLL_SECONDS = 5.0
+REPORT_RETRY_SECONDS = 2.0  # Event-loop seconds.
+
+
+class WatchdogMachine:
+    """The response to one state of the marker and the lock. No I/O; time is passed in."""
+
+    def __init__(self, context: Context) -> None:
+        self.context = context
+        self.has_changed = False
+        self.release: ReleaseLease | None = None  # Set once neutral is proven.
+        self._actuator = Actuator(context)
+        self._marker: Marker | None = None
+        self._is_locked = False
+        self._target: Values | None = None
+        self._restore_time = math.inf
+        self._repeat_until: float | None = None  # Set when the watchdog takes over the push.
+
+    def observe_agent(self, marker: Marker | None, is_locked: bool) -> None:
+        if (marker, is_locked) == (self._marker, self._is_locked):
+            return
+        context = self.context
+        self._marker, self._is_locked, self.has_changed = marker, is_locked, True
+        self._actuator = Actuator(context)
+        self.release = self._target = self._repeat_until = None
+        if marker:
+            context.configuration = LoopConfiguration(
+                marker.loop, marker.settings, context.configuration.owner_limits
+            )
+        if marker and marker.hold:
+            # After a reboot, the marker's times refer to another origin of the clock.
+            deadline = min(marker.hold.deadline, context.now + context.configuration.max_hold_seconds)
+            self._restore_time = deadline - context.configuration.trial_seconds / 4
+
+    def advance(self) -> None:
+        context, actuator, marker = self.context, self._actuator, self._marker
+        context.wakeup_time, self.has_changed = math.inf, False
+        if marker is None:
+            return
+        configuration, hold, push = context.configuration, marker.hold, marker.push
+        actuator.collect_results()
+        target = None
+        if push and (not self._is_locked or (push.deadline is not None and context.is_due(push.deadline))):
+            target = hold.neutral_values if hold else marker.loop.get_neutral_values()
+            if self._repeat_until is None:
+                actuator.adopt_push(push.token, push.is_write_pending)
+                seconds = min(configuration.max_apply_seconds, configuration.max_hold_seconds)
+                self._repeat_until = context.now + seconds if push.is_write_pending else -math.inf
+        if hold and hold.restore_values and context.is_due(self._restore_time):
+            target = hold.restore_values
+        if target is None:
+            return
+        if target != self._target:
+            state = "has missed its deadline" if self._is_locked else "is not running"
+            context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
+        if target != self._target or self._is_repetition_due():
+            self._target = target
+            actuator.start_move(target, ignores_dwell=True)
+        actuator.start_next_call(is_marker_saved=True)
+        actuator.collect_results()
+        # A holder that still has the lock may resume and write again, unless a fence refuses it.
+        if (
+            push
+            and self._repeat_until is not None
+            and actuator.has_neutral_proof
+            and (marker.loop.fenced_actuator or not self._is_locked)
+        ):
+            self.release = ReleaseLease(
+                push.experiment_id, push.token, (), VoidReason.LEASE_EXPIRED, push.incarnation
+            )
+
+    def _is_repetition_due(self) -> bool:
+        """While a write of the agent may still take effect, the target is written once a trial."""
+        move, context = self._actuator.move, self.context
+        if move is None or move.finished_at is None or self._repeat_until is None:
+            return False
+        time = move.finished_at + context.configuration.trial_seconds
+        return time < self._repeat_until and context.is_due(time)
+
+
+class Watchdog:
+    """See `AsyncAgent.create_watchdog`. Without `connector`, it reports no proof of neutral."""
+
+    def __init__(
+        self,
+        loop_id: str,
+        *,
+        apply: ApplyCallback,
+        marker_storage: MarkerStorage,
+        clock: Clock,
+        read_parameters: ReadCallback | None = None,
+        owner_limits: OwnerLimits | None = None,
+        connector: Connector | None = None,
+    ) -> None:
+        self._loop_id = loop_id
+        self._callbacks = collect_callbacks(apply=apply, read_parameters=read_parameters)
+        self._storage = marker_storage
+        self._clock = clock
+        self._connector = connector
+        placeholder = LoopConfiguration(Loop(loop_id, ()), Settings(), owner_limits or OwnerLimits())
+        self._machine = WatchdogMachine(Context(placeholder, frozenset(self._callbacks), clock.speed))
+
+    async def run(self) -> None:
+        """Watch the agent until cancelled."""
+        driver = Driver(self._machine, self._callbacks, self._clock)
+        logger.info("loop %s: the watchdog is running", self._loop_id)
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                if self._connector:
+                    tasks.create_task(self._report_proofs(driver, self._connector))
+                while True:
+                    try:
+                        self._poll_storage(driver)
+                    except OSError as error:
+                        driver.log_warning(f"the watchdog cannot read the agent's state: {error}")
+                    trial_seconds = self._machine.context.configuration.trial_seconds
+                    await sleep_for(self._clock, min(trial_seconds / POLLS_PER_TRIAL, MAX_POLL_SECONDS))
+        finally:
+            driver.stop()
+            if self._connector:
+                await self._connector.close()
+
+    def _poll_storage(self, driver: Driver) -> None:
+        marker = self._storage.load_marker()
+        is_locked = self._storage.is_locked()
+        # The lock says nothing about a marker that was saved after it was tested, or replaced before.
+        if is_locked or marker == self._storage.load_marker():
+            self._machine.context.now = self._clock.get_time()
+            self._machine.observe_agent(marker, is_locked)
+            if self._machine.has_changed:
+                driver.advance_machine()
+
+    async def _report_proofs(self, driver: Driver, connector: Connector) -> None:
+        reported: ReleaseLease | None = None
+
+        def has_new_proof() -> bool:
+            return self._machine.release not in (None, reported)
+
+        while True:
+            await driver.wait_until(has_new_proof)
+            release = self._machine.release
+            assert release is not None
+            try:
+                async with open_passive_session(connector, self._loop_id) as (connection, _):
+                    await send_request(connection, release, LeaseClosed)
+            except OSError as error:
+                driver.log_warning(f"the watchdog cannot report proof of neutral: {error!r}")
+                await asyncio.sleep(REPORT_RETRY_SECONDS)
+            else:
+                reported = release
+                logger.info("loop %s: the watchdog released token %s", self._loop_id, release.token)
