@@ -1,6 +1,7 @@
 """A scenario directory: the operator's `fleet.json` and the ground truth in `plant.json`."""
 
 import dataclasses
+import errno
 import math
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -134,13 +135,20 @@ def load_scenario(directory: Path) -> Scenario:
     return Scenario(fleet, plant, {path: load_trace(directory / path) for path in sorted(paths)})
 
 
-def save_scenario(scenario: Scenario, directory: Path) -> None:
-    directory.mkdir(parents=True, exist_ok=True)
-    (directory / "fleet.json").write_bytes(msgspec.json.encode(scenario.fleet) + b"\n")
-    (directory / "plant.json").write_bytes(msgspec.json.encode(scenario.plant) + b"\n")
-    for path, values in scenario.traces.items():
-        (directory / path).parent.mkdir(parents=True, exist_ok=True)
-        (directory / path).write_text("".join(f"{value!r}\n" for value in values))
+def save_scenario(scenario: Scenario, directory: Path, *, overwrite: bool = True) -> None:
+    """Without `overwrite`, raise `FileExistsError` and write nothing if a file's content would change."""
+    files = {
+        directory / "fleet.json": msgspec.json.encode(scenario.fleet) + b"\n",
+        directory / "plant.json": msgspec.json.encode(scenario.plant) + b"\n",
+    }
+    for name, values in scenario.traces.items():
+        files[directory / name] = "".join(f"{value!r}\n" for value in values).encode()
+    for path, data in files.items():
+        if not overwrite and path.exists() and path.read_bytes() != data:
+            raise FileExistsError(errno.EEXIST, "File exists", str(path))
+    for path, data in files.items():
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(data)
 
 
 def load_trace(path: Path) -> list[float]:

@@ -1,0 +1,66 @@
+"""`vantra simulate`: one sweep of a scenario in virtual time."""
+
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from vantra.cli.errors import CommandError
+from vantra.cli.scenario import JsonOption, ScenarioArgument, report_score
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("simulate")(simulate_sweep)
+
+
+def simulate_sweep(
+    scenario_directory: ScenarioArgument,
+    output_directory: Annotated[
+        Path, typer.Option("--output", metavar="DIR", help="Directory for the run record.")
+    ],
+    seed: Annotated[int, typer.Option(help="Determines the noise, the schedules and the faults.")] = 0,
+    previous_directory: Annotated[
+        Path | None,
+        typer.Option("--previous", metavar="RUN_DIR", help="Continue a week after this earlier simulation."),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Map a scenario in virtual time with the real agent and coordinator code, and score the result."""
+    from rich.console import Console
+    from rich.progress import Progress
+
+    from vantra.protocol.sweeps import ConflictError, Sweep
+    from vantra.simulation.scenario import load_scenario
+    from vantra.simulation.scoring import score_run
+    from vantra.simulation.virtual.event_loop import SimulationError
+    from vantra.simulation.virtual.runner import run_simulation
+    from vantra.simulation.virtual.snapshot import load_snapshot
+
+    try:
+        scenario = load_scenario(scenario_directory)
+        previous = load_snapshot(previous_directory) if previous_directory else None
+    except ValueError as error:
+        raise CommandError(str(error)) from None
+    output_directory.mkdir(parents=True, exist_ok=True)
+    if previous_directory and previous_directory.samefile(output_directory):
+        raise CommandError(f"--output is {str(output_directory)!r}: must differ from --previous")
+
+    console = Console(stderr=True)
+    with Progress(console=console, transient=True, disable=not console.is_terminal) as display:
+        task_id = display.add_task("Starting", total=None)
+
+        def show_progress(seconds: float, sweep: Sweep) -> None:
+            pair_count, open_count = sweep.progress.pair_count, sweep.progress.open_count
+            description = f"{seconds / 3600:5.1f} plant hours, {open_count:,} open pairs"
+            display.update(
+                task_id, total=pair_count, completed=pair_count - open_count, description=description
+            )
+
+        try:
+            result = run_simulation(scenario, seed, previous=previous, on_progress=show_progress)
+        except (SimulationError, ConflictError) as error:
+            raise CommandError(str(error)) from error
+    result.save_files(output_directory)
+    report_score(score_run(scenario, result.build_record()), as_json)
+    if not result.sweep.state.is_finished:
+        raise CommandError(f"the sweep did not finish: {result.sweep.progress.open_count} pairs are open")

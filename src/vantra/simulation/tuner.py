@@ -1,0 +1,42 @@
+"""How a simulated tuner chooses the parameters of a trial."""
+
+import math
+import random
+
+from vantra.fleet.model import Loop
+from vantra.simulation.plant import Plant, compute_value
+from vantra.simulation.scenario import ReactiveTuner
+from vantra.simulation.trajectory import EXPLORATION_LIMIT
+
+# Keeps a reactive tuner off neutral, which the plant would record as a hold.
+_REACTIVE_DITHER = 0.02
+
+
+class TunerPolicy:
+    """Explores at random, or with `reactive`, responds to one of the loop's channels."""
+
+    def __init__(self, loop: Loop, reactive: ReactiveTuner | None, rng: random.Random) -> None:
+        self._loop = loop
+        self._reactive = reactive
+        self._rng = rng
+        self._average = 0.0
+        self._read_at = -math.inf
+
+    def choose_values(self, plant: Plant, now: float) -> dict[str, float]:
+        center, radius = 0.0, EXPLORATION_LIMIT
+        if self._reactive:
+            limit, radius = EXPLORATION_LIMIT - _REACTIVE_DITHER, _REACTIVE_DITHER
+            center = min(limit, max(-limit, self._compute_reaction(self._reactive, plant, now)))
+        return {
+            name: compute_value(parameter, self._rng.uniform(center - radius, center + radius))
+            for name, parameter in self._loop.parameters.items()
+        }
+
+    def _compute_reaction(self, reactive: ReactiveTuner, plant: Plant, now: float) -> float:
+        reading = plant.read_channels(self._loop.id, now)[reactive.channel]
+        if reading is None or math.isnan(reading):
+            return 0.0
+        weight = -math.expm1((self._read_at - now) / reactive.average_seconds)
+        self._average += weight * (reading - self._average)
+        self._read_at = now
+        return reactive.gain * (reading - self._average)

@@ -1,0 +1,92 @@
+"""An agent's access to the plant, with the failures of a real actuator's API."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Callable
+from typing import Literal
+
+import msgspec
+
+from vantra.agent.actuation import Actuation, WriteRejectedError
+from vantra.simulation.plant import Plant
+from vantra.simulation.virtual.event_loop import VirtualEventLoop
+
+# Every write takes effect within this time of its call, or never.
+MAX_APPLY_SECONDS = 40.0
+
+WriteFault = Literal["reject", "fail", "hang", "late"]
+ReadFault = Literal["fail", "hang", "nan"]
+
+
+class AppliedWrite(msgspec.Struct, frozen=True):
+    """A write of an agent or a watchdog, as the plant saw it."""
+
+    time: float
+    loop: str
+    previous_values: dict[str, float]
+    actuation: Actuation
+
+
+class PlantClient:
+    def __init__(self, plant: Plant, loop_id: str, event_loop: VirtualEventLoop, rng: random.Random) -> None:
+        self.write_fault: WriteFault | None = None
+        self.read_fault: ReadFault | None = None
+        self.write_listeners: list[Callable[[AppliedWrite], object]] = []
+        self.read_listeners: list[Callable[[str, dict[str, float | None]], object]] = []
+        self.call_count = 0  # Of `apply`, plus the writes that took effect.
+        self._plant = plant
+        self._loop_id = loop_id
+        self._event_loop = event_loop
+        self._rng = rng
+
+    def read_parameters(self) -> dict[str, float]:
+        return self._plant.read_parameters(self._loop_id, self._event_loop.now)
+
+    def read_channels(self) -> dict[str, float | None] | asyncio.Future[dict[str, float | None]]:
+        readings = self._plant.read_channels(self._loop_id, self._event_loop.now)
+        if self.read_fault:
+            readings = dict.fromkeys(readings, float("nan"))
+        for listener in self.read_listeners:
+            listener(self._loop_id, readings)
+        if self.read_fault == "fail":
+            raise ConnectionError("the simulated sensor is unreachable")
+        return self._event_loop.create_future() if self.read_fault == "hang" else readings
+
+    def apply(self, actuation: Actuation) -> asyncio.Future[None] | None:
+        """A call that fails or hangs may still take effect later. A late one returns when it does."""
+        self.call_count += 1
+        fault = self.write_fault
+        if fault is None:
+            self._write_values(actuation)
+            return None
+        if fault == "reject":
+            raise WriteRejectedError("the simulated actuator is busy")
+        result: asyncio.Future[None] = self._event_loop.create_future()
+        if fault == "late" or self._rng.random() < 0.5:
+            delay = MAX_APPLY_SECONDS * 0.95 * self._rng.random() ** 2
+            self._event_loop.root.schedule_call(
+                delay, self._finish_write, actuation, result if fault == "late" else None
+            )
+        if fault == "fail":
+            raise TimeoutError("the simulated actuator did not answer")
+        return result
+
+    def _finish_write(self, actuation: Actuation, result: asyncio.Future[None] | None) -> None:
+        if result is None or result.done():
+            with contextlib.suppress(WriteRejectedError):
+                self._write_values(actuation)
+            return
+        try:
+            self._write_values(actuation)
+        except WriteRejectedError as error:
+            result.set_exception(error)
+        else:
+            result.set_result(None)
+
+    def _write_values(self, actuation: Actuation) -> None:
+        now, previous_values = self._event_loop.now, self.read_parameters()
+        self._plant.write_parameters(self._loop_id, actuation, now)
+        self.call_count += 1
+        for listener in self.write_listeners:
+            listener(AppliedWrite(now, self._loop_id, previous_values, actuation))

@@ -1,0 +1,174 @@
+"""A scenario's plant, tuners, coordinators and store in virtual time, and the operator's requests."""
+
+import asyncio
+import random
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+from vantra.coordinator.node import Coordinator
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.protocol.sweeps import ConflictError, Sweep
+from vantra.protocol.views import VerdictRow
+from vantra.simulation.plant import Plant
+from vantra.simulation.run_record import ActuationRow
+from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
+from vantra.simulation.virtual.event_loop import SimulationError, VirtualEventLoop
+from vantra.simulation.virtual.host import Host
+from vantra.simulation.virtual.loop_host import LoopHost
+from vantra.simulation.virtual.network import ANY_HOST, Network
+from vantra.simulation.virtual.node_host import SIMULATED_TIMING, NodeHost
+from vantra.simulation.virtual.snapshot import StoreSnapshot, restore_snapshot
+from vantra.simulation.virtual.store import StoreCluster
+from vantra.store.interface import StoreError, StoreUnavailableError
+from vantra.store.memory import MemoryStore
+
+Result = TypeVar("Result")
+Request = Callable[[Coordinator], Coroutine[Any, Any, Result]]
+
+FIRST_UNIX_TIME = 1_767_571_200.0  # Monday 2026-01-05 00:00 UTC.
+SWEEP_INTERVAL_SECONDS = 7 * 86400.0
+STARTUP_TIMEOUT_SECONDS = 600.0
+POLL_SECONDS = 300.0
+
+
+class Deployment:
+    """Implements `FaultTargets`. Its coroutines run in `event_loop.run_main`."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        seed: int,
+        *,
+        previous: StoreSnapshot | None = None,
+        node_count: int = 3,
+        timing: CoordinatorTiming = SIMULATED_TIMING,
+    ) -> None:
+        self.scenario = scenario
+        self.event_loop = VirtualEventLoop()
+        self.actuations: list[ActuationRow] = []
+        self.plant = Plant(scenario, seed, on_actuation=self.actuations.append)
+        self.network = Network(self.event_loop, seed)
+        self.store = StoreCluster(self.network, MemoryStore(), node_count, seed)
+        self._previous = previous
+        self._unix_offset = previous.unix_time + SWEEP_INTERVAL_SECONDS if previous else FIRST_UNIX_TIME
+        self._rng = random.Random(f"{seed}/operator")
+        self.nodes = [NodeHost(self.store, i, seed, self._unix_offset, timing) for i in range(node_count)]
+        self.loops = {
+            loop.id: LoopHost(loop, scenario, self.plant, self.network, self.nodes, seed)
+            for loop in scenario.fleet.loops
+        }
+        self.hosts: dict[str, Host] = {host.id: host for host in (*self.store.members, *self.nodes)}
+        if reserved_ids := sorted(self.hosts.keys() & self.loops.keys()):
+            raise SimulationError(f"the loop id {reserved_ids[0]!r} is reserved for a simulated node")
+        self.hosts.update(self.loops)
+
+    async def start_hosts(self) -> None:
+        """Start the cluster, apply the fleet, and wait until every agent is connected."""
+        if self._previous:
+            await restore_snapshot(self._previous, self.store.data)
+        self.event_loop.root.start_service(self.store.run_compaction())
+        for host in (*self.store.members, *self.nodes):
+            host.start_process()
+        await self.wait_until(lambda: all(node.is_ready for node in self.nodes), "the coordinators to start")
+        await self.retry_request(lambda node: node.fleets.apply_fleet(self.scenario.fleet))
+        for host in self.loops.values():
+            self.event_loop.root.schedule_call(self.plant.get_trial_offset(host.id), host.start_process)
+        await self.wait_until(
+            lambda: all(host.agent and host.agent.is_connected for host in self.loops.values()),
+            "the agents to connect",
+            STARTUP_TIMEOUT_SECONDS + max(map(self.plant.get_trial_offset, self.loops), default=0.0),
+        )
+
+    async def wait_until(
+        self, predicate: Callable[[], object], description: str, timeout: float = STARTUP_TIMEOUT_SECONDS
+    ) -> None:
+        deadline = self.event_loop.now + timeout
+        while self.event_loop.now < deadline:
+            await asyncio.sleep(1.0)
+            if predicate():
+                return
+        raise SimulationError(f"timed out after {timeout:g} virtual seconds waiting for {description}")
+
+    async def send_request(self, node: NodeHost, request: Request[Result]) -> Result:
+        """Run `request` in the process of `node`, as its HTTP API would. Raises `StoreError`."""
+        if node.is_running:
+            task = node.process.start_task(request(node.coordinator))
+            await asyncio.wait([task])
+            if not task.cancelled():
+                return task.result()
+        raise StoreUnavailableError(f"{node.id} is down")
+
+    async def retry_request(self, request: Request[Result]) -> Result:
+        """Repeat `request` on random nodes until one answers."""
+        while True:
+            node = self._rng.choice(self.nodes)
+            try:
+                if node.is_ready:
+                    return await self.send_request(node, request)
+            except StoreError:
+                pass
+            await asyncio.sleep(5.0)
+
+    async def start_sweep(self) -> Sweep:
+        try:
+            return await self.retry_request(lambda node: node.sweeps.start_sweep("simulation"))
+        except ConflictError:
+            # An attempt with an unknown outcome may have started it.
+            sweep = (await self.retry_request(lambda node: node.sweeps.get_status())).sweep
+            if sweep is None or sweep.state.is_finished:
+                raise
+            return sweep
+
+    async def wait_for_sweep(
+        self, sweep: Sweep, deadline: float, on_progress: Callable[[float, Sweep], object] | None = None
+    ) -> Sweep:
+        """Return `sweep` once it has finished, or as it is at the virtual time `deadline`."""
+        sweep_id = sweep.id
+        while not sweep.state.is_finished and self.event_loop.now < deadline:
+            await asyncio.sleep(POLL_SECONDS)
+            try:
+                async with asyncio.timeout(POLL_SECONDS):
+                    sweep = await self.retry_request(lambda node: node.sweeps.get_sweep(sweep_id))
+            except TimeoutError:
+                continue
+            if on_progress:
+                on_progress(self.event_loop.now, sweep)
+        return sweep
+
+    async def take_snapshot(self) -> StoreSnapshot:
+        page = await self.store.data.get_range("")
+        return StoreSnapshot(page.entries, page.revision, self._unix_offset + self.event_loop.now)
+
+    async def list_targets(self, target: FaultTarget) -> list[str]:
+        if target in ("coordinator", "store"):
+            return [host.id for host in (self.nodes if target == "coordinator" else self.store.members)]
+        self.plant.expire_pushes(self.event_loop.now)
+        mode = "push" if target == "sender" else "hold"
+        return [loop_id for loop_id in self.loops if self.plant.get_mode(loop_id) == mode]
+
+    async def start_fault(self, kind: FaultKind, target: FaultTarget, target_id: str) -> None:
+        if kind == "pause":
+            self.hosts[target_id].process.pause()
+        elif kind == "crash":
+            self.hosts[target_id].kill_process()
+        else:
+            self.network.blocked_links += [(target_id, ANY_HOST), (ANY_HOST, target_id)]
+        self.update_connectivity()
+
+    async def end_fault(self, kind: FaultKind, target: FaultTarget, target_id: str) -> None:
+        if kind == "pause":
+            self.hosts[target_id].process.resume()
+        elif kind == "crash":
+            self.hosts[target_id].start_process()
+        else:
+            self.network.blocked_links.remove((target_id, ANY_HOST))
+            self.network.blocked_links.remove((ANY_HOST, target_id))
+        self.update_connectivity()
+
+    def update_connectivity(self) -> None:
+        self.network.detect_failures()
+        self.store.update_leader()
+
+
+async def export_verdicts(node: Coordinator) -> list[VerdictRow]:
+    return [row async for batch in node.maps.export_verdicts() for row in batch]

@@ -1,0 +1,101 @@
+"""The host of one simulated tuner, which joins the fleet through the public agent."""
+
+import asyncio
+import random
+from collections.abc import Sequence
+
+from vantra import AsyncAgent
+from vantra.agent.marker import MemoryMarkerStorage
+from vantra.fleet.model import Loop
+from vantra.simulation.plant import Plant
+from vantra.simulation.scenario import Scenario
+from vantra.simulation.tuner import TunerPolicy
+from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, PlantClient
+from vantra.simulation.virtual.host import Host
+from vantra.simulation.virtual.network import Network, Server, SimulatedConnector
+
+# A trial ends this long before the plant would draw the next one's parameters.
+_TRIAL_END_MARGIN_SECONDS = 1e-5
+
+
+class LoopHost(Host):
+    def __init__(
+        self,
+        loop: Loop,
+        scenario: Scenario,
+        plant: Plant,
+        network: Network,
+        servers: Sequence[Server],
+        seed: int,
+    ) -> None:
+        super().__init__(network.event_loop, loop.id, seed)
+        self.loop = loop
+        self.agent: AsyncAgent | None = None
+        self.plant_client = PlantClient(plant, loop.id, self.event_loop, self.rng)
+        self.marker_storage = MemoryMarkerStorage()
+        # Half of the tuners report their parameters instead of letting the agent read them back.
+        self.has_readback = self.rng.random() < 0.5 or loop.compute_ramp_seconds() > 0
+        self.stalled_until = 0.0  # No trial ends before this time.
+        self._plant = plant
+        self._network = network
+        self._servers = servers
+        self._reactive = scenario.plant.reactive_tuners.get(loop.id)
+        self._trial_seconds = loop.get_trial_seconds(scenario.fleet.settings)
+        self._interruption = asyncio.Event()
+        self.plant_client.write_listeners.append(lambda _: self._interruption.set())
+
+    def kill_process(self) -> None:
+        super().kill_process()
+        if self.agent:
+            self.agent.terminate()
+        self.agent = None
+
+    async def run_process(self, rng: random.Random) -> None:
+        client = self.plant_client
+        self.agent = agent = AsyncAgent(
+            self.id,
+            apply=client.apply if self.loop.parameters else None,
+            read=client.read_channels,
+            read_parameters=client.read_parameters if self.has_readback else None,
+            max_apply_seconds=MAX_APPLY_SECONDS,
+            clock=self,
+            connector=SimulatedConnector(self._network, self.process, self._servers, rng),
+            marker_storage=self.marker_storage,
+            rng=rng,
+        )
+        await agent.start()
+        policy = TunerPolicy(self.loop, self._reactive, rng)
+        while self.loop.parameters:
+            async with agent.trial():
+                if self._reactive:
+                    values = policy.choose_values(self._plant, self.event_loop.now)
+                    self._plant.write_parameters(self.id, values, self.event_loop.now)
+                    agent.record_parameters(values)
+                    await asyncio.sleep(self._trial_seconds)
+                else:
+                    await self._explore_until_interrupted(agent)
+                if self.stalled_until > self.event_loop.now:
+                    await asyncio.sleep(self.stalled_until - self.event_loop.now)
+
+    async def _explore_until_interrupted(self, agent: AsyncAgent) -> None:
+        """Run consecutive trials as one, up to the first trial boundary after the agent acts.
+
+        The plant draws their parameters when it needs them, so an idle loop causes no events.
+        """
+        client, process, start = self.plant_client, self.process, self.event_loop.now
+        initial_call_count = client.call_count
+
+        def check_agent() -> None:
+            if agent.is_held or client.call_count != initial_call_count:
+                self._interruption.set()
+
+        self._plant.start_exploration(self.id, start)
+        agent.record_parameters(client.read_parameters())
+        self._interruption.clear()
+        process.after_callback = check_agent
+        await self._interruption.wait()
+        process.after_callback = None
+        remaining_seconds = (start - _TRIAL_END_MARGIN_SECONDS - self.event_loop.now) % self._trial_seconds
+        await asyncio.sleep(remaining_seconds * process.timer_rate)
+        if client.call_count == initial_call_count:
+            agent.record_parameters(client.read_parameters())

@@ -1,0 +1,50 @@
+"""The host of one simulated coordinator."""
+
+import random
+from collections.abc import Callable
+
+from vantra.coordinator.node import Coordinator
+from vantra.coordinator.stop_storage import MemoryStopStorage
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.protocol.messages import CoordinatorMessage
+from vantra.simulation.virtual.host import Host
+from vantra.simulation.virtual.network import ServerSession
+from vantra.simulation.virtual.store import StoreClient, StoreCluster
+
+# A server's heartbeats would dominate the run time, so these are slower and failover takes 100 s.
+SIMULATED_TIMING = CoordinatorTiming(heartbeat_seconds=20.0, quorum_timeout_seconds=30.0, retry_seconds=1.0)
+
+
+class NodeHost(Host):
+    coordinator: Coordinator
+
+    def __init__(
+        self, store: StoreCluster, index: int, seed: int, unix_offset: float, timing: CoordinatorTiming
+    ) -> None:
+        super().__init__(store.network.event_loop, f"coordinator-{index}", seed)
+        self.unix_offset = unix_offset  # The wall clock at virtual time 0.
+        self._store = store
+        self._index = index
+        self._timing = timing
+        self._stop_storage = MemoryStopStorage()
+
+    @property
+    def is_ready(self) -> bool:
+        return self.is_running and self.coordinator.is_ready
+
+    def open_session(
+        self, send: Callable[[CoordinatorMessage], None], close: Callable[[], None], loop_id: str
+    ) -> ServerSession:
+        return self.coordinator.open_session(send, close, loop_id)
+
+    async def run_process(self, rng: random.Random) -> None:
+        self.coordinator = Coordinator(
+            self.id,
+            StoreClient(self._store, self.process, self._index),
+            self,
+            rng,
+            get_unix_time=lambda: self.unix_offset + self.event_loop.now,
+            timing=self._timing,
+            stop_storage=self._stop_storage,
+        )
+        await self.coordinator.run()

@@ -1,0 +1,129 @@
+"""Runs one sweep of a scenario in virtual time."""
+
+import asyncio
+import contextlib
+import dataclasses
+import gc
+import logging
+from collections.abc import Callable, Coroutine, Iterator, Sequence
+from pathlib import Path
+from typing import Any, TypeVar
+
+import msgspec
+
+from vantra.protocol import views
+from vantra.protocol.sweeps import Sweep
+from vantra.simulation.fault_injector import FaultInjector
+from vantra.simulation.run_record import (
+    ACTUATIONS_FILE,
+    FAULTS_FILE,
+    VERDICTS_FILE,
+    ActuationRow,
+    FaultRow,
+    RunRecord,
+    VerdictRow,
+    write_rows,
+)
+from vantra.simulation.scenario import Scenario
+from vantra.simulation.virtual.deployment import Deployment, export_verdicts
+from vantra.simulation.virtual.event_loop import SimulationError, VirtualEventLoop
+from vantra.simulation.virtual.snapshot import StoreSnapshot, save_snapshot
+
+Result = TypeVar("Result")
+
+MAX_SWEEP_SECONDS = 60 * 86400.0
+RECOVERY_SECONDS = 300.0  # Lets the loops resume after the last fault or hold.
+# The long-lived agents make full collections slow; this threshold makes them rare.
+_GC_ALLOCATION_THRESHOLD = 50_000
+
+
+@dataclasses.dataclass(frozen=True)
+class SimulationResult:
+    sweep: Sweep
+    verdicts: list[views.VerdictRow]
+    actuations: list[ActuationRow]
+    faults: list[FaultRow]
+    snapshot: StoreSnapshot
+
+    def build_record(self) -> RunRecord:
+        return RunRecord(convert_verdicts(self.verdicts), self.actuations, self.faults)
+
+    def save_files(self, output_directory: Path) -> None:
+        output_directory.mkdir(parents=True, exist_ok=True)
+        write_rows(output_directory / VERDICTS_FILE, self.verdicts)
+        write_rows(output_directory / ACTUATIONS_FILE, self.actuations)
+        write_rows(output_directory / FAULTS_FILE, self.faults)
+        save_snapshot(self.snapshot, output_directory)
+
+
+def convert_verdicts(verdicts: Sequence[views.VerdictRow]) -> list[VerdictRow]:
+    return msgspec.convert(verdicts, list[VerdictRow], from_attributes=True)
+
+
+def run_simulation(
+    scenario: Scenario,
+    seed: int,
+    *,
+    previous: StoreSnapshot | None = None,
+    on_progress: Callable[[float, Sweep], object] | None = None,
+) -> SimulationResult:
+    """Map `scenario`, a week after the sweep of `previous` if given. Raises `SimulationError`."""
+    if previous:
+        seed += previous.revision << 64  # A later sweep never replays the noise of an earlier one.
+    deployment = Deployment(scenario, seed, previous=previous)
+
+    async def run_sweep() -> SimulationResult:
+        await deployment.start_hosts()
+        sweep = await deployment.start_sweep()
+        injector = FaultInjector(scenario.plant.faults, deployment, deployment.event_loop, seed)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(injector.run())
+            sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_SECONDS, on_progress)
+            injector.stop()
+        await asyncio.sleep(RECOVERY_SECONDS)
+        verdicts = await deployment.retry_request(export_verdicts)
+        snapshot = await deployment.take_snapshot()
+        return SimulationResult(sweep, verdicts, deployment.actuations, injector.rows, snapshot)
+
+    return run_strictly(deployment.event_loop, run_sweep())
+
+
+def run_strictly(event_loop: VirtualEventLoop, coroutine: Coroutine[Any, Any, Result]) -> Result:
+    """Run `coroutine`. An exception that a service would log and survive ends the simulation."""
+    with _raise_logged_exceptions(event_loop), _reduce_collections():
+        return event_loop.run_main(coroutine)
+
+
+class _ExceptionHandler(logging.Handler):
+    """Its presence also keeps the warnings that faults cause off stderr."""
+
+    def __init__(self, event_loop: VirtualEventLoop) -> None:
+        super().__init__(logging.ERROR)
+        self._event_loop = event_loop
+
+    def emit(self, record: logging.LogRecord) -> None:
+        def raise_error(cause: BaseException | None) -> None:
+            raise SimulationError(f"{record.name}: {record.getMessage()}: {cause!r}") from cause
+
+        if record.exc_info:
+            self._event_loop.root.schedule_call(0.0, raise_error, record.exc_info[1])
+
+
+@contextlib.contextmanager
+def _raise_logged_exceptions(event_loop: VirtualEventLoop) -> Iterator[None]:
+    logger, handler = logging.getLogger("vantra"), _ExceptionHandler(event_loop)
+    logger.addHandler(handler)
+    try:
+        yield
+    finally:
+        logger.removeHandler(handler)
+
+
+@contextlib.contextmanager
+def _reduce_collections() -> Iterator[None]:
+    thresholds = gc.get_threshold()
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)

@@ -1,0 +1,180 @@
+"""A replicated store as its clients see it: latency, elections, timeouts and unknown outcomes.
+
+The members share one `MemoryStore`, so consensus itself is assumed, not simulated.
+"""
+
+import asyncio
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from typing import Any, TypeVar
+
+from vantra.simulation.virtual.event_loop import Process
+from vantra.simulation.virtual.host import Host
+from vantra.simulation.virtual.network import Network
+from vantra.store.interface import (
+    Change,
+    CompactedError,
+    Compare,
+    Delete,
+    Entry,
+    Page,
+    Put,
+    StoreError,
+    StoreFullError,
+    StoreUnavailableError,
+)
+from vantra.store.memory import MemoryStore
+
+Result = TypeVar("Result")
+Operation = Callable[[], Coroutine[Any, Any, Result]]
+
+ELECTION_SECONDS = 1.2
+REQUEST_TIMEOUT_SECONDS = 2.0
+WATCH_TIMEOUT_SECONDS = 3.0
+COMPACTION_INTERVAL_SECONDS = 120.0
+
+
+class StoreCluster:
+    def __init__(self, network: Network, data: MemoryStore, member_count: int, seed: int) -> None:
+        self.network = network
+        self.data = data
+        self.members = [Host(network.event_loop, f"store-{index}", seed) for index in range(member_count)]
+        self.is_full = False
+        self.compacted_revision = 0
+        self._leader: Host | None = self.members[0]
+        self._elected_at = 0.0
+
+    async def run_compaction(self) -> None:
+        while True:
+            revision = self.data.revision
+            await asyncio.sleep(COMPACTION_INTERVAL_SECONDS)
+            await self.data.compact(revision)
+            self.compacted_revision = revision
+
+    def update_leader(self) -> None:
+        """Call after a fault starts or ends."""
+        if self._leader is None or not self._has_quorum(self._leader):
+            self._leader = next(filter(self._has_quorum, self.members), None)
+            self._elected_at = self.network.event_loop.now + ELECTION_SECONDS
+
+    def is_serving(self, member: Host) -> bool:
+        leader = self._leader
+        is_elected = self.network.event_loop.now >= self._elected_at
+        return leader is not None and is_elected and self._is_connected(leader, member)
+
+    def _has_quorum(self, member: Host) -> bool:
+        follower_count = sum(self._is_connected(member, other) for other in self.members)
+        return member.is_running and 2 * follower_count > len(self.members)
+
+    def _is_connected(self, leader: Host, member: Host) -> bool:
+        return member.is_running and (
+            member is leader or not self.network.is_partitioned(leader.id, member.id)
+        )
+
+
+class StoreClient:
+    """Implements `Store` for one process. A timeout moves it to the next member."""
+
+    def __init__(self, cluster: StoreCluster, process: Process, member_index: int) -> None:
+        self._cluster = cluster
+        self._network = cluster.network
+        self._data = cluster.data
+        self._process = process
+        self._member = cluster.members[member_index % len(cluster.members)]
+
+    async def get(self, key: str, *, revision: int = 0) -> Entry | None:
+        return await self._send_read(lambda: self._data.get(key, revision=revision))
+
+    async def get_many(self, keys: Sequence[str], *, revision: int = 0) -> list[Entry | None]:
+        return await self._send_read(lambda: self._data.get_many(keys, revision=revision))
+
+    async def get_range(
+        self, prefix: str, *, start_after: str = "", limit: int = 0, revision: int = 0
+    ) -> Page:
+        return await self._send_read(
+            lambda: self._data.get_range(prefix, start_after=start_after, limit=limit, revision=revision)
+        )
+
+    async def commit(self, compares: Sequence[Compare], operations: Sequence[Put | Delete]) -> int | None:
+        compares, operations = tuple(compares), tuple(operations)
+
+        async def apply_transaction() -> int | None:
+            if self._cluster.is_full and any(isinstance(operation, Put) for operation in operations):
+                raise StoreFullError("the simulated quota is exhausted")
+            return await self._data.commit(compares, operations)
+
+        return await self._send_request(apply_transaction)
+
+    async def watch(self, prefix: str, after_revision: int) -> AsyncIterator[list[Change]]:
+        network, cluster = self._network, self._cluster
+        async for changes in self._data.watch(prefix, after_revision):
+            while True:
+                member = self._member
+                delays = network.draw_extra_delays(member.id, self._process.name)
+                if delays and cluster.is_serving(member):
+                    break
+                await asyncio.sleep(WATCH_TIMEOUT_SECONDS)
+                self._replace_member(member)
+            await asyncio.sleep(network.draw_latency() + delays[0])
+            if changes[0].revision < cluster.compacted_revision:
+                raise CompactedError(f"revision {changes[0].revision} was compacted")
+            yield changes
+
+    async def compact(self, revision: int) -> None:
+        await self._send_request(lambda: self._data.compact(revision))
+
+    async def close(self) -> None:
+        """The client holds no resources."""
+
+    def _replace_member(self, member: Host) -> None:
+        members = self._cluster.members
+        if self._member is member:
+            self._member = members[(members.index(member) + 1) % len(members)]
+
+    async def _send_read(self, operation: Operation[Result]) -> Result:
+        for _ in self._cluster.members[1:]:
+            try:
+                return await self._send_request(operation)
+            except StoreUnavailableError:
+                continue
+        return await self._send_request(operation)
+
+    async def _send_request(self, operation: Operation[Result]) -> Result:
+        """A delayed request, or one that a paused member has buffered, executes after its timeout too."""
+        if not self._process.is_alive:
+            raise asyncio.CancelledError
+        network, member = self._network, self._member
+        future: asyncio.Future[Any] = network.event_loop.create_future()
+        if delays := network.draw_extra_delays(self._process.name, member.id):
+            delay = network.draw_latency() + delays[0]
+            member.process.schedule_call(delay, self._execute_request, member, operation, future)
+        timer = network.event_loop.call_later(REQUEST_TIMEOUT_SECONDS, self._expire_request, member, future)
+        outcome: Result | Exception = await future
+        timer.cancel()
+        if isinstance(outcome, Exception):
+            raise outcome
+        return outcome
+
+    def _expire_request(self, member: Host, future: asyncio.Future[Any]) -> None:
+        if not future.done():
+            self._replace_member(member)
+            future.set_result(StoreUnavailableError(f"{member.id} did not answer"))
+
+    def _execute_request(self, member: Host, operation: Operation[Any], future: asyncio.Future[Any]) -> None:
+        if not self._cluster.is_serving(member):
+            return
+        outcome = None
+        try:
+            operation().send(None)  # `MemoryStore` never suspends in a request.
+        except StopIteration as completion:
+            outcome = completion.value
+        except (StoreError, ValueError) as error:
+            outcome = error
+        if delays := self._network.draw_extra_delays(member.id, self._process.name):
+            self._process.schedule_call(
+                self._network.draw_latency() + delays[0], _set_outcome, future, outcome
+            )
+
+
+def _set_outcome(future: asyncio.Future[Any], outcome: object) -> None:
+    if not future.done():
+        future.set_result(outcome)
