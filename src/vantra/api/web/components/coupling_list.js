@@ -1,0 +1,92 @@
+// The ranked list of couplings beside their graph.
+
+import { classifyCoupling, describeAge, describeCoupling, listCaveats } from "../descriptions.js";
+import { createElement } from "../dom.js";
+import { formatChange } from "../format.js";
+import {
+  createBadge,
+  createCard,
+  createLink,
+  createLoopLink,
+  createResourceLinks,
+  joinNodes,
+} from "./elements.js";
+import { createGraph } from "./graph.js";
+import { buildUrl } from "../routes.js";
+
+export function createVerdictBadges(verdict) {
+  const { label, severity } = classifyCoupling(verdict);
+  return [
+    verdict.coupled && createBadge(label, severity),
+    listCaveats(verdict).map((text) => createBadge(text, "warning")),
+  ];
+}
+
+function createCouplingItem(verdict, rank) {
+  const { sender, receiver } = verdict;
+  const owners = [...new Set([verdict.sender_owner, verdict.receiver_owner])].filter(Boolean);
+  const details = [
+    createElement(
+      "a",
+      { href: buildUrl("pair", { sender, receiver }), "aria-label": `Evidence for ${sender} to ${receiver}` },
+      "Evidence",
+    ),
+    verdict.resources.length > 0 && ["via ", createResourceLinks(verdict.resources)],
+    owners.length > 0 && [
+      "owned by ",
+      joinNodes(owners.map((owner) => createLink("couplings", { owner }, owner))),
+    ],
+    `measured ${describeAge(verdict.decided_at)}`,
+  ];
+  return createElement(
+    "li.coupling",
+    {},
+    createElement("span.muted", {}, rank),
+    createElement(
+      "div",
+      {},
+      createElement(
+        "div.coupling-title",
+        {},
+        createElement("h3", {}, createLoopLink(sender), " → ", createLoopLink(receiver)),
+        createVerdictBadges(verdict),
+        createElement(
+          `strong.effect.${classifyCoupling(verdict).severity}`,
+          {},
+          formatChange(verdict.effect, verdict.unit),
+        ),
+      ),
+      createElement("p", {}, describeCoupling(verdict)),
+      createElement("p.muted.small", {}, joinNodes(details, " · ")),
+    ),
+  );
+}
+
+/** `offset` is the number of couplings that rank above `verdicts`. */
+export function createCouplingSelection(verdicts, offset) {
+  const items = verdicts.map((verdict, index) => createCouplingItem(verdict, offset + index + 1));
+  const { graph, edges } = createGraph(verdicts);
+  items.forEach((item, index) => {
+    const elements = [item, edges[index]];
+    const setHighlight = (isActive) =>
+      elements.forEach((element) => element.classList.toggle("highlighted", isActive));
+    for (const element of elements) {
+      for (const type of ["pointerenter", "focusin"])
+        element.addEventListener(type, () => setHighlight(true));
+      for (const type of ["pointerleave", "focusout"])
+        element.addEventListener(type, () => setHighlight(false));
+    }
+  });
+  const caption =
+    "Arrows point from sender to receiver. Solid: against the goal. Dotted: no goal. Dashed: toward the goal.";
+  return createElement(
+    "div.selection",
+    {},
+    createCard("Ranked couplings", createElement("ol.couplings", { start: offset + 1 }, items)),
+    createCard(
+      "Graph",
+      createElement("p.muted.small", {}, caption),
+      createElement("div.scrollable", {}, graph),
+    ),
+  );
+}

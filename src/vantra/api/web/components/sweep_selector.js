@@ -1,0 +1,36 @@
+// Selection of an earlier sweep's map.
+
+import { getJson } from "../api.js";
+import { formatTime } from "../format.js";
+import { parseRoute, updateParameters } from "../routes.js";
+import { createLink, createNotice, createSelectField } from "./elements.js";
+
+/** Return the sweeps, newest first. */
+export async function loadSweeps() {
+  return (await getJson("sweeps")).sort((first, second) => second.id - first.id);
+}
+
+export const hasArchivedMap = (sweep) => sweep.finished_at !== null;
+
+export function formatSweepOption(sweep) {
+  const details = [
+    formatTime(sweep.finished_at),
+    sweep.kind === "retest" && "retest",
+    sweep.state === "cancelled" && "cancelled",
+  ];
+  return [sweep.id, `Sweep ${sweep.id} (${details.filter(Boolean).join(", ")})`];
+}
+
+export function createMapSelector(sweeps, selectedId) {
+  const options = [["", "Current map"], ...sweeps.filter(hasArchivedMap).map(formatSweepOption)];
+  return createSelectField("Map", "map-selector", options, selectedId, (sweep) =>
+    updateParameters({ sweep, since: null }),
+  );
+}
+
+export function createArchiveNotice(sweepId) {
+  if (!sweepId) return null;
+  const { page, parameters } = parseRoute();
+  const link = createLink(page, { ...parameters, sweep: null }, "Show the current map");
+  return createNotice("info", `This is the archived map of sweep ${sweepId}. `, link);
+}

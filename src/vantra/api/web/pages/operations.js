@@ -1,0 +1,199 @@
+// Live state: sweep progress and cost, held loops, voids, quarantines and emergency stops.
+
+import { getJson } from "../api.js";
+import {
+  createQuarantineReleaseButton,
+  createStopReleaseButton,
+  createSweepButton,
+} from "../components/actions.js";
+import {
+  createCard,
+  createDefinitionList,
+  createEmptyMessage,
+  createErrorMessage,
+  createLink,
+  createLoopLink,
+  createNotice,
+  createPageHeading,
+  createResourceLinks,
+  createTable,
+} from "../components/elements.js";
+import { describeAge, describeStopScope } from "../descriptions.js";
+import { createElement, patchChildren } from "../dom.js";
+import {
+  formatCount,
+  formatDuration,
+  formatEnumValue,
+  formatPlural,
+  formatTime,
+  formatValues,
+} from "../format.js";
+import { watchLiveStatus } from "../live_status.js";
+
+const MAX_LIVE_ROWS = 200;
+const ACTIONS_BY_STATE = { running: ["pause", "cancel"], paused: ["resume", "cancel"], cancelling: [] };
+
+const createLimitMessage = (totalCount) =>
+  totalCount > MAX_LIVE_ROWS &&
+  createElement(
+    "p.muted.small",
+    {},
+    `The first ${MAX_LIVE_ROWS} of ${formatCount(totalCount)} are listed. The API lists all.`,
+  );
+
+function createProgress({ sweep, time, held_loop_count: heldLoopCount, loop_count: loopCount }) {
+  const { progress } = sweep;
+  const finishedCount = progress.coupled_count + progress.uncoupled_count + progress.undecided_count;
+  const origin = `Started ${formatTime(sweep.started_at)}${sweep.started_by && ` by ${sweep.started_by}`}`;
+  return [
+    createElement("progress", {
+      max: progress.pair_count || 1,
+      value: finishedCount,
+      "aria-label": "Finished pairs",
+    }),
+    createElement(
+      "p.muted",
+      {},
+      `${formatCount(finishedCount)} of ${formatPlural(progress.pair_count, "pair")} finished. ${origin}.`,
+    ),
+    createDefinitionList("statistics", [
+      ["Coupled", createLink("couplings", { show: "all" }, formatCount(progress.coupled_count))],
+      ["Uncoupled", formatCount(progress.uncoupled_count)],
+      ["Undecided", createLink("undecided", {}, formatCount(progress.undecided_count))],
+      ["Loops held now", `${formatCount(heldLoopCount)} of ${formatCount(loopCount)}`],
+      ["Held loop-hours", formatCount(progress.held_loop_hours)],
+      ["Elapsed", formatDuration((sweep.finished_at ?? time) - sweep.started_at)],
+      ["Rounds", formatCount(progress.round_count)],
+      ["Experiments", formatCount(progress.experiment_count)],
+    ]),
+  ];
+}
+
+function createSweepCard(status) {
+  const { sweep, next_scheduled_at: nextScheduledAt, blackout_until: blackoutUntil } = status;
+  const schedule =
+    nextScheduledAt === null
+      ? "No sweep is scheduled."
+      : `Next scheduled sweep: ${formatTime(nextScheduledAt)}.`;
+  const buttons = (ACTIONS_BY_STATE[sweep?.state] ?? ["start"]).map(createSweepButton);
+  return createCard(
+    sweep ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${sweep.state}` : "No sweep yet",
+    sweep
+      ? createProgress(status)
+      : createElement(
+          "p",
+          {},
+          `The fleet has ${formatPlural(status.loop_count, "loop")}. Nothing moves until a sweep starts.`,
+        ),
+    blackoutUntil !== null &&
+      createNotice("info", `A blackout window prevents holds and pushes until ${formatTime(blackoutUntil)}.`),
+    createElement(
+      "div.heading",
+      {},
+      createElement("p.muted", {}, schedule),
+      createElement("div.controls", {}, buttons),
+    ),
+  );
+}
+
+function createStopCard({ stop, is_partial: isPartial, unconfirmed_loops: unconfirmedLoops }) {
+  const origin = `Issued by ${stop.actor}, ${describeAge(stop.created_at)}${stop.reason ? `: ${stop.reason}` : "."}`;
+  return createCard(
+    `Emergency stop on ${describeStopScope(stop)}`,
+    createElement("div.heading", {}, createElement("p", {}, origin), createStopReleaseButton(stop)),
+    isPartial &&
+      createNotice(
+        "warning",
+        "Partial: the store does not have this stop yet, so it binds only the nodes that received it.",
+      ),
+    unconfirmedLoops.length === 0
+      ? createNotice("success", "No loop is unconfirmed.")
+      : [
+          createNotice("warning", `Not confirmed by ${formatPlural(unconfirmedLoops.length, "loop")}:`),
+          createElement("p.bounded", { tabindex: 0 }, unconfirmedLoops.join(", ")),
+        ],
+  );
+}
+
+function createQuarantinesCard(quarantines) {
+  const rows = quarantines
+    .slice(0, MAX_LIVE_ROWS)
+    .map((quarantine) => [
+      createLoopLink(quarantine.loop),
+      quarantine.values.map(formatValues).join(" or ") || "unknown",
+      createResourceLinks(quarantine.resources),
+      formatEnumValue(quarantine.reason),
+      formatDuration(quarantine.age_seconds),
+      quarantine.token,
+      createQuarantineReleaseButton(quarantine),
+    ]);
+  const headers = [
+    "Loop",
+    "Values possibly in force",
+    "Blocked resources",
+    "Reason",
+    "Age",
+    "Token",
+    "Action",
+  ];
+  return createCard(
+    "Quarantines",
+    rows.length > 0 ? createTable(headers, rows) : createEmptyMessage("No resource is quarantined."),
+    createLimitMessage(quarantines.length),
+  );
+}
+
+function createVoidsCard({ voids = {}, receiver_voids: receiverVoids = {} }) {
+  const countVoids = (reason) => (voids[reason] ?? 0) + (receiverVoids[reason] ?? 0);
+  const rows = Object.keys({ ...voids, ...receiverVoids })
+    .sort((first, second) => countVoids(second) - countVoids(first))
+    .map((reason) => [
+      formatEnumValue(reason),
+      formatCount(voids[reason] ?? 0),
+      formatCount(receiverVoids[reason] ?? 0),
+    ]);
+  return createCard(
+    "Voids by reason",
+    rows.length > 0
+      ? createTable(["Reason", "Whole experiments", "For one receiver"], rows)
+      : createEmptyMessage("No experiment was voided."),
+  );
+}
+
+async function loadHeldLoops(time) {
+  const { items, total_count: totalCount } = await getJson("holds", { limit: MAX_LIVE_ROWS });
+  if (items.length === 0) return createEmptyMessage("No loop is held.");
+  const rows = items.map((hold) => [
+    createLoopLink(hold.loop),
+    hold.round_id,
+    formatDuration(time - hold.start),
+    formatDuration(hold.end - time),
+  ]);
+  return [
+    createElement("div.bounded", {}, createTable(["Loop", "Round", "Held for", "Resumes in"], rows)),
+    createLimitMessage(totalCount),
+  ];
+}
+
+export function renderOperationsPage(_parameters, signal) {
+  const [summary, heldLoops, voids, quarantineList] = Array.from({ length: 4 }, () =>
+    createElement("div.stack"),
+  );
+  watchLiveStatus(async ({ status, stops, quarantines, error }) => {
+    patchChildren(summary, stops?.map(createStopCard), status && createSweepCard(status));
+    patchChildren(voids, status && createVoidsCard(status.sweep?.progress ?? {}));
+    patchChildren(quarantineList, quarantines && createQuarantinesCard(quarantines));
+    patchChildren(
+      heldLoops,
+      status && !error
+        ? await loadHeldLoops(status.time).catch(createErrorMessage)
+        : createEmptyMessage("Unknown."),
+    );
+  }, signal);
+  return [
+    createPageHeading("Operations", "Updated every 2 seconds. Costs and voids cover finished rounds."),
+    summary,
+    quarantineList,
+    createElement("div.columns", {}, createCard("Held loops", heldLoops), voids),
+  ];
+}
