@@ -146,12 +146,18 @@ def test_alias_expansion_is_limited():
         (0, 1, "loops has 0 entries"),
         (1001, 1, "resource 'r0' has 1,001 loops: the limit is 1,000"),
         (1000, 11, "10,989,000 ordered pairs"),
+        (1000, 3, "loop 'l0': the number of senders that reach it is 2997: the limit is 2000"),
+        (1000, 1, "summed over its channels, is 31968: the limit is 30000"),
         (2, 33, "exclusion groups is 33: the limit is 32"),
     ],
 )
 def test_size_limits_are_enforced(loop_count, resource_count, message):
+    parameters = {"p": {"low": 0, "neutral": 1, "high": 2}}
+    channels = [{"id": f"c{index}"} for index in range(16)]
     with expect_error(message):
-        parse_fleet(encode_uniform_fleet(loop_count, resource_count))
+        parse_fleet(
+            encode_uniform_fleet(loop_count, resource_count, parameters=parameters, channels=channels)
+        )
 
 
 @pytest.mark.parametrize("trial_seconds", [-1, "fast"])

@@ -14,6 +14,10 @@ MAX_RESOURCE_MEMBERS = 1_000
 MAX_PAIRS = 10_000_000  # Ordered pairs, counted once per shared resource.
 # A lease compares and writes all of a loop's locks in one store transaction.
 MAX_LOCKS_PER_LOOP = 32
+# A receiver's verdicts and evidence are saved in one store transaction. A test is one channel
+# and one probe of a sender. Both limits count a sender once per shared resource.
+MAX_SENDERS_PER_RECEIVER = 2_000
+MAX_TESTS_PER_RECEIVER = 30_000
 MAX_CHANNELS_PER_LOOP = 32
 MAX_PARAMETERS_PER_LOOP = 64
 MAX_PROBES_PER_LOOP = 16
@@ -39,6 +43,7 @@ def validate_fleet(fleet: Fleet) -> None:
     """Raise `FleetError` if `fleet` violates a rule or exceeds a limit."""
     raise_problems(_find_size_problems(fleet))
     raise_problems(_find_value_problems(fleet))
+    raise_problems(_find_receiver_size_problems(fleet))
 
 
 def _find_size_problems(fleet: Fleet) -> Iterator[str]:
@@ -54,6 +59,29 @@ def _find_size_problems(fleet: Fleet) -> Iterator[str]:
     pair_count = sum(count * (count - 1) for count in member_counts.values())
     if pair_count > MAX_PAIRS:
         yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
+
+
+def _find_receiver_size_problems(fleet: Fleet) -> Iterator[str]:
+    sender_counts = Counter(
+        resource for loop in fleet.loops if loop.parameters for resource in loop.resources
+    )
+    probe_counts = Counter(resource for loop in fleet.loops for resource in loop.resources * loop.probe_count)
+    for loop in fleet.loops:
+        resources = [
+            resource for channel in loop.channels for resource in loop.get_channel_resources(channel)
+        ]
+        sender_count = sum(sender_counts[resource] - bool(loop.parameters) for resource in set(resources))
+        test_count = sum(probe_counts[resource] for resource in resources) - len(resources) * loop.probe_count
+        for field, count, limit in (
+            ("the number of senders that reach it", sender_count, MAX_SENDERS_PER_RECEIVER),
+            (
+                "the number of probes that reach it, summed over its channels,",
+                test_count,
+                MAX_TESTS_PER_RECEIVER,
+            ),
+        ):
+            if count > limit:
+                yield f"loop {loop.id!r}: " + _format_violation(field, count, f"the limit is {limit}")
 
 
 def _find_value_problems(fleet: Fleet) -> Iterator[str]:
