@@ -1,6 +1,10 @@
 """The settings of one server worker."""
 
+import ssl
+
 import msgspec
+
+from vantra.agent.endpoints import is_loopback_host
 
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -9,6 +13,11 @@ class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     ca_file: str
     certificate_file: str
     key_file: str
+
+    def create_context(self, purpose: ssl.Purpose) -> ssl.SSLContext:
+        context = ssl.create_default_context(purpose, cafile=self.ca_file)
+        context.load_cert_chain(self.certificate_file, self.key_file)
+        return context
 
 
 class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -21,12 +30,17 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     state_directory: str
     etcd_endpoints: tuple[str, ...]
     etcd_tls: TlsFiles | None = None
+    etcd_progress_seconds: float = 600.0  # etcd's interval between progress notifications.
     # Required unless `host` is a loopback address. Its CA verifies `peer_urls`.
     tls: TlsFiles | None = None
     # The API addresses of the other nodes, to which emergency stops are forwarded.
     peer_urls: tuple[str, ...] = ()
     speed: float = 1.0
     log_level: str = "INFO"
+
+    def __post_init__(self) -> None:
+        if self.tls is None and not is_loopback_host(self.host):
+            raise ValueError(f"host={self.host!r} is not a loopback address, so tls is required")
 
     @property
     def worker_id(self) -> str:

@@ -20,7 +20,9 @@ _COMMAND_MODULES = (
     "credentials",
     "fleet",
     "sweeps",
+    "schedule",
     "map",
+    "export",
     "safety",
     "agent",
 )

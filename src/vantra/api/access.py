@@ -1,0 +1,129 @@
+"""Authentication, and the revocation list in the store."""
+
+from collections.abc import Callable, Sequence
+from urllib.parse import quote
+
+import msgspec
+
+from vantra.api.credentials import (
+    CredentialError,
+    Principal,
+    Role,
+    issue_credential,
+    validate_signing_key,
+    verify_credential,
+)
+from vantra.api.errors import ApiError
+from vantra.store.interface import Compare, Entry, Put, Store
+from vantra.store.mirror import Mirror
+
+REVOCATION_PREFIX = "revocations/"
+
+
+class Revocation(msgspec.Struct, frozen=True):
+    """The invalid credentials of one role and subject."""
+
+    min_generation: int = 0
+    credential_ids: tuple[str, ...] = ()
+
+    def is_revoked(self, principal: Principal) -> bool:
+        return principal.generation < self.min_generation or principal.credential_id in self.credential_ids
+
+
+_decode_revocation = msgspec.msgpack.Decoder(Revocation).decode
+
+
+class AccessControl:
+    def __init__(self, store: Store, signing_key: str) -> None:
+        validate_signing_key(signing_key)
+        self._store = store
+        self._signing_key = signing_key
+        self._mirror = Mirror(store, REVOCATION_PREFIX, _decode_revocation, self._close_revoked_connections)
+        self._connections: dict[str, dict[Callable[[], None], Principal]] = {}
+
+    @property
+    def is_loaded(self) -> bool:
+        return self._mirror.revision > 0
+
+    async def run(self) -> None:
+        await self._mirror.run()
+
+    def authenticate_header(self, authorization: str) -> Principal:
+        """Verify an `Authorization` header against this worker's copy of the revocation list."""
+        scheme, _, credential = authorization.partition(" ")
+        if scheme.lower() != "bearer":
+            raise ApiError(401, "unauthenticated", "expected the header 'Authorization: Bearer CREDENTIAL'")
+        try:
+            principal = verify_credential(self._signing_key, credential.strip())
+        except CredentialError as error:
+            raise ApiError(401, "unauthenticated", str(error)) from None
+        name = _format_name(principal.role, principal.subject)
+        _reject_if_revoked(principal, self._mirror.values.get(name, Revocation()))
+        return principal
+
+    async def check_revocation(self, principal: Principal) -> None:
+        """Check `principal` with a linearizable read, because the local copy may lag."""
+        entry = await self._store.get(REVOCATION_PREFIX + _format_name(principal.role, principal.subject))
+        _reject_if_revoked(principal, _decode_entry(entry))
+
+    async def issue_credentials(self, role: Role, subjects: Sequence[str]) -> list[tuple[Principal, str]]:
+        entries = await self._store.get_many([REVOCATION_PREFIX + _format_name(role, s) for s in subjects])
+        credentials = [
+            issue_credential(self._signing_key, role, subject, _decode_entry(entry).min_generation)
+            for subject, entry in zip(subjects, entries, strict=True)
+        ]
+        return [(verify_credential(self._signing_key, credential), credential) for credential in credentials]
+
+    async def revoke_credentials(
+        self, role: Role, subject: str, credential_id: str | None, audit_record: Put
+    ) -> None:
+        """Revoke one credential of the subject, or with `credential_id` None all that exist."""
+        key = REVOCATION_PREFIX + _format_name(role, subject)
+        while True:
+            entry = await self._store.get(key)
+            old = _decode_entry(entry)
+            if credential_id is None:
+                new = Revocation(old.min_generation + 1, old.credential_ids)
+            else:
+                new = Revocation(old.min_generation, tuple(sorted({*old.credential_ids, credential_id})))
+            compare = Compare(key, entry.revision if entry else 0)
+            if await self._store.commit([compare], [Put(key, msgspec.msgpack.encode(new)), audit_record]):
+                return
+
+    def track_connection(self, principal: Principal, close: Callable[[], None]) -> None:
+        """Call `close` when the credential is revoked, or now if it already is."""
+        name = _format_name(principal.role, principal.subject)
+        self._connections.setdefault(name, {})[close] = principal
+        self._close_revoked_connections(name, None, self._mirror.values.get(name))
+
+    def untrack_connection(self, principal: Principal, close: Callable[[], None]) -> None:
+        name = _format_name(principal.role, principal.subject)
+        del self._connections[name][close]
+        if not self._connections[name]:
+            del self._connections[name]
+
+    def close_connections(self) -> None:
+        for close in [close for connections in self._connections.values() for close in connections]:
+            close()
+
+    def _close_revoked_connections(self, name: str, _: Revocation | None, new: Revocation | None) -> None:
+        for close, principal in list(self._connections.get(name, {}).items()):
+            if new and new.is_revoked(principal):
+                close()
+
+
+def _format_name(role: Role, subject: str) -> str:
+    return f"{role}/{quote(subject, safe='')}"
+
+
+def _decode_entry(entry: Entry | None) -> Revocation:
+    return _decode_revocation(entry.value) if entry else Revocation()
+
+
+def _reject_if_revoked(principal: Principal, revocation: Revocation) -> None:
+    if revocation.is_revoked(principal):
+        raise ApiError(
+            401,
+            "unauthenticated",
+            f"credential {principal.credential_id} of {principal.role} {principal.subject!r} is revoked",
+        )

@@ -1,0 +1,151 @@
+"""Builds the aiohttp application: authorization, error mapping and response headers."""
+
+import logging
+import time
+from collections.abc import Awaitable, Callable
+from functools import cache, partial
+
+import msgspec
+from aiohttp import web
+
+from vantra.api import agent_socket
+from vantra.api.credentials import Principal, Role
+from vantra.api.errors import ApiError, ErrorBody
+from vantra.api.openapi import build_openapi_document
+from vantra.api.routes import credentials, export, fleet, maps, monitoring, safety, sweeps
+from vantra.api.routing import PUBLIC, RequestContext, Route, RouteTable, Services, decode_arguments
+from vantra.api.static_files import add_static_routes
+from vantra.store.interface import CompactedError, StoreError, StoreFullError
+
+logger = logging.getLogger(__name__)
+
+SECURITY_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; connect-src 'self'; "
+        "base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+}
+MAX_ERROR_LENGTH = 20_000
+_ANONYMOUS = Principal(Role.READER, "", "", 0)
+
+routes = RouteTable(
+    route
+    for module in (maps, export, sweeps, fleet, safety, credentials, monitoring, agent_socket)
+    for route in module.routes
+)
+
+
+@routes.register_route(
+    "GET", "/v1/openapi.json", PUBLIC, requires_ready=False, response_media_types=("application/json",)
+)
+async def get_openapi_document(context: RequestContext) -> web.StreamResponse:
+    """Get the OpenAPI document."""
+    return web.Response(body=_encode_openapi_document(), content_type="application/json")
+
+
+@cache
+def _encode_openapi_document() -> bytes:
+    return msgspec.json.encode(build_openapi_document(routes))
+
+
+def create_application(services: Services) -> web.Application:
+    application = web.Application(middlewares=[_convert_router_errors])
+    for route in routes:
+        application.router.add_route(route.method, route.path, partial(_handle_request, services, route))
+    add_static_routes(application.router)
+    application.on_response_prepare.append(_add_headers)
+    return application
+
+
+async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
+    response.headers.update(SECURITY_HEADERS)
+    response.headers.setdefault("Cache-Control", "no-store")
+
+
+@web.middleware
+async def _convert_router_errors(
+    request: web.Request, handler: Callable[[web.Request], Awaitable[web.StreamResponse]]
+) -> web.StreamResponse:
+    try:
+        return await handler(request)
+    except web.HTTPMethodNotAllowed as error:
+        message = f"{request.path} accepts {error.headers['Allow']}, not {request.method}"
+        response = _build_error_response(ApiError(405, "method_not_allowed", message))
+        response.headers["Allow"] = error.headers["Allow"]
+        return response
+    except web.HTTPNotFound:
+        return _build_error_response(ApiError(404, "not_found", f"no route has the path {request.path!r}"))
+
+
+async def _handle_request(services: Services, route: Route, request: web.Request) -> web.StreamResponse:
+    start = time.perf_counter()
+    principal = _ANONYMOUS
+    response: web.StreamResponse
+    try:
+        if route.roles:
+            principal = services.access.authenticate_header(request.headers.get("Authorization", ""))
+            await _authorize_request(services, route, principal)
+        arguments = await decode_arguments(route, request)
+        result = await route.handler(RequestContext(services, request, principal), *arguments)
+        if isinstance(result, web.StreamResponse):
+            response = result
+        else:
+            response = web.Response(body=msgspec.json.encode(result), content_type="application/json")
+    except Exception as error:
+        response = _build_error_response(_convert_error(error))
+    seconds = time.perf_counter() - start
+    services.metrics.record_request(route.method, route.path, response.status, seconds)
+    if route.method != "GET" and principal is not _ANONYMOUS:
+        fields = {"actor": principal.subject, "status": response.status, "seconds": round(seconds, 4)}
+        logger.info("%s %s", route.method, route.path, extra=fields)
+    return response
+
+
+async def _authorize_request(services: Services, route: Route, principal: Principal) -> None:
+    if principal.role not in route.roles:
+        raise ApiError(
+            403,
+            "forbidden",
+            f"{route.method} {route.path} needs the role {' or '.join(route.roles)}, "
+            f"but the credential has the role {principal.role}",
+        )
+    if not route.requires_ready:
+        return
+    if not services.is_ready:
+        raise ApiError(503, "not_ready", "the node is starting or has no quorum")
+    if route.method != "GET":
+        try:
+            await services.access.check_revocation(principal)
+        except StoreError as error:
+            raise ApiError(503, "not_ready", f"the node has no quorum: {error}") from error
+
+
+def _convert_error(error: Exception) -> ApiError:
+    match error:
+        case ApiError():
+            return error
+        case web.HTTPException():
+            return ApiError(error.status, "invalid_request", error.text or error.reason)
+        case CompactedError():
+            return ApiError(410, "snapshot_expired", "the snapshot has expired; restart from the first page")
+        case StoreFullError():
+            return ApiError(507, "store_full", f"the store is full: {error}")
+        case StoreError() | TimeoutError():
+            return ApiError(503, "unavailable", f"the node has no quorum: {error}")
+        case ValueError() | ConnectionError() | web.RequestPayloadError():
+            return ApiError(400, "invalid_request", str(error))
+        case LookupError() if not isinstance(error, KeyError | IndexError):
+            return ApiError(404, "not_found", str(error))
+    logger.error("A request failed unexpectedly", exc_info=error)
+    return ApiError(500, "internal_error", "the request failed unexpectedly; the node's log has the cause")
+
+
+def _build_error_response(error: ApiError) -> web.Response:
+    return web.Response(
+        status=error.status,
+        body=msgspec.json.encode(ErrorBody(error.code, str(error)[:MAX_ERROR_LENGTH])),
+        content_type="application/json",
+        headers={401: {"WWW-Authenticate": "Bearer"}, 503: {"Retry-After": "1"}}.get(error.status),
+    )

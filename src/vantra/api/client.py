@@ -1,0 +1,191 @@
+"""An HTTP client that fails over between nodes and never repeats a change of unknown outcome."""
+
+import asyncio
+import io
+from collections.abc import AsyncIterator, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, Self
+
+import aiohttp
+import msgspec
+
+from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
+from vantra.api.errors import ApiError, ErrorBody
+
+CONNECT_TIMEOUT_SECONDS = 3.0
+PROBE_TIMEOUT_SECONDS = 4.0
+PROBE_STAGGER_SECONDS = 0.15
+
+Query = Mapping[str, object]
+
+
+class ApiClient:
+    """An asynchronous context manager. Every failure is an `ApiError`.
+
+    Omitted arguments come from the same environment variables as an agent's.
+    `timeout_seconds` bounds the silence of a node, not the duration of a response.
+    """
+
+    def __init__(
+        self,
+        endpoints: str | Sequence[str] = (),
+        credential: str | None = None,
+        ca_file: str | None = None,
+        *,
+        timeout_seconds: float = 30.0,
+    ) -> None:
+        self.endpoints = parse_endpoints(endpoints)
+        self._headers = {"Authorization": f"Bearer {load_credential(credential)}"}
+        self._ssl_context = create_ssl_context(ca_file)
+        self._timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_SECONDS, sock_read=timeout_seconds)
+        self._session: aiohttp.ClientSession | None = None
+        self._selected_endpoint: str | None = None
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        if self._session:
+            await self._session.close()
+            self._session = None
+
+    async def get(self, path: str, /, **query: object) -> Any:
+        """Return the decoded JSON. Query parameters that are None are omitted."""
+        return await self.send_request("GET", path, query=query)
+
+    async def post(self, path: str, body: object = None) -> Any:
+        return await self.send_request("POST", path, body=body)
+
+    async def put(self, path: str, body: object, /, **query: object) -> Any:
+        return await self.send_request("PUT", path, body=body, query=query)
+
+    async def send_request(
+        self,
+        method: str,
+        path: str,
+        *,
+        query: Query | None = None,
+        body: object = None,
+        endpoint: str | None = None,
+    ) -> Any:
+        """Send `body` (bytes, or a value to encode as JSON) to any node, or only to `endpoint`."""
+        data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
+        candidates = [endpoint] if endpoint else list(self.endpoints)
+        failures: list[ApiError] = []
+        while candidates:
+            url = await self._select_endpoint(candidates)
+            candidates.remove(url)
+            try:
+                async with await self._open_response(method, url, path, query, data) as response:
+                    return msgspec.json.decode(await response.read())
+            except (ApiError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                failures.append(self._classify_failure(method, url, error))
+        raise _combine_failures(failures)
+
+    async def stream_body(self, path: str, /, **query: object) -> AsyncIterator[bytes]:
+        """Yield a response in chunks. A stream that ends early raises `ApiError`."""
+        candidates = list(self.endpoints)
+        failures: list[ApiError] = []
+        while candidates:
+            url = await self._select_endpoint(candidates)
+            candidates.remove(url)
+            byte_count = 0
+            try:
+                async with await self._open_response("GET", url, path, query, None) as response:
+                    async for chunk in response.content.iter_any():
+                        byte_count += len(chunk)
+                        yield chunk
+                return
+            except (ApiError, aiohttp.ClientError, TimeoutError) as error:
+                failures.append(self._classify_failure("GET", url, error))
+                if byte_count:
+                    message = f"{url}: the stream ended early, after {byte_count} bytes; request it again"
+                    raise ApiError(0, "incomplete", message) from error
+        raise _combine_failures(failures)
+
+    def _get_session(self) -> aiohttp.ClientSession:
+        if self._session is None:
+            connector = aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0)
+            self._session = aiohttp.ClientSession(connector=connector, timeout=self._timeout)
+        return self._session
+
+    async def _open_response(
+        self, method: str, url: str, path: str, query: Query | None, data: bytes | None
+    ) -> aiohttp.ClientResponse:
+        parameters = {
+            name: str(value).lower() if isinstance(value, bool) else str(value)
+            for name, value in (query or {}).items()
+            if value is not None
+        }
+        response = await self._get_session().request(
+            method,
+            url + path,
+            params=parameters,
+            data=None if data is None else io.BytesIO(data),
+            headers=self._headers,
+            allow_redirects=False,
+        )
+        if response.status == 200:
+            return response
+        async with response:
+            error = ErrorBody("http_error", f"{url}{path} answered {response.status} {response.reason}")
+            with suppress(msgspec.DecodeError):
+                error = msgspec.json.decode(await response.read(), type=ErrorBody)
+        raise ApiError(response.status, error.code, error.message)
+
+    def _classify_failure(self, method: str, url: str, error: Exception) -> ApiError:
+        """Return the failure if another node may be tried; otherwise raise it."""
+        if isinstance(error, ApiError):
+            if error.status != 503:
+                raise error
+            status, is_undelivered = error.status, error.code == "not_ready"
+        else:
+            status = 0
+            is_undelivered = isinstance(error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError)
+        self._selected_endpoint = None
+        message = f"{url}: {str(error) or type(error).__name__}"
+        if method != "GET" and not is_undelivered:
+            raise ApiError(status, "unknown_outcome", f"the change may or may not be saved; {message}")
+        return ApiError(status, "unavailable", message)
+
+    async def _select_endpoint(self, candidates: list[str]) -> str:
+        """Return the first candidate to report ready, so that a frozen node costs no timeout."""
+        if self._selected_endpoint in candidates:
+            return self._selected_endpoint
+        if len(candidates) == 1:
+            return candidates[0]
+        probes = [
+            asyncio.create_task(self._probe_endpoint(url, index * PROBE_STAGGER_SECONDS))
+            for index, url in enumerate(candidates)
+        ]
+        try:
+            for probe in asyncio.as_completed(probes):
+                if url := await probe:
+                    self._selected_endpoint = url
+                    return url
+        finally:
+            for task in probes:
+                task.cancel()
+            await asyncio.wait(probes)
+        return candidates[0]
+
+    async def _probe_endpoint(self, url: str, delay_seconds: float) -> str | None:
+        await asyncio.sleep(delay_seconds)
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with (
+                asyncio.timeout(PROBE_TIMEOUT_SECONDS),
+                self._get_session().get(f"{url}/readyz") as reply,
+            ):
+                await reply.read()
+                return url if reply.status == 200 else None
+        return None
+
+
+def _combine_failures(failures: list[ApiError]) -> ApiError:
+    details = "".join(f"\n  {failure}" for failure in failures)
+    return ApiError(
+        max(failure.status for failure in failures), "unavailable", f"no node is available:{details}"
+    )

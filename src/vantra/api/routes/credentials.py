@@ -1,0 +1,84 @@
+"""Issuing and revoking credentials."""
+
+from typing import Annotated, Literal
+
+import msgspec
+
+from vantra.api.credentials import Role
+from vantra.api.errors import ApiError
+from vantra.api.routing import OPERATORS, RequestContext, RouteTable
+from vantra.api.schemas import MAX_PAGE_SIZE, Acknowledgment, Identifier, Input, Reason
+
+routes = RouteTable()
+
+_AUDITED_SUBJECT_COUNT = 5
+
+IssuableRole = Literal["reader", "operator", "loop"]
+
+
+class Identity(msgspec.Struct, frozen=True):
+    role: Role
+    subject: str
+    credential_id: str
+
+
+class IssuedCredential(Identity, frozen=True):
+    credential: str
+
+
+class CredentialRequest(Input, frozen=True):
+    role: IssuableRole
+    subjects: Annotated[list[Identifier], msgspec.Meta(min_length=1, max_length=MAX_PAGE_SIZE)]
+
+
+class RevocationRequest(Input, frozen=True):
+    role: IssuableRole
+    subject: Identifier
+    credential_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$", max_length=16)] | None = None
+    reason: Reason = ""
+
+
+@routes.register_route("GET", "/v1/identity", tuple(Role), requires_ready=False)
+async def get_identity(context: RequestContext) -> Identity:
+    """Get the role, subject and id of the request's credential."""
+    return Identity(context.principal.role, context.principal.subject, context.principal.credential_id)
+
+
+@routes.register_route("POST", "/v1/credentials", OPERATORS)
+async def issue_credentials(context: RequestContext, body: CredentialRequest) -> list[IssuedCredential]:
+    """Issue one credential per subject.
+
+    A loop's subject is its id; the loop need not be in the fleet yet. Earlier credentials stay valid.
+    """
+    issued = await context.services.access.issue_credentials(Role(body.role), body.subjects)
+    items = [IssuedCredential(p.role, p.subject, p.credential_id, credential) for p, credential in issued]
+    detail = ", ".join(f"{item.subject} ({item.credential_id})" for item in items[:_AUDITED_SUBJECT_COUNT])
+    if len(items) > _AUDITED_SUBJECT_COUNT:
+        detail += f" and {len(items) - _AUDITED_SUBJECT_COUNT} more"
+    await context.coordinator.audit.append_record(context.actor, "issue_credentials", body.role, detail)
+    return items
+
+
+@routes.register_route("POST", "/v1/credentials/revoke", OPERATORS)
+async def revoke_credentials(context: RequestContext, body: RevocationRequest) -> Acknowledgment:
+    """Revoke one credential, or without `credential_id` all that the subject has so far.
+
+    Agent connections that use a revoked credential are closed.
+    """
+    own = context.principal
+    if (body.role, body.subject) == (own.role, own.subject) and body.credential_id in (
+        None,
+        own.credential_id,
+    ):
+        raise ApiError(
+            409,
+            "conflict",
+            f"revoking operator {body.subject!r} would revoke the credential of this request; "
+            "issue another operator credential and send the request with that one",
+        )
+    target = f"{body.role} {body.subject} ({body.credential_id or 'all'})"
+    record = context.coordinator.audit.build_put(context.actor, "revoke_credentials", target, body.reason)
+    await context.services.access.revoke_credentials(
+        Role(body.role), body.subject, body.credential_id, record
+    )
+    return Acknowledgment()

@@ -1,0 +1,107 @@
+"""Streams a snapshot of the map."""
+
+import asyncio
+import logging
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import suppress
+from functools import partial
+from typing import Literal, TypeVar
+
+from aiohttp import HttpVersion11, web
+
+from vantra.api.errors import ApiError
+from vantra.api.export_formats import encode_csv, encode_graphml, encode_json_lines
+from vantra.api.routing import READERS, RequestContext, RouteTable
+from vantra.api.schemas import MAX_PAGE_SIZE, Input, SweepId
+from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView
+
+logger = logging.getLogger(__name__)
+routes = RouteTable()
+
+MEDIA_TYPES = {"csv": "text/csv", "jsonl": "application/jsonl", "graphml": "application/graphml+xml"}
+INCOMPLETE_MARKER = b"\n<EXPORT INCOMPLETE\n"
+# Covers a record's closing delimiter and line break in every format.
+_WITHHELD_BYTE_COUNT = 4
+
+Item = TypeVar("Item")
+
+
+class ExportQuery(Input, frozen=True):
+    format: Literal["csv", "jsonl", "graphml"] = "jsonl"
+    sweep: SweepId | None = None
+    coupled_only: bool = False
+
+
+@routes.register_route("GET", "/v1/export", READERS, response_media_types=tuple(MEDIA_TYPES.values()))
+async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamResponse:
+    """Stream all verdicts, or only the couplings, as CSV, JSON Lines or GraphML.
+
+    With `coupled_only`, `sweep` or GraphML, the rows are the ranked couplings of `/v1/couplings`.
+    A failed stream lacks the final HTTP chunk and ends inside a record.
+    """
+    if context.request.version < HttpVersion11:
+        raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
+    maps = context.coordinator.maps
+    if query.format == "graphml" or query.coupled_only or query.sweep:
+        list_couplings = partial(maps.list_couplings, CouplingFilter(), sweep_id=query.sweep)
+        couplings = await _prefetch_batch(_iterate_pages(list_couplings))
+        if query.format == "graphml":
+            loops = [] if query.sweep else [x async for page in _iterate_pages(maps.list_loops) for x in page]
+            chunks = encode_graphml(loops, couplings)
+        else:
+            chunks = (
+                encode_csv(couplings, VerdictView) if query.format == "csv" else encode_json_lines(couplings)
+            )
+    else:
+        verdicts = await _prefetch_batch(maps.export_verdicts())
+        chunks = encode_csv(verdicts, VerdictRow) if query.format == "csv" else encode_json_lines(verdicts)
+    response = web.StreamResponse(
+        headers={
+            "Content-Type": f"{MEDIA_TYPES[query.format]}; charset=utf-8",
+            "Content-Disposition": f'attachment; filename="vantra-map.{query.format}"',
+        }
+    )
+    await response.prepare(context.request)
+    await _write_chunks(context.request, response, chunks)
+    return response
+
+
+async def _write_chunks(
+    request: web.Request, response: web.StreamResponse, chunks: AsyncIterator[bytes]
+) -> None:
+    """Withhold the end of each chunk, so that output stops inside a record even if the process dies."""
+    withheld = b""
+    try:
+        async for chunk in chunks:
+            data = withheld + chunk
+            withheld = data[-_WITHHELD_BYTE_COUNT:]
+            await response.write(memoryview(data)[:-_WITHHELD_BYTE_COUNT])
+            await asyncio.sleep(0)  # `write` yields to other requests only if the client is slow.
+        await response.write_eof(withheld)
+    except Exception as error:
+        logger.warning("An export ended early: %r", error)
+        with suppress(OSError):
+            await response.write(INCOMPLETE_MARKER)
+        if request.transport:
+            request.transport.abort()
+
+
+async def _iterate_pages(list_page: Callable[..., Awaitable[ResultPage[Item]]]) -> AsyncIterator[list[Item]]:
+    cursor = None
+    while True:
+        page = await list_page(cursor=cursor, limit=MAX_PAGE_SIZE)
+        yield page.items
+        if not (cursor := page.next_cursor):
+            return
+
+
+async def _prefetch_batch(batches: AsyncIterator[list[Item]]) -> AsyncIterator[list[Item]]:
+    """Read the first batch now, so that its failure can still set the HTTP status."""
+    first_batch = await anext(batches, None)
+
+    async def iterate_batches() -> AsyncIterator[list[Item]]:
+        yield first_batch or []
+        async for batch in batches:
+            yield batch
+
+    return iterate_batches()

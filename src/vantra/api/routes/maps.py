@@ -1,0 +1,165 @@
+"""Linearizable reads of the map. `sweep` selects a finished sweep's map instead of the live map."""
+
+from contextlib import suppress
+from typing import Annotated
+
+import msgspec
+
+from vantra.api.routing import READERS, RequestContext, RouteTable
+from vantra.api.schemas import Identifier, Input, PageQuery, PageSize, SweepId
+from vantra.protocol.views import (
+    ChangeKind,
+    CouplingFilter,
+    LoopCouplings,
+    LoopPairs,
+    LoopSummary,
+    PairChange,
+    PairStatus,
+    PairSummary,
+    PairView,
+    ResourceMatrix,
+    ResourceSummary,
+    ResultPage,
+    SearchResults,
+    VerdictRow,
+    VerdictView,
+)
+
+routes = RouteTable()
+
+
+class CouplingsQuery(PageQuery, frozen=True):
+    sweep: SweepId | None = None
+    harmful: bool | None = None
+    loop: Identifier | None = None
+    sender: Identifier | None = None
+    receiver: Identifier | None = None
+    resource: Identifier | None = None
+    owner: Identifier | None = None
+
+
+class PairsQuery(PageQuery, frozen=True):
+    sweep: SweepId | None = None
+    status: PairStatus | None = None
+
+
+class ChangesQuery(PageQuery, frozen=True):
+    since: SweepId
+    sweep: SweepId | None = None
+    kind: ChangeKind | None = None
+
+
+class ItemQuery(Input, frozen=True):
+    id: Identifier
+    sweep: SweepId | None = None
+
+
+class HistoryQuery(Input, frozen=True):
+    sender: Identifier
+    receiver: Identifier
+
+
+class PairQuery(HistoryQuery, frozen=True):
+    sweep: SweepId | None = None
+
+
+class SearchQuery(Input, frozen=True):
+    query: Annotated[str, msgspec.Meta(max_length=256)]
+    limit: PageSize = 20
+
+
+class PairHistoryEntry(msgspec.Struct, frozen=True):
+    sweep_id: int
+    finished_at: float
+    pair: PairView
+
+
+@routes.register_route("GET", "/v1/couplings", READERS)
+async def list_couplings(context: RequestContext, query: CouplingsQuery) -> ResultPage[VerdictView]:
+    """List couplings, the most harmful first.
+
+    `loop` and `owner` match either end. `harmful=true` includes channels that have no goal.
+    """
+    conditions = CouplingFilter(**{name: getattr(query, name) for name in CouplingFilter.__struct_fields__})
+    return await context.coordinator.maps.list_couplings(
+        conditions, sweep_id=query.sweep, cursor=query.cursor, limit=query.limit
+    )
+
+
+@routes.register_route("GET", "/v1/verdicts", READERS)
+async def list_verdicts(context: RequestContext, query: PageQuery) -> ResultPage[VerdictRow]:
+    """List each pair's newest verdict, coupled or not."""
+    return await context.coordinator.maps.list_verdicts(cursor=query.cursor, limit=query.limit)
+
+
+@routes.register_route("GET", "/v1/pairs", READERS)
+async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[PairSummary]:
+    """List each candidate pair's status."""
+    return await context.coordinator.maps.list_pairs(
+        status=query.status, sweep_id=query.sweep, cursor=query.cursor, limit=query.limit
+    )
+
+
+@routes.register_route("GET", "/v1/pair", READERS)
+async def get_pair(context: RequestContext, query: PairQuery) -> PairView:
+    """Get a pair's verdict and evidence, or the reason why it has none."""
+    return await context.coordinator.maps.get_pair(query.sender, query.receiver, sweep_id=query.sweep)
+
+
+@routes.register_route("GET", "/v1/history", READERS)
+async def get_pair_history(context: RequestContext, query: HistoryQuery) -> list[PairHistoryEntry]:
+    """Get a pair's status in each retained map that has both loops, newest first."""
+    coordinator = context.coordinator
+    entries = []
+    for sweep in sorted(await coordinator.sweeps.list_sweeps(), key=lambda sweep: -sweep.id):
+        if sweep.finished_at is not None:
+            with suppress(LookupError):
+                pair = await coordinator.maps.get_pair(query.sender, query.receiver, sweep_id=sweep.id)
+                entries.append(PairHistoryEntry(sweep.id, sweep.finished_at, pair))
+    if not entries:
+        await coordinator.maps.get_pair(query.sender, query.receiver)  # Raises for an unknown loop.
+    return entries
+
+
+@routes.register_route("GET", "/v1/changes", READERS)
+async def list_changes(context: RequestContext, query: ChangesQuery) -> ResultPage[PairChange]:
+    """List the couplings that are new, resolved or changed since the sweep `since`."""
+    return await context.coordinator.maps.list_changes(
+        query.since, sweep_id=query.sweep, kind=query.kind, cursor=query.cursor, limit=query.limit
+    )
+
+
+@routes.register_route("GET", "/v1/loops", READERS)
+async def list_loops(context: RequestContext, query: PageQuery) -> ResultPage[LoopSummary]:
+    """List the fleet's loops."""
+    return await context.coordinator.maps.list_loops(cursor=query.cursor, limit=query.limit)
+
+
+@routes.register_route("GET", "/v1/loop", READERS)
+async def get_loop(context: RequestContext, query: ItemQuery) -> LoopPairs:
+    """Get a loop's configuration and the status of its pairs in both directions."""
+    return await context.coordinator.maps.get_loop_pairs(query.id, sweep_id=query.sweep)
+
+
+@routes.register_route("GET", "/v1/loop/couplings", READERS)
+async def get_loop_couplings(context: RequestContext, query: ItemQuery) -> LoopCouplings:
+    """Get a loop's incoming and outgoing couplings."""
+    return await context.coordinator.maps.get_loop_couplings(query.id, sweep_id=query.sweep)
+
+
+@routes.register_route("GET", "/v1/resources", READERS)
+async def list_resources(context: RequestContext, query: PageQuery) -> ResultPage[ResourceSummary]:
+    """List the fleet's resources."""
+    return await context.coordinator.maps.list_resources(cursor=query.cursor, limit=query.limit)
+
+
+@routes.register_route("GET", "/v1/resource", READERS)
+async def get_resource_matrix(context: RequestContext, query: ItemQuery) -> ResourceMatrix:
+    """Get the status of every pair on a resource, as a matrix."""
+    return await context.coordinator.maps.get_resource_matrix(query.id, sweep_id=query.sweep)
+
+
+@routes.register_route("GET", "/v1/search", READERS)
+async def search_fleet(context: RequestContext, query: SearchQuery) -> SearchResults:
+    """Find loops and resources by a substring."""
+    return await context.coordinator.maps.search_fleet(query.query, limit=query.limit)

@@ -1,0 +1,148 @@
+"""Status, health checks and Prometheus metrics."""
+
+import asyncio
+from collections.abc import Iterator
+from contextlib import suppress
+
+import msgspec
+from aiohttp import web
+from prometheus_client.core import GaugeMetricFamily, Metric
+
+from vantra.api.errors import ApiError
+from vantra.api.routing import PUBLIC, READERS, RequestContext, RouteTable
+from vantra.api.schemas import PageQuery
+from vantra.coordinator.node import Coordinator
+from vantra.protocol.records import VoidReason
+from vantra.protocol.sweeps import SweepState, SweepStatus
+from vantra.protocol.views import HeldLoop
+from vantra.store.interface import StoreError
+
+routes = RouteTable()
+
+# A restore quarantines every loop, so the series with a loop label are limited to the oldest.
+MAX_QUARANTINE_SERIES = 100
+_STORE_TIMEOUT_SECONDS = 2.0
+
+
+class Status(SweepStatus, frozen=True):
+    """The counts below come from the answering worker's memory, and may lag the store briefly."""
+
+    online_loop_count: int
+    quarantine_count: int
+    stop_count: int
+
+
+class HoldPage(msgspec.Struct, frozen=True):
+    items: list[HeldLoop]
+    total_count: int
+    next_cursor: str | None
+
+
+class Health(msgspec.Struct, frozen=True):
+    worker: str
+    is_ready: bool
+    is_leader: bool
+
+
+@routes.register_route("GET", "/v1/status", READERS)
+async def get_status(context: RequestContext) -> Status:
+    """Get the service time, the sweep's progress and the counts of holds, quarantines and stops."""
+    coordinator = context.coordinator
+    return Status(
+        **msgspec.structs.asdict(await coordinator.sweeps.get_status()),
+        online_loop_count=coordinator.presence.online_count,
+        quarantine_count=len(coordinator.quarantines.list_alerts()),
+        stop_count=len(coordinator.stops.list_stops()),
+    )
+
+
+@routes.register_route("GET", "/v1/holds", READERS)
+async def list_holds(context: RequestContext, query: PageQuery) -> HoldPage:
+    """List the loops that the current rounds hold now, by id."""
+    holds = sorted(context.coordinator.sweeps.list_held_loops(), key=lambda hold: hold.loop)
+    remaining = [hold for hold in holds if hold.loop > (query.cursor or "")]
+    items = remaining[: query.limit]
+    return HoldPage(items, len(holds), items[-1].loop if len(remaining) > query.limit else None)
+
+
+@routes.register_route("GET", "/v1/loops/offline", READERS)
+async def list_offline_loops(context: RequestContext) -> list[str]:
+    """List the ids of the loops whose agent is connected to no node."""
+    topology = (await context.coordinator.fleets.load_current()).topology
+    return [loop_id for loop_id in topology.loops if not context.coordinator.presence.is_online(loop_id)]
+
+
+@routes.register_route("GET", "/healthz", PUBLIC, requires_ready=False)
+async def check_liveness(context: RequestContext) -> Health:
+    """Succeed while the worker process responds."""
+    return Health(context.services.worker_id, context.services.is_ready, context.coordinator.is_leader)
+
+
+@routes.register_route("GET", "/readyz", PUBLIC, requires_ready=False)
+async def check_readiness(context: RequestContext) -> Health:
+    """Succeed if the worker has loaded its state and can complete a linearizable read."""
+    if not context.services.is_ready:
+        raise ApiError(503, "not_ready", "the node is starting or has no quorum")
+    await asyncio.wait_for(context.services.store.get("ready"), _STORE_TIMEOUT_SECONDS)
+    return await check_liveness(context)
+
+
+@routes.register_route("GET", "/metrics", READERS, requires_ready=False, response_media_types=("text/plain",))
+async def get_metrics(context: RequestContext) -> web.StreamResponse:
+    """Get the Prometheus metrics of all of the node's workers."""
+    families = list(_collect_safety_metrics(context.coordinator))
+    status = None
+    if context.services.is_ready:
+        with suppress(StoreError, TimeoutError):
+            status = await asyncio.wait_for(get_status(context), _STORE_TIMEOUT_SECONDS)
+            families += _collect_status_metrics(status)
+    families.append(GaugeMetricFamily("vantra_quorum", "1 if the scrape read the store.", status is not None))
+    body = await context.services.metrics.render_exposition(families)
+    return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
+
+
+def _collect_safety_metrics(coordinator: Coordinator) -> Iterator[Metric]:
+    quarantines = coordinator.quarantines.list_alerts()
+    yield GaugeMetricFamily("vantra_emergency_stops", "Stops in force.", len(coordinator.stops.list_stops()))
+    yield GaugeMetricFamily("vantra_quarantines", "Quarantined leases.", len(quarantines))
+    ages = GaugeMetricFamily(
+        "vantra_quarantine_age_seconds",
+        "Time since a lease expired without proof of neutral.",
+        labels=("loop", "token", "resources", "values"),
+    )
+    for item in quarantines[:MAX_QUARANTINE_SERIES]:
+        values = " or ".join(msgspec.json.encode(probe).decode() for probe in item.values) or "unknown values"
+        ages.add_metric((item.loop, str(item.token), ",".join(item.resources), values), item.age_seconds)
+    yield ages
+
+
+def _collect_status_metrics(status: Status) -> Iterator[Metric]:
+    yield GaugeMetricFamily("vantra_loops", "Loops in the fleet.", status.loop_count)
+    yield GaugeMetricFamily("vantra_online_loops", "Loops with a connected agent.", status.online_loop_count)
+    yield GaugeMetricFamily("vantra_held_loops", "Loops that the rounds hold now.", status.held_loop_count)
+    if (sweep := status.sweep) is None:
+        return
+    progress = sweep.progress
+    yield GaugeMetricFamily("vantra_sweep_id", "The active or last sweep.", sweep.id)
+    yield GaugeMetricFamily(
+        "vantra_sweep_age_seconds", "Time since its start.", status.time - sweep.started_at
+    )
+    yield GaugeMetricFamily("vantra_sweep_held_loop_seconds", "Its cost.", progress.held_loop_hours * 3600)
+    yield GaugeMetricFamily(
+        "vantra_sweep_experiments", "Its finished experiments.", progress.experiment_count
+    )
+    states = {state.value: int(state is sweep.state) for state in SweepState}
+    yield _build_gauge("vantra_sweep_state", "1 for its state.", "state", states)
+    pairs = {
+        name: getattr(progress, f"{name}_count") for name in ("open", "coupled", "uncoupled", "undecided")
+    }
+    yield _build_gauge("vantra_sweep_pairs", "Its pairs.", "status", pairs)
+    voids = {reason.value: progress.voids.get(reason, 0) for reason in VoidReason}
+    yield _build_gauge("vantra_sweep_voids", "Its voided experiments.", "reason", voids)
+
+
+def _build_gauge(name: str, documentation: str, label: str, values: dict[str, int]) -> Metric:
+    family = GaugeMetricFamily(name, documentation, labels=(label,))
+    for label_value, value in values.items():
+        family.add_metric((label_value,), value)
+    return family

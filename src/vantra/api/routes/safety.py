@@ -1,0 +1,113 @@
+"""Emergency stops, quarantines and the audit log."""
+
+import asyncio
+import secrets
+from typing import Annotated
+
+import msgspec
+
+from vantra.api.credentials import Role
+from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
+from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, PageQuery, Reason
+from vantra.api.stop_forwarder import FORWARD_PATH
+from vantra.coordinator.audit import AuditRecord
+from vantra.coordinator.quarantines import Quarantine
+from vantra.coordinator.stops import StopStatus
+
+routes = RouteTable()
+
+# An invalid stop fails at once, so a stop that is still being saved after this long is valid.
+_FORWARD_DELAY_SECONDS = 0.05
+
+
+class StopRequest(Input, frozen=True):
+    resources: Annotated[list[Identifier] | None, msgspec.Meta(description="Omit for the whole fleet.")] = (
+        None
+    )
+    reason: Reason = ""
+    id: Annotated[Identifier | None, msgspec.Meta(description="Makes the request idempotent.")] = None
+
+
+class StopResult(StopStatus, frozen=True):
+    """If `is_partial`, the stop is in force on this node and its peers, except `unreached_nodes`."""
+
+    unreached_nodes: list[str]
+
+
+class StopRelease(Input, frozen=True):
+    id: Identifier
+
+
+class QuarantineRelease(Input, frozen=True):
+    loop: Identifier
+    reason: Reason
+
+
+class AuditPage(msgspec.Struct, frozen=True):
+    items: list[AuditRecord]
+    next_cursor: str | None
+
+
+@routes.register_route("POST", "/v1/stops", OPERATORS, requires_ready=False)
+async def create_stop(context: RequestContext, body: StopRequest) -> StopResult:
+    """End all pushes and holds, fleet-wide or on some resources, until the stop is released.
+
+    A node without quorum saves the stop locally, forwards it to its peers and answers `is_partial`.
+    """
+    stop = ForwardedStop(body.id or secrets.token_hex(6), body.resources or [], body.reason, context.actor)
+    creation = asyncio.create_task(accept_forwarded_stop(context, stop))
+    await asyncio.wait([creation], timeout=_FORWARD_DELAY_SECONDS)
+    if creation.done() and (error := creation.exception()):
+        raise error
+    forwarding, unreached_nodes = context.services.stop_forwarder.start_forwarding(stop)
+    status = await creation
+    if not status.is_partial:
+        return StopResult(status.stop, False, status.unconfirmed_loops, [])
+    await forwarding
+    return StopResult(status.stop, True, status.unconfirmed_loops, unreached_nodes)
+
+
+@routes.register_route("POST", FORWARD_PATH, (Role.NODE,), requires_ready=False)
+async def accept_forwarded_stop(context: RequestContext, stop: ForwardedStop) -> StopStatus:
+    """Accept an emergency stop from another node."""
+    return await context.coordinator.stops.create_stop(stop.resources, stop.reason, stop.actor, stop.id)
+
+
+@routes.register_route("GET", "/v1/stops", READERS, requires_ready=False)
+async def list_stops(context: RequestContext) -> list[StopStatus]:
+    """List the emergency stops in force and their unconfirmed loops.
+
+    A node without quorum lists the stops that it knows.
+    """
+    return await context.coordinator.stops.list_statuses()
+
+
+@routes.register_route("POST", "/v1/stops/release", OPERATORS)
+async def release_stop(context: RequestContext, body: StopRelease) -> Acknowledgment:
+    """End an emergency stop."""
+    await context.coordinator.stops.clear_stop(body.id, context.actor)
+    return Acknowledgment()
+
+
+@routes.register_route("GET", "/v1/quarantines", READERS)
+async def list_quarantines(context: RequestContext) -> list[Quarantine]:
+    """List the senders whose lease expired without proof of neutral, oldest first."""
+    return await context.coordinator.quarantines.list_quarantines()
+
+
+@routes.register_route("POST", "/v1/quarantines/release", OPERATORS)
+async def release_quarantine(context: RequestContext, body: QuarantineRelease) -> Acknowledgment:
+    """Free a quarantined loop's resources.
+
+    The operator asserts that the actuator is at neutral and that the sender's process is dead.
+    """
+    await context.coordinator.quarantines.release_quarantine(body.loop, context.actor, body.reason)
+    return Acknowledgment()
+
+
+@routes.register_route("GET", "/v1/audit", READERS)
+async def list_audit_records(context: RequestContext, query: PageQuery) -> AuditPage:
+    """List operators' actions, newest first."""
+    records = await context.coordinator.audit.list_records(query.limit + 1, query.cursor or "")
+    items = records[: query.limit]
+    return AuditPage(items, items[-1].id if len(records) > query.limit else None)

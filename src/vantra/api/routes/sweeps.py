@@ -1,0 +1,84 @@
+"""Sweep control and the sweep policy."""
+
+import msgspec
+
+from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
+from vantra.api.schemas import Input, SweepId
+from vantra.fleet.loading import MAX_FLEET_BYTES
+from vantra.protocol.sweeps import PairScope, Sweep, SweepPlan, SweepPolicy
+
+routes = RouteTable()
+
+
+class SweepQuery(Input, frozen=True):
+    id: SweepId
+
+
+class SweepRequest(Input, frozen=True):
+    plan: SweepPlan | None = None
+
+
+@routes.register_route("GET", "/v1/sweeps", READERS)
+async def list_sweeps(context: RequestContext) -> list[Sweep]:
+    """List the retained sweeps with their progress and cost."""
+    return await context.coordinator.sweeps.list_sweeps()
+
+
+@routes.register_route("GET", "/v1/sweep", READERS)
+async def get_sweep(context: RequestContext, query: SweepQuery) -> Sweep:
+    """Get one sweep."""
+    return await context.coordinator.sweeps.get_sweep(query.id)
+
+
+@routes.register_route("POST", "/v1/sweeps", OPERATORS, max_body_bytes=MAX_FLEET_BYTES)
+async def start_sweep(context: RequestContext, body: SweepRequest) -> Sweep:
+    """Start a sweep. With `plan`, the output of `vantra plan`, it stays within the plan's bounds."""
+    sweep = await context.coordinator.sweeps.start_sweep(actor=context.actor, plan=body.plan)
+    await context.record_action("start_sweep", str(sweep.id), body.plan.fleet_digest if body.plan else "")
+    return sweep
+
+
+@routes.register_route("POST", "/v1/sweeps/pause", OPERATORS)
+async def pause_sweep(context: RequestContext) -> Sweep:
+    """Pause the active sweep."""
+    sweep = await context.coordinator.sweeps.pause_sweep()
+    await context.record_action("pause_sweep", str(sweep.id))
+    return sweep
+
+
+@routes.register_route("POST", "/v1/sweeps/resume", OPERATORS)
+async def resume_sweep(context: RequestContext) -> Sweep:
+    """Resume the paused sweep."""
+    sweep = await context.coordinator.sweeps.resume_sweep()
+    await context.record_action("resume_sweep", str(sweep.id))
+    return sweep
+
+
+@routes.register_route("POST", "/v1/sweeps/cancel", OPERATORS)
+async def cancel_sweep(context: RequestContext) -> Sweep:
+    """Cancel the active sweep. Its saved verdicts stay in the map."""
+    sweep = await context.coordinator.sweeps.cancel_sweep()
+    await context.record_action("cancel_sweep", str(sweep.id))
+    return sweep
+
+
+@routes.register_route("POST", "/v1/sweeps/retest", OPERATORS)
+async def retest_pairs(context: RequestContext, scope: PairScope) -> Sweep:
+    """Measure the pairs of some loops or resources, or single pairs, again."""
+    sweep = await context.coordinator.sweeps.retest_pairs(scope, actor=context.actor)
+    await context.record_action("retest_pairs", str(sweep.id), msgspec.json.encode(scope).decode())
+    return sweep
+
+
+@routes.register_route("GET", "/v1/schedule", READERS)
+async def get_schedule(context: RequestContext) -> SweepPolicy:
+    """Get the weekly schedule, blackout windows, excluded loops and hold budgets."""
+    return await context.coordinator.sweeps.get_policy()
+
+
+@routes.register_route("PUT", "/v1/schedule", OPERATORS)
+async def set_schedule(context: RequestContext, policy: SweepPolicy) -> SweepPolicy:
+    """Replace the weekly schedule, blackout windows, excluded loops and hold budgets."""
+    saved_policy = await context.coordinator.sweeps.set_policy(policy)
+    await context.record_action("set_schedule", "", msgspec.json.encode(saved_policy).decode())
+    return saved_policy

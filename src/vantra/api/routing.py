@@ -1,0 +1,165 @@
+"""The route table. Handlers' type annotations drive decoding, encoding and the OpenAPI document."""
+
+import asyncio
+import inspect
+import logging
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any, TypeVar, get_type_hints
+
+import msgspec
+from aiohttp import web
+
+from vantra.api.access import AccessControl
+from vantra.api.credentials import Principal, Role
+from vantra.api.errors import ApiError
+from vantra.api.metrics import WorkerMetrics
+from vantra.api.stop_forwarder import StopForwarder
+from vantra.coordinator.audit import MAX_TEXT_LENGTH
+from vantra.coordinator.node import Coordinator
+from vantra.store.interface import Store, StoreError
+
+logger = logging.getLogger(__name__)
+
+MAX_BODY_BYTES = 2**20
+_AUDIT_RETRY_SECONDS = 0.5
+
+PUBLIC: tuple[Role, ...] = ()
+READERS = (Role.READER, Role.OPERATOR)
+OPERATORS = (Role.OPERATOR,)
+
+Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
+
+
+@dataclass(frozen=True)
+class Services:
+    worker_id: str
+    store: Store
+    coordinator: Coordinator
+    access: AccessControl
+    metrics: WorkerMetrics
+    stop_forwarder: StopForwarder
+
+    @property
+    def is_ready(self) -> bool:
+        return self.coordinator.is_ready and self.access.is_loaded
+
+
+@dataclass(frozen=True, slots=True)
+class RequestContext:
+    services: Services
+    request: web.Request
+    principal: Principal
+
+    @property
+    def coordinator(self) -> Coordinator:
+        return self.services.coordinator
+
+    @property
+    def actor(self) -> str:
+        """The name that the audit log records."""
+        return self.principal.subject
+
+    async def record_action(self, action: str, target: str, detail: str = "") -> None:
+        """Audit a change that is already saved. The write is idempotent, and is retried until it commits."""
+        detail = detail[:MAX_TEXT_LENGTH]
+        logger.info(
+            "Audit", extra={"actor": self.actor, "action": action, "target": target, "detail": detail}
+        )
+        put = self.coordinator.audit.build_put(self.actor, action, target, detail)
+        while True:
+            try:
+                await self.services.store.commit([], [put])
+                return
+            except StoreError:
+                await asyncio.sleep(_AUDIT_RETRY_SECONDS)
+
+
+@dataclass(frozen=True)
+class Route:
+    method: str
+    path: str
+    roles: tuple[Role, ...]
+    handler: Callable[..., Awaitable[Any]]
+    input_type: Any  # A struct for the query of a GET or for a JSON body; None if there is neither.
+    output_type: Any  # Encoded as JSON, unless it is `web.StreamResponse`.
+    requires_ready: bool
+    max_body_bytes: int
+    # If set, the handler reads the body itself and `input_type` describes the query.
+    request_media_types: tuple[str, ...]
+    response_media_types: tuple[str, ...]
+
+    @property
+    def has_json_body(self) -> bool:
+        return self.method != "GET" and not self.request_media_types and self.input_type is not None
+
+
+class RouteTable(list[Route]):
+    def register_route(
+        self,
+        method: str,
+        path: str,
+        roles: tuple[Role, ...],
+        *,
+        requires_ready: bool = True,
+        max_body_bytes: int = MAX_BODY_BYTES,
+        request_media_types: tuple[str, ...] = (),
+        response_media_types: tuple[str, ...] = (),
+    ) -> Callable[[Handler], Handler]:
+        """Decorate `async def handler(context[, input]) -> output`; its docstring is the description."""
+
+        def register_handler(handler: Handler) -> Handler:
+            hints = get_type_hints(handler)
+            _, *input_names = inspect.signature(handler).parameters
+            route = Route(
+                method=method,
+                path=path,
+                roles=roles,
+                handler=handler,
+                input_type=hints[input_names[0]] if input_names else None,
+                output_type=hints["return"],
+                requires_ready=requires_ready,
+                max_body_bytes=max_body_bytes,
+                request_media_types=request_media_types,
+                response_media_types=response_media_types,
+            )
+            self.append(route)
+            return handler
+
+        return register_handler
+
+
+class _NoInput(msgspec.Struct, forbid_unknown_fields=True):
+    pass
+
+
+async def decode_arguments(route: Route, request: web.Request) -> tuple[Any, ...]:
+    """Return the handler's arguments after the context. Input that it would ignore is refused."""
+    query = dict(request.query)
+    for name in query:
+        if len(values := request.query.getall(name)) > 1:
+            raise ApiError(400, "invalid_request", f"query parameter {name!r} is repeated: {values!r}")
+    query_type = _NoInput if route.has_json_body else route.input_type or _NoInput
+    try:
+        decoded = msgspec.convert(query, query_type, strict=False)
+    except msgspec.ValidationError as error:
+        raise ApiError(400, "invalid_request", f"invalid query {query!r}: {error}") from None
+    if route.method != "GET" and not route.request_media_types:
+        body = await read_body(request, route.max_body_bytes)
+        try:
+            decoded = msgspec.json.decode(body or b"{}", type=route.input_type or _NoInput)
+        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            raise ApiError(400, "invalid_request", f"invalid JSON body: {error}") from None
+    return (decoded,) if route.input_type else ()
+
+
+async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    error = ApiError(413, "too_large", f"the body of {request.path} must have at most {max_bytes} bytes")
+    if (request.content_length or 0) > max_bytes:
+        raise error
+    body = bytearray()
+    async for chunk in request.content.iter_any():
+        body += chunk
+        if len(body) > max_bytes:
+            raise error
+    return bytes(body)

@@ -1,0 +1,35 @@
+"""Types that several routes share."""
+
+from typing import Annotated
+
+import msgspec
+
+MAX_PAGE_SIZE = 1000
+
+Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
+Reason = Annotated[str, msgspec.Meta(max_length=1000, description="Free text for the audit log.")]
+PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE, description="The most items in a page.")]
+Cursor = Annotated[str, msgspec.Meta(max_length=1000, description="`next_cursor` of the previous page.")]
+SweepId = Annotated[int, msgspec.Meta(ge=1, le=2**31)]
+
+
+class Input(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    pass
+
+
+class PageQuery(Input, frozen=True, kw_only=True):
+    limit: PageSize = 100
+    cursor: Cursor | None = None
+
+
+class Acknowledgment(msgspec.Struct, frozen=True):
+    """The change is saved on a quorum."""
+
+    saved: bool = True
+
+
+class ForwardedStop(Input, frozen=True):
+    id: Identifier
+    resources: list[Identifier]
+    reason: Reason
+    actor: Identifier

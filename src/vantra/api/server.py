@@ -1,0 +1,166 @@
+"""One worker process: a coordinator and its HTTP server.
+
+`python -m vantra.api.server` reads `ServerSettings` as one line of JSON from stdin, which keeps the
+signing key out of the process list. It exits on SIGTERM, SIGINT or the end of stdin.
+"""
+
+import asyncio
+import gc
+import logging
+import os
+import random
+import resource
+import signal
+import ssl
+import sys
+import time
+from collections.abc import AsyncIterator
+from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from pathlib import Path
+
+import msgspec
+import uvloop
+from aiohttp import web
+from threadpoolctl import threadpool_limits
+
+from vantra.agent.endpoints import is_loopback_host
+from vantra.api.access import AccessControl
+from vantra.api.application import create_application
+from vantra.api.credentials import Role, issue_credential
+from vantra.api.logs import configure_logging
+from vantra.api.metrics import WorkerMetrics
+from vantra.api.routing import Services
+from vantra.api.settings import ServerSettings
+from vantra.api.stop_forwarder import StopForwarder
+from vantra.clock import MonotonicClock
+from vantra.coordinator.node import Coordinator
+from vantra.coordinator.stop_storage import DirectoryStopStorage
+from vantra.detection.analysis import compile_detector
+from vantra.planning.round_planner import compile_planner
+from vantra.store.etcd import EtcdStore
+from vantra.store.interface import Store
+
+logger = logging.getLogger("vantra.api.server")
+
+# The agents of a failed node all reconnect at once.
+LISTEN_BACKLOG = 4096
+SHUTDOWN_TIMEOUT_SECONDS = 1.5
+# A full collection traverses every connection's objects, so it is made rare.
+GC_THRESHOLDS = (10_000, 5, 500)
+# Bounds how long a planning or parsing thread delays each turn of the event loop.
+THREAD_SWITCH_SECONDS = 0.0005
+_BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
+
+
+@asynccontextmanager
+async def open_worker(settings: ServerSettings, store: Store) -> AsyncIterator[Services]:
+    """Serve `store` on the settings' address until the block exits. It does not wait for a quorum."""
+    services = _create_services(settings, store)
+    runner = web.AppRunner(
+        create_application(services),
+        access_log=None,
+        auto_decompress=False,
+        shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
+    )
+    async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
+        for coroutine in (services.coordinator.run(), services.access.run(), services.metrics.run()):
+            cleanup.callback(group.create_task(coroutine).cancel)
+        await runner.setup()
+        cleanup.push_async_callback(services.stop_forwarder.close)
+        cleanup.push_async_callback(runner.cleanup)
+        cleanup.callback(services.access.close_connections)
+        await web.TCPSite(
+            runner,
+            settings.host,
+            settings.port,
+            ssl_context=settings.tls.create_context(ssl.Purpose.CLIENT_AUTH) if settings.tls else None,
+            backlog=LISTEN_BACKLOG,
+            reuse_port=True,
+        ).start()
+        logger.info("Listening", extra={"host": settings.host, "port": settings.port})
+        yield services
+
+
+def _create_services(settings: ServerSettings, store: Store) -> Services:
+    state_directory = Path(settings.state_directory)
+    coordinator = Coordinator(
+        settings.worker_id,
+        store,
+        MonotonicClock(settings.speed),
+        random.Random(),
+        get_unix_time=time.time,
+        run_blocking=asyncio.to_thread,
+        stop_storage=DirectoryStopStorage(state_directory / "stops"),
+        clock_domain=_read_clock_domain(settings),
+    )
+    node_credential = issue_credential(settings.signing_key, Role.NODE, settings.node_name)
+    return Services(
+        settings.worker_id,
+        store,
+        coordinator,
+        AccessControl(store, settings.signing_key),
+        WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
+        StopForwarder(settings.peer_urls, node_credential, settings.tls.ca_file if settings.tls else None),
+    )
+
+
+def _read_clock_domain(settings: ServerSettings) -> str:
+    """Return a name that only processes with the same monotonic clock share; empty if unknown."""
+    # Cloned virtual machines and time namespaces repeat a boot id without sharing the clock.
+    scope = os.uname().nodename if is_loopback_host(settings.host) else settings.node_name
+    try:
+        return f"{_BOOT_ID_PATH.read_text().strip()}/{scope}"
+    except OSError:
+        return ""
+
+
+async def _run_worker(settings: ServerSettings) -> None:
+    event_loop = asyncio.get_running_loop()
+    should_exit = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        event_loop.add_signal_handler(signal_number, should_exit.set)
+    event_loop.add_reader(sys.stdin, should_exit.set)
+    etcd_context = settings.etcd_tls.create_context(ssl.Purpose.SERVER_AUTH) if settings.etcd_tls else None
+    store = EtcdStore(settings.etcd_endpoints, etcd_context, progress_seconds=settings.etcd_progress_seconds)
+    try:
+        async with open_worker(settings, store):
+            await should_exit.wait()
+            event_loop.remove_reader(sys.stdin)
+            logger.info("Stopping")
+    finally:
+        await store.close()
+
+
+def _tune_process() -> None:
+    threadpool_limits(1)
+    sys.setswitchinterval(THREAD_SWITCH_SECONDS)
+    _, max_file_count = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with suppress(ValueError, OSError):  # macOS refuses an infinite limit.
+        resource.setrlimit(resource.RLIMIT_NOFILE, (max_file_count, max_file_count))
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+
+
+def main() -> None:
+    try:
+        settings = msgspec.json.decode(sys.stdin.buffer.readline(), type=ServerSettings)
+    except msgspec.DecodeError as error:
+        sys.exit(f"error: invalid server settings on stdin: {error}")
+    configure_logging(settings.log_level, worker=settings.worker_id)
+    # Compilation holds the GIL, so it would delay leases if it ran while the worker serves.
+    compile_detector()
+    compile_planner()
+    _tune_process()
+    event_loop = uvloop.new_event_loop()
+    exit_code = 0
+    try:
+        event_loop.run_until_complete(_run_worker(settings))
+    except Exception:
+        logger.exception("The worker failed")
+        exit_code = 1
+    # A normal exit would join the planning thread, whose result is not needed.
+    os._exit(exit_code)
+
+
+if __name__ == "__main__":
+    main()

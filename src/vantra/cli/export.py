@@ -1,0 +1,62 @@
+"""`vantra export`."""
+
+import sys
+from contextlib import AbstractContextManager, nullcontext
+from enum import StrEnum
+from pathlib import Path
+from typing import Annotated, BinaryIO
+
+import typer
+
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.errors import CommandError
+from vantra.cli.map import SweepOption
+from vantra.files import open_atomically
+
+
+class ExportFormat(StrEnum):
+    CSV = "csv"
+    JSONL = "jsonl"
+    GRAPHML = "graphml"
+
+
+async def export_map(
+    session: Session,
+    output: Annotated[
+        Path | None,
+        typer.Option("--output", "-o", dir_okay=False, help="Replaced only by a complete export."),
+    ] = None,
+    export_format: Annotated[
+        ExportFormat | None, typer.Option("--format", help="Default: the suffix of --output, else jsonl.")
+    ] = None,
+    coupled_only: Annotated[
+        bool, typer.Option("--coupled-only", help="Export the ranked couplings, with units and owners.")
+    ] = False,
+    sweep: SweepOption = None,
+) -> None:
+    """Export a snapshot of the map as CSV, JSON Lines or GraphML, to a file or stdout."""
+    suffix = output.suffix.lower() if output else ""
+    export_format = export_format or next((x for x in ExportFormat if suffix == f".{x}"), ExportFormat.JSONL)
+    if session.is_json and export_format is not ExportFormat.JSONL:
+        raise CommandError(f"--json selects JSON Lines, which conflicts with the format {export_format}")
+    chunks = session.client.stream_body(
+        "/v1/export", format=export_format, coupled_only=coupled_only, sweep=sweep
+    )
+    with _open_output(output) as file:
+        async for chunk in chunks:
+            file.write(chunk)
+        file.flush()
+
+
+def _open_output(path: Path | None) -> AbstractContextManager[BinaryIO]:
+    if path is None or str(path) == "-":
+        return nullcontext(sys.stdout.buffer)
+    if not path.parent.is_dir():
+        raise CommandError(f"the directory of --output {path} does not exist")
+    if path.exists() and not path.is_file():  # A pipe or a device must not be replaced.
+        return path.open("wb")
+    return open_atomically(path.resolve())
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("export", rich_help_panel="Reading the map")(connect_command(export_map))

@@ -1,0 +1,102 @@
+"""`vantra fleet`."""
+
+import sys
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.errors import CommandError
+from vantra.cli.output import escape_text, format_sample, print_json, print_table
+
+
+async def apply_fleet(
+    session: Session,
+    path: Annotated[Path, typer.Argument(metavar="FLEET", help="A YAML or JSON file.")],
+    dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the difference.")] = False,
+    yes: Annotated[bool, typer.Option("--yes", "-y", help="Remove loops without asking.")] = False,
+) -> None:
+    """Show the difference to the cluster's fleet, and apply it."""
+    import msgspec
+
+    from vantra.fleet.loading import FleetError, load_fleet
+
+    try:
+        body = msgspec.json.encode(load_fleet(path))
+    except FleetError as error:
+        raise CommandError(str(error)) from None
+    preview = await session.client.put("/v1/fleet", body, dry_run=True)
+    if dry_run or not any(preview["difference"].values()):
+        session.print_result(preview, _print_difference)
+        return
+    if not session.is_json:
+        _print_difference(preview)
+    if (removed_loops := preview["difference"]["removed_loops"]) and not yes:
+        _confirm_removal(removed_loops)
+    update = await session.client.put("/v1/fleet", body, expected_version=preview["version"])
+    session.print_result(update, _print_update)
+
+
+def _confirm_removal(loop_ids: list[str]) -> None:
+    message = (
+        f"this removes {format_sample(loop_ids, 5)} from the fleet, and their verdicts from the live map"
+    )
+    if not (sys.stdin.isatty() and typer.confirm(f"Warning: {message}. Continue?", err=True)):
+        raise CommandError(f"nothing was applied, because {message}; pass --yes to confirm")
+
+
+def _print_difference(update: dict[str, Any]) -> None:
+    import msgspec
+
+    from vantra.fleet.difference import FleetDifference, format_difference
+
+    difference = msgspec.convert(update["difference"], FleetDifference)
+    if difference.is_empty:
+        print(f"No difference to fleet version {update['version']}.")
+        return
+    print("\n".join(map(escape_text, format_difference(difference))))
+    print(
+        f"\nLoops: {len(difference.added_loops)} added, {len(difference.changed_loops)} changed, "
+        f"{len(difference.removed_loops)} removed.",
+        flush=True,
+    )
+
+
+def _print_update(update: dict[str, Any]) -> None:
+    note = " It takes effect once the affected leases have closed." if update["is_pending"] else ""
+    print(f"Saved fleet version {update['version']}.{note}")
+
+
+async def show_fleet(session: Session) -> None:
+    """Print the fleet in force as JSON, which `vantra fleet apply` accepts."""
+    print_json(await session.client.get("/v1/fleet"))
+
+
+async def list_loops(
+    session: Session,
+    offline: Annotated[bool, typer.Option("--offline", help="Only loops without a connected agent.")] = False,
+) -> None:
+    """List the loops and whether their agents are connected."""
+    page = await session.fetch_pages("/v1/loops", 0)
+    offline_ids = set(await session.client.get("/v1/loops/offline"))
+    loops = [loop | {"online": loop["id"] not in offline_ids} for loop in page["items"]]
+    session.print_result([loop for loop in loops if not (offline and loop["online"])], _print_items)
+
+
+async def list_resources(session: Session) -> None:
+    """List the resources."""
+    session.print_result((await session.fetch_pages("/v1/resources", 0))["items"], _print_items)
+
+
+def _print_items(items: list[dict[str, Any]]) -> None:
+    print_table(list(items[0]) if items else (), (list(item.values()) for item in items), "None.")
+
+
+def register_commands(app: typer.Typer) -> None:
+    fleet = typer.Typer(no_args_is_help=True, help="Apply and inspect the fleet configuration.")
+    fleet.command("apply")(connect_command(apply_fleet))
+    fleet.command("show")(connect_command(show_fleet))
+    fleet.command("loops")(connect_command(list_loops))
+    fleet.command("resources")(connect_command(list_resources))
+    app.add_typer(fleet, name="fleet", rich_help_panel="Running sweeps")

@@ -1,0 +1,138 @@
+"""Commands that read the map."""
+
+from enum import StrEnum
+from typing import Annotated
+
+import typer
+
+from vantra.cli import map_output
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.errors import CommandError
+from vantra.cli.map_output import print_couplings
+from vantra.protocol.views import PairStatus
+
+SweepOption = Annotated[
+    int | None, typer.Option(min=1, help="Read this finished sweep's map instead of the live map.")
+]
+LimitOption = Annotated[int, typer.Option(min=0, help="Most rows; 0 for all.")]
+
+
+class ChangeKind(StrEnum):
+    NEW = "new"
+    RESOLVED = "resolved"
+    CHANGED = "changed"
+
+
+async def list_couplings(
+    session: Session,
+    harmful: Annotated[
+        bool, typer.Option("--harmful", help="Omit couplings that help the channel's goal.")
+    ] = False,
+    loop: Annotated[str | None, typer.Option(help="Only couplings from or to this loop.")] = None,
+    sender: Annotated[str | None, typer.Option(help="Only couplings from this loop.")] = None,
+    receiver: Annotated[str | None, typer.Option(help="Only couplings to this loop.")] = None,
+    resource: Annotated[str | None, typer.Option(help="Only couplings through this resource.")] = None,
+    owner: Annotated[str | None, typer.Option(help="Only couplings from or to this owner's loops.")] = None,
+    sweep: SweepOption = None,
+    limit: Annotated[
+        int | None, typer.Option(min=0, help="Most rows; 0 for all. Default: 50, or all with --json.")
+    ] = None,
+) -> None:
+    """List couplings, the most harmful first."""
+    page = await session.fetch_pages(
+        "/v1/couplings",
+        (0 if session.is_json else 50) if limit is None else limit,
+        harmful=harmful or None,
+        loop=loop,
+        sender=sender,
+        receiver=receiver,
+        resource=resource,
+        owner=owner,
+        sweep=sweep,
+    )
+    session.print_result(page, print_couplings)
+
+
+async def show_pair(session: Session, sender: str, receiver: str, sweep: SweepOption = None) -> None:
+    """Show a pair's verdict and evidence, or why it has none."""
+    pair = await session.client.get("/v1/pair", sender=sender, receiver=receiver, sweep=sweep)
+    status = await session.client.get("/v1/status")
+    session.print_result(pair, lambda _: map_output.print_pair(pair, status["time"]))
+
+
+async def list_pairs(
+    session: Session,
+    status: Annotated[PairStatus | None, typer.Option(help="Only pairs with this status.")] = None,
+    sweep: SweepOption = None,
+    limit: LimitOption = 100,
+) -> None:
+    """List each candidate pair's status."""
+    page = await session.fetch_pages("/v1/pairs", limit, status=status, sweep=sweep)
+    session.print_result(page, map_output.print_pair_page)
+
+
+async def show_loop(session: Session, loop: str, sweep: SweepOption = None) -> None:
+    """Show a loop, its couplings in both directions and its pairs without a verdict."""
+    result = await session.client.get("/v1/loop", id=loop, sweep=sweep)
+    result["couplings"] = await session.client.get("/v1/loop/couplings", id=loop, sweep=sweep)
+    session.print_result(result, map_output.print_loop)
+
+
+async def show_resource(session: Session, resource: str, sweep: SweepOption = None) -> None:
+    """Show the matrix of all pairs on a resource."""
+    matrix = await session.client.get("/v1/resource", id=resource, sweep=sweep)
+    session.print_result(matrix, map_output.print_matrix)
+
+
+async def search_fleet(
+    session: Session,
+    query: str,
+    limit: Annotated[int, typer.Option(min=1, max=1000, help="Most loops, and most resources.")] = 20,
+) -> None:
+    """Find loops and resources by a substring."""
+    results = await session.client.get("/v1/search", query=query, limit=limit)
+    session.print_result(results, map_output.print_search_results)
+
+
+async def list_changes(
+    session: Session,
+    since: Annotated[
+        int | None, typer.Option(min=1, help="The earlier sweep. Default: the previous complete sweep.")
+    ] = None,
+    kind: Annotated[ChangeKind | None, typer.Option(help="Only changes of this kind.")] = None,
+    sweep: SweepOption = None,
+    limit: LimitOption = 0,
+) -> None:
+    """List the couplings that are new, resolved or changed since an earlier sweep."""
+    since = since or await _find_previous_sweep(session, sweep)
+    page = await session.fetch_pages("/v1/changes", limit, since=since, kind=kind, sweep=sweep)
+    session.print_result(page | {"since": since}, map_output.print_changes)
+
+
+async def _find_previous_sweep(session: Session, sweep_id: int | None) -> int:
+    sweeps = [sweep for sweep in await session.client.get("/v1/sweeps") if sweep["kind"] == "full"]
+    sweep_id = sweep_id or max((sweep["id"] for sweep in sweeps), default=0)
+    earlier_ids: list[int] = [s["id"] for s in sweeps if s["state"] == "completed" and s["id"] < sweep_id]
+    if not earlier_ids:
+        raise CommandError(
+            "there is no earlier completed sweep; pass an id from `vantra sweep list` as --since"
+        )
+    return max(earlier_ids)
+
+
+async def show_history(session: Session, sender: str, receiver: str) -> None:
+    """Show a pair's status in each retained map."""
+    entries = await session.client.get("/v1/history", sender=sender, receiver=receiver)
+    session.print_result(entries, map_output.print_history)
+
+
+def register_commands(app: typer.Typer) -> None:
+    panel = "Reading the map"
+    app.command("map", rich_help_panel=panel)(connect_command(list_couplings))
+    app.command("pair", rich_help_panel=panel)(connect_command(show_pair))
+    app.command("pairs", rich_help_panel=panel)(connect_command(list_pairs))
+    app.command("loop", rich_help_panel=panel)(connect_command(show_loop))
+    app.command("resource", rich_help_panel=panel)(connect_command(show_resource))
+    app.command("search", rich_help_panel=panel)(connect_command(search_fleet))
+    app.command("changes", rich_help_panel=panel)(connect_command(list_changes))
+    app.command("history", rich_help_panel=panel)(connect_command(show_history))

@@ -1,0 +1,193 @@
+"""`vantra stop`, `vantra stops`, `vantra quarantine` and `vantra audit`."""
+
+import secrets
+import time
+from contextlib import suppress
+from typing import Annotated, Any
+
+import typer
+
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.errors import CommandError
+from vantra.cli.output import (
+    format_duration,
+    format_sample,
+    format_setpoints,
+    format_time,
+    print_table,
+)
+
+PARTIAL_EXIT_CODE = 3
+UNCONFIRMED_EXIT_CODE = 4
+_POLL_SECONDS = 0.3
+
+
+async def create_stop(
+    session: Session,
+    resources: Annotated[
+        list[str] | None,
+        typer.Option("--resource", help="Stop only the loops on this resource. Repeatable."),
+    ] = None,
+    reason: Annotated[str, typer.Option(help="Text for the audit log.")] = "",
+    wait_seconds: Annotated[
+        float, typer.Option("--wait", min=0, help="Seconds to wait for the loops' confirmations.")
+    ] = 10,
+) -> None:
+    """Emergency stop: end all pushes and holds until `vantra stops release`.
+
+    Exits with 3 if no quorum saved the stop, and with 4 if a loop has not confirmed.
+    """
+    import asyncio
+
+    from vantra.api.errors import ApiError
+
+    stop_id = secrets.token_hex(6)
+    status = await _send_to_all_nodes(session, {"id": stop_id, "resources": resources, "reason": reason})
+    if not session.is_json:
+        print(f"Emergency stop {stop_id} is in force for {_format_scope(status)}.", flush=True)
+    deadline = time.monotonic() + wait_seconds
+    while status["unconfirmed_loops"] and not status["is_partial"] and time.monotonic() < deadline:
+        await asyncio.sleep(_POLL_SECONDS)
+        with suppress(ApiError):
+            for other in await session.client.get("/v1/stops"):
+                if other["stop"]["id"] == stop_id:
+                    status["unconfirmed_loops"] = other["unconfirmed_loops"]
+    session.print_result(status, _print_stop_result)
+    if status["is_partial"] or status["unconfirmed_loops"]:
+        raise typer.Exit(PARTIAL_EXIT_CODE if status["is_partial"] else UNCONFIRMED_EXIT_CODE)
+
+
+async def _send_to_all_nodes(session: Session, body: dict[str, Any]) -> dict[str, Any]:
+    """Return the first result that a quorum saved, or else the combination of the partial results."""
+    import asyncio
+
+    from vantra.api.errors import ApiError
+
+    async def send_stop(endpoint: str) -> Any:
+        try:
+            return await session.client.send_request("POST", "/v1/stops", body=body, endpoint=endpoint)
+        except ApiError as error:
+            return error
+
+    tasks = [asyncio.create_task(send_stop(endpoint)) for endpoint in session.client.endpoints]
+    errors: dict[str, None] = {}
+    combined: dict[str, Any] = {}
+    for task in asyncio.as_completed(tasks):
+        result = await task
+        if isinstance(result, ApiError):
+            errors[str(result)] = None
+        elif not result["is_partial"]:
+            # A node that is cut off from its peers learns of the stop only from this client.
+            await asyncio.wait(tasks, timeout=1.0)
+            for other_task in tasks:
+                other_task.cancel()
+            return dict(result)
+        else:
+            combined = combined or result
+            for field in ("unconfirmed_loops", "unreached_nodes"):
+                combined[field] = sorted({*combined[field]} & {*result[field]})
+    if not combined:
+        raise CommandError("no node acknowledged the emergency stop:\n" + "\n".join(errors))
+    return combined
+
+
+def _print_stop_result(status: dict[str, Any]) -> None:
+    if status["is_partial"]:
+        print("PARTIAL: no quorum has saved it. The nodes that have it enforce it and keep forwarding it.")
+        if status["unreached_nodes"]:
+            print(f"Nodes not reached: {', '.join(status['unreached_nodes'])}")
+    if loops := status["unconfirmed_loops"]:
+        print(f"Loops that have not confirmed ({len(loops)}): {format_sample(loops)}")
+    elif not status["is_partial"]:
+        print("Every affected loop has confirmed.")
+    print(f"To end it: vantra stops release {status['stop']['id']}")
+
+
+def _format_scope(status: dict[str, Any]) -> str:
+    return format_sample(status["stop"]["resources"]) or "the whole fleet"
+
+
+async def list_stops(session: Session) -> None:
+    """List the emergency stops in force and the loops that have not confirmed."""
+    session.print_result(await session.client.get("/v1/stops"), _print_stops)
+
+
+def _print_stops(statuses: list[dict[str, Any]]) -> None:
+    rows = (
+        (
+            status["stop"]["id"],
+            _format_scope(status),
+            format_time(status["stop"]["created_at"]),
+            status["stop"]["actor"],
+            status["stop"]["reason"],
+            status["is_partial"],
+            format_sample(status["unconfirmed_loops"]),
+        )
+        for status in statuses
+    )
+    headers = ("id", "scope", "since", "actor", "reason", "partial", "unconfirmed loops")
+    print_table(headers, rows, "No emergency stop is in force.")
+
+
+async def release_stop(session: Session, stop_id: Annotated[str, typer.Argument(metavar="ID")]) -> None:
+    """End an emergency stop."""
+    result = await session.client.post("/v1/stops/release", {"id": stop_id})
+    session.print_result(result, lambda _: print(f"Released emergency stop {stop_id}."))
+
+
+async def list_quarantines(session: Session) -> None:
+    """List the loops whose push may still be in force."""
+    session.print_result(await session.client.get("/v1/quarantines"), _print_quarantines)
+
+
+def _print_quarantines(quarantines: list[dict[str, Any]]) -> None:
+    rows = (
+        (
+            quarantine["loop"],
+            quarantine["resources"],
+            " or ".join(map(format_setpoints, quarantine["values"])),
+            format_duration(quarantine["age_seconds"]),
+            quarantine["token"],
+            quarantine["reason"],
+        )
+        for quarantine in quarantines
+    )
+    headers = ("loop", "resources", "possible values", "age", "token", "reason")
+    print_table(headers, rows, "No loop is quarantined.")
+
+
+async def release_quarantine(
+    session: Session,
+    loop: str,
+    reason: Annotated[str, typer.Option(help="How you verified that the loop is at neutral.")],
+) -> None:
+    """Free a loop's resources. You assert that it is at neutral and that its process is dead."""
+    result = await session.client.post("/v1/quarantines/release", {"loop": loop, "reason": reason})
+    session.print_result(result, lambda _: print(f"Released the quarantine of {loop}."))
+
+
+async def list_audit_records(
+    session: Session, limit: Annotated[int, typer.Option(min=0, help="Most records; 0 for all.")] = 50
+) -> None:
+    """List operators' actions, newest first."""
+    session.print_result(await session.fetch_pages("/v1/audit", limit), _print_audit_records)
+
+
+def _print_audit_records(page: dict[str, Any]) -> None:
+    names = ("actor", "action", "target", "detail")
+    rows = ((format_time(record["time"]), *(record[name] for name in names)) for record in page["items"])
+    print_table(("time", *names), rows, "The audit log is empty.")
+
+
+def register_commands(app: typer.Typer) -> None:
+    panel = "Plant safety"
+    stops = typer.Typer(no_args_is_help=True, help="List and release emergency stops.")
+    stops.command("list")(connect_command(list_stops))
+    stops.command("release")(connect_command(release_stop))
+    quarantine = typer.Typer(no_args_is_help=True, help="List and release quarantines.")
+    quarantine.command("list")(connect_command(list_quarantines))
+    quarantine.command("release")(connect_command(release_quarantine))
+    app.command("stop", rich_help_panel=panel)(connect_command(create_stop))
+    app.command("audit", rich_help_panel=panel)(connect_command(list_audit_records))
+    app.add_typer(stops, name="stops", rich_help_panel=panel)
+    app.add_typer(quarantine, name="quarantine", rich_help_panel=panel)

@@ -1,0 +1,127 @@
+"""`vantra schedule`: the weekly sweep, blackout windows, excluded loops and hold budgets."""
+
+import math
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.errors import CommandError
+from vantra.cli.output import print_fields
+
+_PATH = "/v1/schedule"
+
+
+async def show_schedule(session: Session) -> None:
+    """Show the schedule. With --json, print what `vantra schedule apply` accepts."""
+    session.print_result(await session.client.get(_PATH), _print_policy)
+
+
+async def set_schedule(
+    session: Session,
+    weekday: Annotated[str | None, typer.Option(help="Day of the weekly sweep, such as saturday.")] = None,
+    time: Annotated[str | None, typer.Option(metavar="HH:MM", help="Start of the weekly sweep.")] = None,
+    timezone: Annotated[str | None, typer.Option(help="An IANA name, such as Europe/Berlin.")] = None,
+    blackouts: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--blackout",
+            metavar="START/END[/DAYS]",
+            help="Add a blackout window, such as 08:00/18:00/monday,friday. Repeatable.",
+        ),
+    ] = None,
+    clear_blackouts: Annotated[
+        bool, typer.Option("--clear-blackouts", help="Remove the existing blackout windows.")
+    ] = False,
+    exclude: Annotated[list[str] | None, typer.Option(help="Never hold this loop. Repeatable.")] = None,
+    include: Annotated[list[str] | None, typer.Option(help="Undo --exclude. Repeatable.")] = None,
+    hold_budget_hours: Annotated[
+        float | None, typer.Option(help="Limit on each loop's hold time in any 7 days; inf for none.")
+    ] = None,
+) -> None:
+    """Change the given settings and keep the others."""
+    policy = await session.client.get(_PATH)
+    if weekday is not None:
+        policy["schedule"] = (policy["schedule"] or {}) | {"weekday": weekday.lower()}
+    if time is not None:
+        if not policy["schedule"]:
+            raise CommandError(f"--time {time} needs --weekday, because no weekly sweep is scheduled", 2)
+        policy["schedule"]["time"] = time
+    if timezone is not None:
+        policy["timezone"] = timezone
+    if hold_budget_hours is not None:
+        if not hold_budget_hours >= 0:
+            raise CommandError(f"--hold-budget-hours must be at least 0, got {hold_budget_hours}", 2)
+        policy["weekly_hold_budget_seconds"] = (
+            None if hold_budget_hours == math.inf else hold_budget_hours * 3600
+        )
+    kept_blackouts = [] if clear_blackouts else policy["blackouts"]
+    new_blackouts = [x for x in map(_parse_blackout, blackouts or ()) if x not in kept_blackouts]
+    policy["blackouts"] = kept_blackouts + new_blackouts
+    if not_excluded := set(include or ()) - set(policy["excluded_loops"]):
+        raise CommandError(f"--include names loops that are not excluded: {sorted(not_excluded)}", 2)
+    policy["excluded_loops"] = sorted(set(policy["excluded_loops"]) - set(include or ()) | set(exclude or ()))
+    session.print_result(await session.client.put(_PATH, policy), _print_policy)
+
+
+def _parse_blackout(text: str) -> dict[str, object]:
+    match text.split("/"):
+        case [start, end]:
+            return {"start": start, "end": end, "weekdays": []}
+        case [start, end, weekdays]:
+            return {"start": start, "end": end, "weekdays": weekdays.lower().split(",")}
+    raise CommandError(f"--blackout must have the form START/END or START/END/DAYS, got {text!r}", 2)
+
+
+async def apply_schedule(
+    session: Session, path: Annotated[Path, typer.Argument(metavar="FILE", help="A YAML or JSON file.")]
+) -> None:
+    """Replace all settings with those in a file."""
+    import msgspec
+
+    from vantra.fleet.yaml_document import parse_yaml
+    from vantra.protocol.sweeps import SweepPolicy
+
+    try:
+        policy = msgspec.convert(parse_yaml(path.read_text(encoding="utf-8")), SweepPolicy)
+    except (ValueError, msgspec.ValidationError) as error:
+        raise CommandError(f"{path}: {error}") from None
+    budget = policy.weekly_hold_budget_seconds
+    if budget is not None and not math.isfinite(
+        budget
+    ):  # JSON would turn it into null, which means no limit.
+        raise CommandError(f"{path}: weekly_hold_budget_seconds must be finite, got {budget}")
+    session.print_result(await session.client.put(_PATH, policy), _print_policy)
+
+
+async def disable_schedule(session: Session) -> None:
+    """Start no more weekly sweeps. Blackouts, exclusions and budgets stay in force."""
+    policy = await session.client.get(_PATH) | {"schedule": None}
+    session.print_result(await session.client.put(_PATH, policy), _print_policy)
+
+
+def _print_policy(policy: dict[str, Any]) -> None:
+    schedule, budget = policy["schedule"], policy["weekly_hold_budget_seconds"]
+    blackouts = (f"{x['start']} to {x['end']} {','.join(x['weekdays'])}".strip() for x in policy["blackouts"])
+    print_fields(
+        {
+            "weekly sweep": "{weekday} {time}".format(**schedule) if schedule else "not scheduled",
+            "timezone": policy["timezone"],
+            "blackouts": "; ".join(blackouts),
+            "excluded loops": policy["excluded_loops"],
+            "weekly hold budget": "unlimited" if budget is None else f"{budget / 3600:g} h per loop",
+            "budgets by loop": {k: f"{v / 3600:g} h" for k, v in policy["loop_hold_budget_seconds"].items()},
+        }
+    )
+
+
+def register_commands(app: typer.Typer) -> None:
+    schedule = typer.Typer(
+        no_args_is_help=True, help="Weekly sweeps, blackouts, exclusions and hold budgets."
+    )
+    schedule.command("show")(connect_command(show_schedule))
+    schedule.command("set")(connect_command(set_schedule))
+    schedule.command("apply")(connect_command(apply_schedule))
+    schedule.command("disable")(connect_command(disable_schedule))
+    app.add_typer(schedule, name="schedule", rich_help_panel="Running sweeps")

@@ -1,0 +1,193 @@
+"""`vantra status`, `vantra holds` and `vantra sweep`."""
+
+import sys
+from pathlib import Path
+from typing import Annotated, Any
+
+import typer
+
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.errors import CommandError
+from vantra.cli.output import format_duration, format_time, print_fields, print_table
+
+_POLL_SECONDS = 1.0
+
+WaitOption = Annotated[bool, typer.Option("--wait", help="Wait for the end; fail if it is cancelled.")]
+
+
+async def show_status(session: Session) -> None:
+    """Show the sweep's progress and cost, connected loops, quarantines and stops."""
+    session.print_result(await session.client.get("/v1/status"), _print_status)
+
+
+def _print_status(status: dict[str, Any]) -> None:
+    sweep = status["sweep"]
+    print_fields(
+        {
+            "time": format_time(status["time"]),
+            "loops": "{loop_count} ({online_loop_count} online, {held_loop_count} held)".format(**status),
+            "emergency stops": status["stop_count"],
+            "quarantines": status["quarantine_count"],
+            "blackout until": format_time(status["blackout_until"]),
+            "next sweep": format_time(status["next_scheduled_at"]) or "not scheduled",
+            **(_describe_sweep(sweep) if sweep else {"sweep": "none; `vantra sweep start` starts one"}),
+        }
+    )
+
+
+def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
+    progress, finished_at = sweep["progress"], sweep["finished_at"]
+    return {
+        "sweep": "{id} ({kind}), {state}".format(**sweep),
+        "started": format_time(sweep["started_at"]),
+        "started by": sweep["started_by"],
+        "duration": finished_at and format_duration(finished_at - sweep["started_at"]),
+        "pairs": _format_pair_counts(progress),
+        "held loop-hours": f"{progress['held_loop_hours']:.1f}",
+        "experiments": "{experiment_count} in {round_count} rounds".format(**progress),
+        "voided experiments": progress["voids"] or 0,
+        "voids at receivers": progress["receiver_voids"] or 0,
+    }
+
+
+def _format_pair_counts(progress: dict[str, Any]) -> str:
+    return ", ".join(f"{progress[f'{x}_count']} {x}" for x in ("coupled", "uncoupled", "undecided", "open"))
+
+
+def _print_state(sweep: dict[str, Any]) -> None:
+    print("Sweep {id} is {state}.".format(**sweep))
+
+
+async def list_holds(
+    session: Session, limit: Annotated[int, typer.Option(min=0, help="Most rows; 0 for all.")] = 0
+) -> None:
+    """List the loops that are held now."""
+    page = await session.fetch_pages("/v1/holds", limit)
+    rows = ((x["loop"], x["round_id"], format_time(x["start"]), format_time(x["end"])) for x in page["items"])
+    session.print_result(
+        page, lambda _: print_table(("loop", "round", "start", "end"), rows, "No loop is held.")
+    )
+
+
+async def start_sweep(
+    session: Session,
+    plan_path: Annotated[
+        Path | None, typer.Option("--plan", help="Stay within this output of `vantra plan --output`.")
+    ] = None,
+    wait: WaitOption = False,
+) -> None:
+    """Start a sweep of the whole fleet. It moves setpoints."""
+    import msgspec
+
+    from vantra.protocol.sweeps import SweepPlan
+
+    try:
+        plan = msgspec.json.decode(plan_path.read_bytes(), type=SweepPlan) if plan_path else None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise CommandError(f"--plan {plan_path} is not an output of `vantra plan`: {error}") from None
+    await _report_start(session, await session.client.post("/v1/sweeps", {"plan": plan}), wait)
+
+
+async def retest_pairs(
+    session: Session,
+    loops: Annotated[
+        list[str] | None, typer.Option("--loop", help="All pairs from and to this loop. Repeatable.")
+    ] = None,
+    resources: Annotated[
+        list[str] | None, typer.Option("--resource", help="All pairs on this resource. Repeatable.")
+    ] = None,
+    pairs: Annotated[
+        list[str] | None, typer.Option("--pair", metavar="SENDER:RECEIVER", help="One pair. Repeatable.")
+    ] = None,
+    wait: WaitOption = False,
+) -> None:
+    """Measure some pairs again. It moves setpoints."""
+    if not (loops or resources or pairs):
+        raise CommandError("pass at least one of --loop, --resource and --pair", 2)
+    for pair in pairs or ():
+        if pair.count(":") != 1:
+            raise CommandError(f"--pair must have the form SENDER:RECEIVER, got {pair!r}", 2)
+    scope = {"loops": loops or [], "resources": resources or [], "pairs": [x.split(":") for x in pairs or ()]}
+    await _report_start(session, await session.client.post("/v1/sweeps/retest", scope), wait)
+
+
+async def _report_start(session: Session, sweep: dict[str, Any], wait: bool) -> None:
+    if wait:
+        await show_sweep(session, sweep["id"], wait=True)
+    else:
+        session.print_result(sweep, _print_state)
+
+
+async def show_sweep(
+    session: Session, sweep_id: Annotated[int, typer.Argument(metavar="ID", min=1)], wait: WaitOption = False
+) -> None:
+    """Show one sweep's progress and cost."""
+    sweep = await session.client.get("/v1/sweep", id=sweep_id)
+    if wait:
+        sweep = await _wait_until_finished(session, sweep)
+    session.print_result(sweep, lambda _: print_fields(_describe_sweep(sweep)))
+    if wait and sweep["state"] != "completed":
+        raise CommandError(f"sweep {sweep_id} was {sweep['state']}")
+
+
+async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[str, Any]:
+    import asyncio
+
+    from vantra.api.errors import ApiError
+
+    previous_line = ""
+    while sweep["state"] not in ("completed", "cancelled"):
+        await asyncio.sleep(_POLL_SECONDS)
+        try:
+            sweep = await session.client.get("/v1/sweep", id=sweep["id"])
+            line = f"Sweep {sweep['id']} is {sweep['state']}: {_format_pair_counts(sweep['progress'])}"
+        except ApiError as error:
+            if error.code != "unavailable":
+                raise
+            line = "No node is available; still waiting."
+        if line != previous_line:
+            print(previous_line := line, file=sys.stderr)
+    return sweep
+
+
+async def pause_sweep(session: Session) -> None:
+    """Pause the active sweep."""
+    session.print_result(await session.client.post("/v1/sweeps/pause"), _print_state)
+
+
+async def resume_sweep(session: Session) -> None:
+    """Resume the paused sweep."""
+    session.print_result(await session.client.post("/v1/sweeps/resume"), _print_state)
+
+
+async def cancel_sweep(session: Session) -> None:
+    """Cancel the active sweep. Its saved verdicts stay in the map."""
+    session.print_result(await session.client.post("/v1/sweeps/cancel"), _print_state)
+
+
+async def list_sweeps(session: Session) -> None:
+    """List the retained sweeps."""
+    session.print_result(await session.client.get("/v1/sweeps"), _print_sweeps)
+
+
+def _print_sweeps(sweeps: list[dict[str, Any]]) -> None:
+    columns = ("started", "duration", "held loop-hours", "pairs")
+    rows = ([x["id"], x["kind"], x["state"], *map(_describe_sweep(x).get, columns)] for x in sweeps)
+    print_table(("id", "kind", "state", *columns), rows, "No sweep has been started.")
+
+
+def register_commands(app: typer.Typer) -> None:
+    panel = "Running sweeps"
+    sweep = typer.Typer(
+        no_args_is_help=True, help="Start, pause, resume, cancel and list sweeps and retests."
+    )
+    sweep.command("start")(connect_command(start_sweep))
+    sweep.command("pause")(connect_command(pause_sweep))
+    sweep.command("resume")(connect_command(resume_sweep))
+    sweep.command("cancel")(connect_command(cancel_sweep))
+    sweep.command("retest")(connect_command(retest_pairs))
+    sweep.command("list")(connect_command(list_sweeps))
+    sweep.command("show")(connect_command(show_sweep))
+    app.add_typer(sweep, name="sweep", rich_help_panel=panel)
+    app.command("status", rich_help_panel=panel)(connect_command(show_status))
+    app.command("holds", rich_help_panel=panel)(connect_command(list_holds))
