@@ -1,0 +1,1 @@
+"""Simulated plants and tuners as real processes, for `vantra demo` and `vantra load`."""

@@ -1,0 +1,59 @@
+"""Records what each agent sends and receives, for history checks and latency measurements."""
+
+from typing import BinaryIO, Literal
+
+import msgspec
+
+from vantra.agent.transport import Connection, Connector
+from vantra.clock import Clock
+from vantra.protocol.messages import AgentMessage, CoordinatorMessage
+
+Event = Literal["connected", "sent", "received", "closed"]
+
+
+class MessageRow(msgspec.Struct, frozen=True, omit_defaults=True):
+    time: float  # On the plant timeline.
+    loop: str
+    event: Event
+    message: AgentMessage | CoordinatorMessage | None = None
+
+
+class RecordingConnector:
+    """A `Connector` that appends one JSON line to `file` per event of its connections."""
+
+    def __init__(self, connector: Connector, loop_id: str, clock: Clock, file: BinaryIO) -> None:
+        self._connector = connector
+        self._loop_id = loop_id
+        self._clock = clock
+        self._file = file
+
+    async def connect(self) -> Connection:
+        connection = await self._connector.connect()
+        self.record_event("connected")
+        return _RecordingConnection(connection, self)
+
+    async def close(self) -> None:
+        await self._connector.close()
+
+    def record_event(self, event: Event, message: AgentMessage | CoordinatorMessage | None = None) -> None:
+        row = MessageRow(self._clock.get_time(), self._loop_id, event, message)
+        self._file.write(msgspec.json.encode(row) + b"\n")
+
+
+class _RecordingConnection:
+    def __init__(self, connection: Connection, recorder: RecordingConnector) -> None:
+        self._connection = connection
+        self._recorder = recorder
+
+    def send(self, message: AgentMessage) -> None:
+        self._recorder.record_event("sent", message)
+        self._connection.send(message)
+
+    async def receive(self) -> CoordinatorMessage:
+        message = await self._connection.receive()
+        self._recorder.record_event("received", message)
+        return message
+
+    def close(self) -> None:
+        self._recorder.record_event("closed")
+        self._connection.close()

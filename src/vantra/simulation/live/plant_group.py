@@ -1,0 +1,58 @@
+"""An observer's connections to all plant processes of a run."""
+
+import asyncio
+from pathlib import Path
+from typing import Self
+
+from vantra.simulation.live import messages
+from vantra.simulation.live.child import PEER_START_TIMEOUT_SECONDS
+from vantra.simulation.live.messages import Address, PlantStatus, Request
+from vantra.simulation.live.rpc import ClientConnection, ReplyT
+from vantra.simulation.run_record import Mode
+
+
+class PlantGroup:
+    def __init__(self, connections: list[ClientConnection], speed: float) -> None:
+        self.speed = speed
+        self._connections = connections
+
+    @classmethod
+    async def connect(cls, address: Address, timeout_seconds: float = PEER_START_TIMEOUT_SECONDS) -> Self:
+        """Connect to the plant process at `address` and to all its peers."""
+        connection = await ClientConnection.connect(address, timeout_seconds)
+        try:
+            status = await connection.send_request(messages.GetStatus(), PlantStatus)
+        finally:
+            connection.close()
+        connections = [await ClientConnection.connect(peer, timeout_seconds) for peer in status.addresses]
+        return cls(connections, status.speed)
+
+    def close(self) -> None:
+        for connection in self._connections:
+            connection.close()
+
+    async def fetch_statuses(self) -> list[PlantStatus]:
+        return await self._broadcast_request(messages.GetStatus(), PlantStatus)
+
+    async def fetch_host_reports(self) -> list[messages.HostReport]:
+        return [report for status in await self.fetch_statuses() for report in status.hosts]
+
+    async def list_loops(self, mode: Mode) -> list[str]:
+        replies = await self._broadcast_request(messages.ListLoops(mode), messages.LoopIds)
+        return [loop_id for reply in replies for loop_id in reply.loops]
+
+    async def save_actuations(self, path: Path) -> None:
+        """Concatenate the shards' actuation logs. Each loop's rows are in time order."""
+        with path.open("wb") as file:
+            for connection in self._connections:
+                offset = 0
+                while True:
+                    chunk = await connection.send_request(
+                        messages.ReadActuationLog(offset), messages.LogChunk
+                    )
+                    if not chunk.data:
+                        break
+                    offset += file.write(chunk.data)
+
+    async def _broadcast_request(self, request: Request, reply_type: type[ReplyT]) -> list[ReplyT]:
+        return await asyncio.gather(*(c.send_request(request, reply_type) for c in self._connections))

@@ -1,0 +1,157 @@
+"""A process that runs many simulated tuners, each with its own agent and connection."""
+
+import asyncio
+import gc
+import os
+import random
+from contextlib import nullcontext
+from functools import partial
+from pathlib import Path
+from typing import BinaryIO
+
+import aiohttp
+import msgspec
+
+from vantra import AsyncAgent
+from vantra.agent.endpoints import create_ssl_context
+from vantra.agent.marker import MemoryMarkerStorage
+from vantra.agent.transport import Connector
+from vantra.agent.websocket import WebSocketConnector
+from vantra.clock import MonotonicClock, sleep_for
+from vantra.fleet.model import Loop, Settings
+from vantra.simulation.live.child import (
+    INITIAL_MEASUREMENT_COUNT,
+    PEER_START_TIMEOUT_SECONDS,
+    LagMonitor,
+    run_child,
+    synchronize_clock,
+)
+from vantra.simulation.live.message_log import RecordingConnector
+from vantra.simulation.live.messages import Address, HostReport, Results
+from vantra.simulation.live.plant_client import PlantClient
+from vantra.simulation.live.plant_clock import PlantClock
+from vantra.simulation.live.rpc import ClientConnection
+from vantra.simulation.scenario import ReactiveTuner
+from vantra.simulation.tuner import TunerPolicy
+
+# Real seconds.
+REPORT_SECONDS = 0.5
+AGENT_START_INTERVAL_SECONDS = 0.01
+
+DEFAULT_MAX_APPLY_SECONDS = 60.0
+
+
+class TunerSettings(msgspec.Struct, frozen=True):
+    loop: Loop
+    credential: str
+    reactive: ReactiveTuner | None
+
+
+class HostSettings(msgspec.Struct, frozen=True, kw_only=True):
+    name: str
+    tuners: list[TunerSettings]
+    fleet_settings: Settings
+    plant_address: Address
+    endpoints: list[str]
+    ca_file: str | None
+    seed: int
+    speed: float
+    clock_offset: float
+    state_directory: str | None  # None keeps the agents' markers in memory.
+    message_log: str | None
+
+
+class TunerHost:
+    def __init__(
+        self,
+        settings: HostSettings,
+        connection: ClientConnection,
+        session: aiohttp.ClientSession,
+        message_log: BinaryIO | None,
+    ) -> None:
+        self._settings = settings
+        self._connection = connection
+        self._session = session
+        self._message_log = message_log
+        self._ssl_context = create_ssl_context(settings.ca_file) if settings.ca_file else None
+        self._clock = MonotonicClock(settings.speed)
+        self._plant_clock = PlantClock(self._clock, settings.clock_offset)
+        self._plant = PlantClient(connection, self._clock)
+        self._lag_monitor = LagMonitor()
+        self._agents = [self._create_agent(tuner) for tuner in settings.tuners]
+
+    async def run(self) -> None:
+        await synchronize_clock(self._plant_clock, self._connection, INITIAL_MEASUREMENT_COUNT)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._lag_monitor.run())
+            for agent, tuner in zip(self._agents, self._settings.tuners, strict=True):
+                group.create_task(self._run_tuner(agent, tuner))
+                await asyncio.sleep(AGENT_START_INTERVAL_SECONDS)
+            gc.freeze()
+            await self._report_status()
+
+    def _create_agent(self, tuner: TunerSettings) -> AsyncAgent:
+        settings, loop, plant = self._settings, tuner.loop, self._plant
+        connector: Connector = WebSocketConnector(
+            settings.endpoints, tuner.credential, self._ssl_context, session=self._session
+        )
+        if self._message_log:
+            connector = RecordingConnector(connector, loop.id, self._plant_clock, self._message_log)
+        max_apply_seconds = loop.max_apply_seconds or DEFAULT_MAX_APPLY_SECONDS
+        return AsyncAgent(
+            loop.id,
+            apply=partial(plant.write_actuation, loop.id, max_apply_seconds),
+            read=partial(plant.read_channels, loop.id),
+            read_parameters=partial(plant.read_parameters, loop.id) if loop.compute_ramp_seconds() else None,
+            max_apply_seconds=max_apply_seconds,
+            state_directory=settings.state_directory,
+            clock=self._clock,
+            connector=connector,
+            marker_storage=None if settings.state_directory else MemoryMarkerStorage(),
+        )
+
+    async def _run_tuner(self, agent: AsyncAgent, tuner: TunerSettings) -> None:
+        loop, clock, plant = tuner.loop, self._clock, self._plant
+        rng = random.Random(f"{self._settings.seed}/tuner/{loop.id}")
+        policy = TunerPolicy(loop, tuner.reactive, rng)
+        trial_seconds = loop.get_trial_seconds(self._settings.fleet_settings)
+        await agent.start()
+        # The first trial is shorter, which gives each loop its own offset.
+        duration = rng.uniform(0, trial_seconds)
+        reading = None
+        while loop.parameters:
+            async with agent.trial():
+                values = policy.choose_values(reading, clock.get_time())
+                write = plant.write_trial(loop.id, values)
+                agent.record_parameters(values)
+                await sleep_for(clock, duration)
+                await write
+                if tuner.reactive:
+                    reading = (await plant.read_channels(loop.id))[tuner.reactive.channel]
+            duration = trial_seconds
+
+    async def _report_status(self) -> None:
+        while True:
+            connected_count = sum(agent.is_connected for agent in self._agents)
+            report = HostReport(
+                self._settings.name, os.getpid(), connected_count, self._lag_monitor.lag_seconds
+            )
+            await self._connection.send_request(report, Results)
+            await synchronize_clock(self._plant_clock, self._connection, 1)
+            await asyncio.sleep(REPORT_SECONDS)
+
+
+async def run_host(settings: HostSettings) -> None:
+    connection = await ClientConnection.connect(settings.plant_address, PEER_START_TIMEOUT_SECONDS)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0)) as session:
+        # Unbuffered, so that a killed host loses no row.
+        with (
+            Path(settings.message_log).open("ab", buffering=0)
+            if settings.message_log
+            else nullcontext() as log
+        ):
+            await TunerHost(settings, connection, session, log).run()
+
+
+if __name__ == "__main__":
+    run_child(HostSettings, run_host)
