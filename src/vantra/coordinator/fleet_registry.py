@@ -1,0 +1,121 @@
+"""The fleet in force, as every node sees it, and requests to change it."""
+
+import asyncio
+from contextlib import aclosing, suppress
+from weakref import WeakValueDictionary
+
+from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
+from vantra.fleet.difference import compute_difference
+from vantra.fleet.model import Fleet
+from vantra.fleet.topology import Topology
+from vantra.fleet.validation import validate_fleet
+from vantra.protocol.sweeps import ConflictError
+from vantra.protocol.views import FleetUpdate
+from vantra.store.fleets import FLEET_HEAD_KEY, HEAD_CODEC, FleetHead, FleetRecord, FleetRepository
+from vantra.store.interface import Compare, Store, StoreError
+from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+
+ACTIVATION_TIMEOUT_SECONDS = 5.0
+
+
+class FleetVersion:
+    def __init__(self, version: int, record: FleetRecord) -> None:
+        self.version = version
+        self.record = record
+        self.topology = Topology(record.fleet)
+
+
+class FleetRegistry(Observable[[]]):
+    """Listeners are called when `topology` changes. Version 0 is the empty fleet of a new cluster."""
+
+    def __init__(self, store: Store, run_blocking: RunBlocking = run_inline) -> None:
+        super().__init__()
+        self.repository = FleetRepository(store)
+        self.current = self._empty = FleetVersion(0, FleetRecord(Fleet(resources=(), loops=())))
+        self.guard = Compare(FLEET_HEAD_KEY, 0)  # True until the fleet's head record changes.
+        self._store = store
+        self._run_blocking = run_blocking
+        self._versions = WeakValueDictionary({0: self._empty})
+        self._load_lock = asyncio.Lock()
+        self._is_loaded = asyncio.Event()
+
+    @property
+    def topology(self) -> Topology:
+        return self.current.topology
+
+    @property
+    def version(self) -> int:
+        return self.current.version
+
+    async def run(self) -> None:
+        while True:
+            try:
+                async with aclosing(follow_prefix(self._store, FLEET_HEAD_KEY)) as updates:
+                    async for _ in updates:
+                        await self.load_current()
+                        self._is_loaded.set()
+            except StoreError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def wait_until_loaded(self) -> None:
+        await self._is_loaded.wait()
+
+    async def load_current(self) -> FleetVersion:
+        """Return the version in force; unlike `current`, this is linearizable."""
+        return await self.resolve_head(*await self.repository.load_head())
+
+    async def resolve_head(self, head: FleetHead, guard: Compare) -> FleetVersion:
+        """Return the version that `head` names, and make it `current` unless that is newer."""
+        fleet = await self.load_version(head.version)
+        if guard.revision > self.guard.revision:
+            previous, self.current, self.guard = self.current, fleet, guard
+            if previous is not fleet:
+                self._notify_listeners()
+        return fleet
+
+    async def load_version(self, version: int) -> FleetVersion:
+        if (fleet := self._versions.get(version)) is None:
+            async with self._load_lock:
+                if (fleet := self._versions.get(version)) is None:
+                    record = await self.repository.load_version(version)
+                    fleet = self._versions[version] = await self._run_blocking(FleetVersion, version, record)
+        return fleet
+
+    async def apply_fleet(
+        self, fleet: Fleet, dry_run: bool = False, expected_version: int | None = None
+    ) -> FleetUpdate:
+        """Save `fleet` as the next version, which replaces any pending one. Raises `FleetError`.
+
+        The first version takes effect at once. The leader activates a later one when the affected leases
+        have closed; the result has `is_pending` if that takes more than `ACTIVATION_TIMEOUT_SECONDS`.
+        """
+        await self._run_blocking(validate_fleet, fleet)
+        while True:
+            head, guard = await self.repository.load_head()
+            current = await self.resolve_head(head, guard)
+            if expected_version not in (None, head.version):
+                raise ConflictError(
+                    f"expected_version is {expected_version}, but the fleet has changed to version {head.version}"
+                )
+            old_fleet = current.record.fleet if head.version else None
+            difference = await self._run_blocking(compute_difference, old_fleet, fleet)
+            if dry_run or (difference.is_empty and not head.pending_version):
+                return FleetUpdate(head.version, difference)
+            version = max(head.version, head.pending_version) + 1
+            if head.version:
+                revision = await self.repository.save_pending(head, version, fleet, guard)
+            else:
+                revision = await self.repository.activate_version(head, version, FleetRecord(fleet), [guard])
+            if revision is not None:
+                await self._wait_for_activation(version)
+                return FleetUpdate(version, difference, (await self.load_current()).version < version)
+
+    async def _wait_for_activation(self, version: int) -> None:
+        with suppress(TimeoutError):
+            async with (
+                asyncio.timeout(ACTIVATION_TIMEOUT_SECONDS),
+                aclosing(follow_prefix(self._store, FLEET_HEAD_KEY)) as updates,
+            ):
+                async for update in updates:
+                    if any(c.value and HEAD_CODEC.decode(c.value).version >= version for c in update.changes):
+                        return

@@ -1,0 +1,134 @@
+"""The leader's side of a round: saving it, waiting for its reports and entering it in the ledger."""
+
+import asyncio
+from collections import Counter
+
+from vantra.coordinator.outcomes import RoundOutcome
+from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.sweep_context import (
+    ClusterState,
+    SweepContext,
+    require_commit,
+    run_until_first_returns,
+)
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.planning.sweep_ledger import (
+    DAY_SECONDS,
+    WEEK_SECONDS,
+    RoundUsage,
+    SweepLedger,
+    summarize_loop_usage,
+)
+from vantra.protocol.rounds import RoundPlan
+from vantra.store.interface import Compare
+from vantra.store.rounds import ROUND_COUNTER_KEY
+
+# Missing reports are awaited for half of the rest, which costs no time, within these bounds.
+MIN_REPORT_TIMEOUT_TRIALS = 4
+MAX_REPORT_TIMEOUT_SECONDS = 600.0
+# Event-loop seconds. The wait is also extended by this much while many reports are still arriving.
+REPORT_GRACE_SECONDS = 5.0
+MAX_STRAGGLER_FRACTION = 0.005
+
+
+class SweepRounds:
+    def __init__(self, services: SweepServices, cluster: ClusterState, fence: Compare) -> None:
+        self.ledger = SweepLedger(0)
+        self._services = services
+        self._cluster = cluster
+        self._fence = fence
+        self._feed = services.rounds
+        self._repository = services.rounds.repository
+        self._counter_guard = Compare(ROUND_COUNTER_KEY, 0)
+        self._last_round_id = 0
+        self._save_lock = asyncio.Lock()
+        self._finishing_round_ids: set[int] = set()  # Each may be in the stored ledger but not in `ledger`.
+
+    async def claim_rounds(self) -> None:
+        """Make the feed complete: afterwards no earlier `save_round` can still commit."""
+        last_round_id, self._counter_guard = require_commit(await self._repository.claim_counter(self._fence))
+        self._last_round_id = max(self._last_round_id, last_round_id)
+        await self._feed.wait_for_revision(self._counter_guard.revision)
+
+    async def load_ledger(self, sweep_id: int) -> list[ActiveRound]:
+        """Bring `ledger` up to date, and return the rounds that it may lack."""
+        active_rounds = dict(self._feed.rounds)
+        if self.ledger.sweep_id != sweep_id:
+            ledger, horizon = (
+                SweepLedger(sweep_id),
+                self._services.clock.get_time() - WEEK_SECONDS - DAY_SECONDS,
+            )
+            async for usage in self._repository.iterate_usage():
+                if usage.sweep_id != sweep_id and usage.finished_at < horizon:
+                    await self._repository.delete_usage(usage.round_id, self._fence)
+                else:
+                    await self._services.run_blocking(ledger.add_round, usage)
+            self.ledger = ledger
+        for round_id in sorted(self._finishing_round_ids - active_rounds.keys()):
+            if finished_usage := await self._repository.load_usage(round_id):
+                self.ledger.add_round(finished_usage)
+        self._finishing_round_ids = set(active_rounds)
+        return list(active_rounds.values())
+
+    def allocate_round_id(self) -> int:
+        self._last_round_id += 1
+        return self._last_round_id
+
+    async def save_round(self, context: SweepContext, plan: RoundPlan) -> ActiveRound:
+        async with self._save_lock:
+            compares = [*context.compares, self._counter_guard]
+            revision = require_commit(
+                await self._repository.save_round(plan, context.fleet.version, compares, self._last_round_id)
+            )
+            self._counter_guard = Compare(ROUND_COUNTER_KEY, revision)
+        await self._feed.wait_for_revision(revision)
+        return require_commit(self._feed.rounds.get(plan.id))
+
+    async def finish_round(self, active_round: ActiveRound) -> None:
+        """Wait for the round's end and reports, and then replace it with its entry in the ledger."""
+        plan = active_round.index.plan
+        self._finishing_round_ids.add(plan.id)
+        outcome = await self._wait_for_outcome(active_round)
+        loops = await self._services.run_blocking(
+            summarize_loop_usage,
+            active_round.index,
+            active_round.cancelled_at,
+            outcome.held_seconds,
+            outcome.hold_aborts,
+            outcome.experiment_voids,
+            outcome.pulse_counts,
+        )
+        voids, now = dict(Counter(outcome.experiment_voids.values())), self._services.clock.get_time()
+        usage = RoundUsage(
+            plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids
+        )
+        if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
+            usage = require_commit(await self._repository.load_usage(plan.id))
+        self.ledger.add_round(usage)
+        self._finishing_round_ids.discard(plan.id)
+
+    async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
+        outcomes, clock, index = self._cluster.outcomes, self._services.clock, active_round.index
+        settings, grace_seconds = index.topology.settings, REPORT_GRACE_SECONDS * clock.speed
+        min_timeout = max(MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, grace_seconds)
+        timeout = max(min_timeout, min(settings.min_rest_seconds / 2, MAX_REPORT_TIMEOUT_SECONDS))
+        # After an outage, agents need time to reconnect and submit their observations again.
+        deadline = max(index.plan.end, clock.get_time()) + timeout
+        await run_until_first_returns(
+            outcomes.wait_for_reports(index, deadline), self._wait_for_cancellation(active_round)
+        )
+        if active_round.cancelled_at is not None:
+            has_started = active_round.cancelled_at > index.plan.start
+            await outcomes.wait_for_reports(index, clock.get_time() + (min_timeout if has_started else 0.0))
+        previous_count = len(index.holds) + 1
+        while True:
+            outcome = await outcomes.read_outcome(index)
+            count = sum(map(self._cluster.presence.is_online, outcome.missing_loops))
+            if not MAX_STRAGGLER_FRACTION * len(index.holds) < count < previous_count:
+                return outcome
+            previous_count = count
+            await outcomes.wait_for_reports(index, clock.get_time() + grace_seconds)
+
+    async def _wait_for_cancellation(self, active_round: ActiveRound) -> None:
+        while not (active_round.is_cancelled or active_round.is_finished):
+            await self._feed.wait_for_update()

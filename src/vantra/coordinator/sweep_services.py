@@ -1,0 +1,35 @@
+"""The fleet, rounds, sweeps and map of one node."""
+
+import asyncio
+
+from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.map_reader import MapReader
+from vantra.coordinator.map_snapshots import MapSnapshots
+from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.sweep_operations import SweepService
+from vantra.coordinator.tasks import RunBlocking, run_inline
+from vantra.store.history import HistoryRepository
+from vantra.store.interface import Store
+from vantra.store.receivers import ReceiverRepository
+
+
+class SweepServices:
+    def __init__(
+        self, store: Store, service_clock: ServiceClock, run_blocking: RunBlocking = run_inline
+    ) -> None:
+        self.store = store
+        self.clock = service_clock
+        self.run_blocking = run_blocking
+        self.fleets = FleetRegistry(store, run_blocking)
+        self.rounds = RoundFeed(store, self.fleets, run_blocking)
+        self.receivers = ReceiverRepository(store)
+        self.history = HistoryRepository(store)
+        self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, run_blocking)
+        self.snapshots = MapSnapshots(store, self.fleets, run_blocking)
+        self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for service in (self.fleets, self.rounds, self.snapshots):
+                group.create_task(service.run())

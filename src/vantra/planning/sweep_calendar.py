@@ -1,0 +1,118 @@
+"""The weekly schedule and blackout windows of a policy. Service time is read as Unix time."""
+
+import math
+import re
+from collections.abc import Collection, Iterator
+from datetime import date, datetime, time, timedelta
+from typing import get_args
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+
+from vantra.protocol.sweeps import Blackout, SweepPolicy, Weekday
+
+MAX_BLACKOUTS = 200
+
+_WEEKDAYS: tuple[str, ...] = get_args(Weekday)
+_TIME_PATTERN = re.compile(r"([01]?[0-9]|2[0-3]):([0-5][0-9])")
+_SEARCH_DAYS = 15  # Covers every weekly window twice, and so also a change of the UTC offset.
+
+
+class SweepCalendar:
+    """The constructor raises `ValueError` for an invalid time zone, schedule or blackout."""
+
+    def __init__(self, policy: SweepPolicy) -> None:
+        try:
+            self._zone = ZoneInfo(policy.timezone)
+        except (ZoneInfoNotFoundError, ValueError, OSError):
+            raise ValueError(
+                f"timezone is {policy.timezone!r}: must be an IANA name such as 'Europe/Berlin'"
+            ) from None
+        if len(policy.blackouts) > MAX_BLACKOUTS:
+            raise ValueError(f"blackouts has {len(policy.blackouts)} entries: the limit is {MAX_BLACKOUTS}")
+        schedule = policy.schedule
+        self._schedule = (schedule.weekday, _parse_time("schedule.time", schedule.time)) if schedule else None
+        self._weekly: list[tuple[Collection[str], time, time]] = []
+        self._single: list[tuple[float, float]] = []
+        for index, blackout in enumerate(policy.blackouts):
+            self._add_blackout(f"blackouts[{index}]", blackout)
+
+    def find_next_start(self, after: float) -> float | None:
+        """Return the first scheduled start later than `after`, or None without a schedule."""
+        if self._schedule is None:
+            return None
+        weekday, time_of_day = self._schedule
+        starts = (self._convert_time(day, time_of_day) for day in self._iterate_days(after, [weekday]))
+        return next(start for start in starts if start > after)
+
+    def find_window(self, earliest: float, min_seconds: float = 0.0) -> tuple[float, float] | None:
+        """Return the first interval from `earliest` on that has no blackout and exceeds `min_seconds`.
+
+        Returns None if the weekly blackouts leave no such interval.
+        """
+        while window := _find_gap(self._list_weekly_intervals(earliest), earliest, min_seconds):
+            if self._weekly and window[1] == math.inf:
+                break  # This is only the end of the searched days.
+            start, end = _find_gap(self._single, window[0], min_seconds)
+            if start == window[0]:
+                return start, min(end, window[1])
+            earliest = start
+        return None
+
+    def has_blackout(self, start: float, end: float) -> bool:
+        window = self.find_window(start)
+        return window is None or window[0] > start or window[1] < end
+
+    def _add_blackout(self, field: str, blackout: Blackout) -> None:
+        if len(blackout.start) <= len("HH:MM"):
+            times = _parse_time(f"{field}.start", blackout.start), _parse_time(f"{field}.end", blackout.end)
+            self._weekly.append((blackout.weekdays or _WEEKDAYS, *times))
+            return
+        start = self._parse_timestamp(f"{field}.start", blackout.start)
+        end = self._parse_timestamp(f"{field}.end", blackout.end)
+        if end <= start:
+            raise ValueError(f"{field}.end is {blackout.end!r}: must be after start ({blackout.start!r})")
+        if blackout.weekdays:
+            raise ValueError(
+                f"{field}.weekdays is {list(blackout.weekdays)}: must be empty if start has a date"
+            )
+        self._single.append((start, end))
+
+    def _parse_timestamp(self, field: str, text: str) -> float:
+        try:
+            parsed = datetime.fromisoformat(text)
+        except ValueError:
+            raise ValueError(
+                f"{field} is {text!r}: start and end must both be HH:MM, "
+                "or both be ISO 8601 dates and times such as '2030-12-24T18:00'"
+            ) from None
+        return parsed.replace(tzinfo=parsed.tzinfo or self._zone).timestamp()
+
+    def _list_weekly_intervals(self, around: float) -> list[tuple[float, float]]:
+        return [
+            (self._convert_time(day, start), self._convert_time(day + timedelta(end <= start), end))
+            for weekdays, start, end in self._weekly
+            for day in self._iterate_days(around, weekdays)
+        ]
+
+    def _iterate_days(self, around: float, weekdays: Collection[str]) -> Iterator[date]:
+        today = datetime.fromtimestamp(around, self._zone).date()
+        days = (today + timedelta(offset) for offset in range(-1, _SEARCH_DAYS))
+        return (day for day in days if _WEEKDAYS[day.weekday()] in weekdays)
+
+    def _convert_time(self, day: date, time_of_day: time) -> float:
+        return datetime.combine(day, time_of_day, self._zone).timestamp()
+
+
+def _parse_time(field: str, text: str) -> time:
+    if not (match := _TIME_PATTERN.fullmatch(text)):
+        raise ValueError(f"{field} is {text!r}: must be HH:MM, from 00:00 to 23:59")
+    return time(int(match[1]), int(match[2]))
+
+
+def _find_gap(
+    intervals: list[tuple[float, float]], earliest: float, min_seconds: float
+) -> tuple[float, float]:
+    for start, end in sorted(intervals):
+        if start - earliest > min_seconds:
+            return earliest, start
+        earliest = max(earliest, end)
+    return earliest, math.inf

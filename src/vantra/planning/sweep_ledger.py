@@ -1,0 +1,182 @@
+"""What each loop has spent and how its rounds failed: a fold over the usage of finished rounds."""
+
+from array import array
+from collections import Counter
+from collections.abc import Collection, Mapping
+
+import msgspec
+
+from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.model import Loop, Settings
+from vantra.protocol.records import VoidReason
+from vantra.protocol.sweeps import SweepProgress
+
+DAY_SECONDS = 24 * 3600.0
+WEEK_SECONDS = 7 * DAY_SECONDS
+
+# These say nothing about the loop, so they neither count as its failure nor reset its count.
+_EXTERNAL_REASONS = frozenset(
+    {
+        VoidReason.CANCELLED,
+        VoidReason.EMERGENCY_STOP,
+        VoidReason.STORE_FULL,
+        VoidReason.RESTORED,
+        VoidReason.LEASE_DENIED,
+    }
+)
+_GUARDRAIL_REASONS = frozenset(
+    {VoidReason.GUARDRAIL, VoidReason.GUARDRAIL_STALE, VoidReason.GUARDRAIL_PREEXISTING}
+)
+
+
+class LoopUsage(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
+    hold_end: float
+    held_seconds: float
+    pulse_count: int = 0
+    completed_count: int = 0  # Experiments.
+    hold_failure: VoidReason | None = None
+    send_failure: VoidReason | None = None
+    violating_amplitude: float | None = None  # The smallest at which a push violated a guardrail.
+
+
+class RoundUsage(msgspec.Struct, frozen=True):
+    round_id: int
+    sweep_id: int
+    finished_at: float
+    experiment_count: int = 0
+    loops: dict[str, LoopUsage] = {}
+    voids: dict[VoidReason, int] = {}
+    receiver_voids: dict[VoidReason, int] = {}
+
+
+def is_guardrail_reason(reason: VoidReason | None) -> bool:
+    return reason in _GUARDRAIL_REASONS
+
+
+def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
+    """Return how long before `Hold.start` the agent may take over from the tuner."""
+    return loop.get_trial_seconds(settings) + loop.compute_ramp_seconds() + loop.min_dwell_seconds
+
+
+def summarize_loop_usage(
+    index: RoundIndex,
+    cancelled_at: float | None,
+    held_seconds: Mapping[str, float],
+    hold_aborts: Mapping[str, VoidReason],
+    experiment_voids: Mapping[str, VoidReason],
+    pulse_counts: Mapping[str, int],
+) -> dict[str, LoopUsage]:
+    """A loop that did not report is charged its whole planned hold, because it may have held."""
+    completed_counts: Counter[str] = Counter()
+    send_failures: dict[str, VoidReason] = {}
+    amplitudes: dict[str, float] = {}
+    for experiment in index.plan.experiments:
+        sender, reason = experiment.sender, experiment_voids.get(experiment.id)
+        if reason is None:
+            completed_counts[sender] += 1
+        elif reason is VoidReason.GUARDRAIL:
+            amplitudes[sender] = min(experiment.amplitude, amplitudes.get(sender, 1.0))
+        elif reason not in _EXTERNAL_REASONS and cancelled_at is None:
+            send_failures.setdefault(sender, reason)
+    usages = {}
+    for loop_id, hold in index.holds.items():
+        seconds, failure, end = held_seconds.get(loop_id), hold_aborts.get(loop_id), hold.end
+        if seconds is None:
+            takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
+            seconds = hold.end - hold.start + takeover
+            failure = VoidReason.NOT_STARTED
+            if cancelled_at is not None:
+                failure = VoidReason.CANCELLED
+                seconds = 0.0 if cancelled_at < hold.start - takeover else seconds
+        elif failure is not None:
+            takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
+            end = min(end, hold.start + seconds + takeover)
+        usages[loop_id] = LoopUsage(
+            end,
+            seconds,
+            pulse_counts.get(loop_id, 0),
+            completed_counts[loop_id],
+            failure,
+            send_failures.get(loop_id),
+            amplitudes.get(loop_id),
+        )
+    return usages
+
+
+class Failures(msgspec.Struct, frozen=True, gc=False):
+    """Consecutive rounds that failed."""
+
+    count: int = 0
+    last_time: float = 0.0
+    last_reason: VoidReason | None = None
+
+
+_NO_FAILURES = Failures()
+
+
+class SweepAccount(msgspec.Struct, gc=False):
+    """One loop in one sweep."""
+
+    held_seconds: float = 0.0
+    pulse_count: int = 0
+    amplitude: float = 1.0
+    hold_failures: Failures = _NO_FAILURES
+    send_failures: Failures = _NO_FAILURES
+
+    def add_usage(self, usage: LoopUsage) -> None:
+        self.held_seconds += usage.held_seconds
+        self.pulse_count += usage.pulse_count
+        if usage.violating_amplitude is not None:
+            self.amplitude = min(self.amplitude, usage.violating_amplitude / 2)
+        if usage.hold_failure is None:
+            self.hold_failures = _NO_FAILURES
+        elif usage.hold_failure not in _EXTERNAL_REASONS and usage.hold_failure is not VoidReason.GUARDRAIL:
+            self.hold_failures = Failures(self.hold_failures.count + 1, usage.hold_end, usage.hold_failure)
+        if usage.completed_count:
+            self.send_failures = _NO_FAILURES
+        elif usage.send_failure is not None:
+            self.send_failures = Failures(self.send_failures.count + 1, usage.hold_end, usage.send_failure)
+
+
+class SweepLedger:
+    """`accounts` and the totals are those of sweep `sweep_id`; the holds span all sweeps of the last week."""
+
+    def __init__(self, sweep_id: int) -> None:
+        self.sweep_id = sweep_id
+        self.accounts: dict[str, SweepAccount] = {}
+        self.round_ids: set[int] = set()
+        self.totals = SweepProgress()
+        # By loop id, a flat sequence of (end, held seconds, pulse count). Tuples would take 5 times the memory.
+        self._holds: dict[str, array[float]] = {}
+
+    def add_round(self, usage: RoundUsage) -> None:
+        """Count `usage` unless it is already counted. The rounds of one loop must come in order."""
+        if usage.round_id in self.round_ids:
+            return
+        self.round_ids.add(usage.round_id)
+        for loop_id, loop_usage in usage.loops.items():
+            if loop_usage.held_seconds or loop_usage.pulse_count:
+                holds = self._holds.get(loop_id) or self._holds.setdefault(loop_id, array("d"))
+                holds.extend((loop_usage.hold_end, loop_usage.held_seconds, loop_usage.pulse_count))
+        if usage.sweep_id != self.sweep_id:
+            return
+        for loop_id, loop_usage in usage.loops.items():
+            self.accounts.setdefault(loop_id, SweepAccount()).add_usage(loop_usage)
+        totals, loops = self.totals, usage.loops.values()
+        self.totals = SweepProgress(
+            round_count=totals.round_count + 1,
+            experiment_count=totals.experiment_count + usage.experiment_count,
+            pulse_count=totals.pulse_count + sum(loop.pulse_count for loop in loops),
+            held_loop_hours=totals.held_loop_hours + sum(loop.held_seconds for loop in loops) / 3600,
+            voids=dict(Counter(totals.voids) + Counter(usage.voids)),
+            receiver_voids=dict(Counter(totals.receiver_voids) + Counter(usage.receiver_voids)),
+        )
+
+    def get_last_hold_end(self, loop_id: str) -> float | None:
+        holds = self._holds.get(loop_id)
+        return holds[-3] if holds else None
+
+    def list_holds(self, loop_id: str, since: float) -> Collection[tuple[float, float, float]]:
+        """Return the end, held seconds and pulse count of each hold that ended after `since`."""
+        holds = self._holds.get(loop_id, ())
+        return [hold for hold in zip(holds[::3], holds[1::3], holds[2::3], strict=True) if hold[0] > since]

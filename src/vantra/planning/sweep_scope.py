@@ -1,0 +1,164 @@
+"""Which pairs a retest or a fleet change concerns, and which parts of a fleet are independent."""
+
+import hashlib
+from collections import defaultdict
+from collections.abc import Collection
+
+import msgspec
+
+from vantra.fleet.difference import FleetDifference
+from vantra.fleet.errors import format_value
+from vantra.fleet.model import Fleet, Loop
+from vantra.fleet.topology import Topology
+from vantra.protocol.sweeps import PairScope
+
+# Changes to these fields of a loop affect neither a round nor a lease.
+_LABEL_FIELDS = frozenset({"owner", "kind"})
+
+
+def get_loop(topology: Topology, loop_id: str) -> Loop:
+    if loop_id not in topology.loops:
+        raise LookupError(f"loop {format_value(loop_id)} is not in the fleet")
+    return topology.loops[loop_id]
+
+
+def check_resource(topology: Topology, resource_id: str) -> None:
+    if resource_id not in topology.senders_by_resource:
+        raise LookupError(f"resource {format_value(resource_id)} is not in the fleet")
+
+
+def is_candidate_pair(topology: Topology, sender_id: str, receiver_id: str) -> bool:
+    sender = topology.loops.get(sender_id)
+    if not (sender and sender.parameters and sender_id != receiver_id and receiver_id in topology.loops):
+        return False
+    return not set(sender.resources).isdisjoint(topology.list_observed_resources(receiver_id))
+
+
+def validate_scope(topology: Topology, scope: PairScope) -> None:
+    """Raise `LookupError` for an unknown id, and `ValueError` if there is no pair to test."""
+    for loop_id in (*scope.loops, *(loop_id for pair in scope.pairs for loop_id in pair)):
+        get_loop(topology, loop_id)
+    for resource_id in scope.resources:
+        check_resource(topology, resource_id)
+    for sender, receiver in scope.pairs:
+        if not is_candidate_pair(topology, sender, receiver):
+            raise ValueError(
+                f"pair {sender!r} -> {receiver!r} cannot be tested: the sender must be another loop, "
+                "with parameters and a resource that reaches one of the receiver's channels"
+            )
+    if not expand_scope(topology, scope):
+        raise ValueError(
+            f"loops {list(scope.loops)}, resources {list(scope.resources)} and pairs [] select no pair"
+        )
+
+
+def expand_scope(topology: Topology, scope: PairScope) -> dict[str, set[str]]:
+    """Return the selected senders by receiver. Ids that `topology` lacks select nothing."""
+    senders: dict[str, set[str]] = defaultdict(set)
+    for loop_id in scope.loops:
+        if loop_id in topology.loops:
+            senders[loop_id].update(topology.list_senders(loop_id))
+            for receiver in topology.list_receivers(loop_id):
+                senders[receiver].add(loop_id)
+    for resource_id in scope.resources:
+        for receiver in topology.receivers_by_resource.get(resource_id, ()):
+            senders[receiver].update(topology.senders_by_resource[resource_id])
+            senders[receiver].discard(receiver)
+    for sender, receiver in scope.pairs:
+        if is_candidate_pair(topology, sender, receiver):
+            senders[receiver].add(sender)
+    return {receiver: selected for receiver, selected in senders.items() if selected}
+
+
+def merge_scopes(first: PairScope | None, second: PairScope) -> PairScope:
+    first = first or PairScope()
+    return PairScope(
+        tuple(dict.fromkeys(first.loops + second.loops)),
+        tuple(dict.fromkeys(first.resources + second.resources)),
+        tuple(dict.fromkeys(first.pairs + second.pairs)),
+    )
+
+
+def list_reconfigured_loops(old: Topology, difference: FleetDifference) -> frozenset[str]:
+    """Return the loops whose leases must close before the change takes effect."""
+    if any(change.scope == "settings" for change in difference.changes):
+        return frozenset(old.loops).union(difference.added_loops)
+    changed = (c.id for c in difference.changes if c.scope == "loop" and c.field not in _LABEL_FIELDS)
+    return frozenset((*changed, *difference.added_loops, *difference.removed_loops))
+
+
+def list_neighborhood(topologies: Collection[Topology], loop_ids: Collection[str]) -> frozenset[str]:
+    """Return `loop_ids` and the loops that share a resource with one of them in any of `topologies`."""
+    resources = {r for t in topologies for x in loop_ids if x in t.loops for r in t.loops[x].resources}
+    return frozenset(loop_ids).union(
+        *(
+            members.get(resource, ())
+            for topology in topologies
+            for members in (topology.senders_by_resource, topology.receivers_by_resource)
+            for resource in resources
+        )
+    )
+
+
+def list_changed_pairs(old: Topology, new: Topology, difference: FleetDifference) -> dict[str, set[str]]:
+    """Return, for each receiver of `new` whose state is stale, the senders that need fresh evidence."""
+    invalid_senders = set(difference.invalidated_senders)
+    invalid_receivers = {*difference.invalidated_receivers, *difference.added_loops}
+    changed_pairs = {}
+    for receiver in sorted(list_neighborhood([old, new], list_reconfigured_loops(old, difference))):
+        if receiver in new.loops:
+            senders = set(new.list_senders(receiver))
+            if receiver not in invalid_receivers:
+                senders -= set(old.list_senders(receiver)) - invalid_senders
+            changed_pairs[receiver] = senders
+    return changed_pairs
+
+
+def split_components(topology: Topology) -> list[Topology]:
+    """Return the sub-fleets that share no resource, exclusion group or fleet-wide limit."""
+    settings = topology.settings
+    if settings.max_held_fraction < 1 or settings.max_concurrent_pushes:
+        return [topology]
+    parents = {resource.id: resource.id for resource in topology.fleet.resources}
+
+    def find_root(resource: str) -> str:
+        while parents[resource] != resource:
+            parents[resource] = parents[parents[resource]]
+            resource = parents[resource]
+        return resource
+
+    for linked in (*(loop.resources for loop in topology.loops.values()), *settings.exclusion_groups):
+        for resource in linked[1:]:
+            parents[find_root(resource)] = find_root(linked[0])
+    loops, resources, groups = defaultdict(list), defaultdict(list), defaultdict(list)
+    for loop in topology.loops.values():
+        loops[find_root(loop.resources[0])].append(loop)
+    if len(loops) == 1:
+        return [topology]
+    for entry in topology.fleet.resources:
+        resources[find_root(entry.id)].append(entry)
+    for group in settings.exclusion_groups:
+        groups[find_root(group[0])].append(group)
+    return [
+        Topology(
+            Fleet(
+                tuple(resources[root]),
+                tuple(members),
+                msgspec.structs.replace(settings, exclusion_groups=tuple(groups[root])),
+            )
+        )
+        for root, members in loops.items()
+    ]
+
+
+def compute_loop_digest(loop: Loop, settings: Settings) -> bytes:
+    """Return a hash of all that determines the loop's holds and pushes."""
+    unlabelled = msgspec.structs.replace(loop, **dict.fromkeys(_LABEL_FIELDS, ""))
+    # The round trip converts each integer in a float field, as storing the fleet does.
+    fleet = msgspec.msgpack.decode(msgspec.msgpack.encode(Fleet((), (unlabelled,), settings)), type=Fleet)
+    return hashlib.blake2b(msgspec.msgpack.encode(fleet, order="deterministic"), digest_size=16).digest()
+
+
+def compute_fleet_digest(topology: Topology) -> str:
+    digests = (compute_loop_digest(loop, topology.settings) for loop in topology.loops.values())
+    return hashlib.sha256(b"".join(digests)).hexdigest()

@@ -1,0 +1,184 @@
+"""What readers of the map receive. Times are service time; sizes are in the channel's unit."""
+
+from enum import StrEnum
+from typing import Generic, Literal, TypeVar
+
+import msgspec
+
+from vantra.fleet.difference import FleetDifference
+from vantra.fleet.model import Loop
+from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
+
+DEFAULT_PAGE_SIZE = 100
+MAX_PAGE_SIZE = 10_000
+
+Item = TypeVar("Item")
+
+
+class ResultPage(msgspec.Struct, Generic[Item], frozen=True):
+    """Following `next_cursor`, on any node, continues the snapshot at `revision`."""
+
+    items: list[Item]
+    total_count: int | None  # None where counting would read the whole map.
+    revision: int
+    next_cursor: str | None
+
+
+class PairStatus(StrEnum):
+    COUPLED = "coupled"
+    UNCOUPLED = "uncoupled"
+    UNCOUPLED_AT_REDUCED_AMPLITUDE = "uncoupled_at_reduced_amplitude"
+    OPEN = "open"  # No verdict yet; a sweep is working on it.
+    UNDECIDED = "undecided"  # No verdict; see `reason`.
+    NOT_MEASURED = "not_measured"  # No sweep has covered it.
+    NO_SHARED_RESOURCE = "no_shared_resource"  # No resource of the sender reaches a receiver's channel.
+    MONITOR_ONLY_SENDER = "monitor_only_sender"
+
+
+class VerdictRow(msgspec.Struct, frozen=True, gc=False):
+    """A row of an export: a `Verdict` with named fields, and a superset of a `verdicts.jsonl` row."""
+
+    sender: str
+    receiver: str
+    coupled: bool
+    channel: str
+    probe_index: int
+    rise: float
+    fall: float
+    threshold: float
+    effect: float
+    effect_error: float
+    ruled_out_effect: float
+    baseline: float
+    amplitude: float
+    p_value: float | None
+    tokens: tuple[int, ...]
+    version: int
+    sweep_id: int
+    decided_at: float
+    token: int
+
+
+class VerdictView(VerdictRow, frozen=True, gc=False):
+    """A verdict in the terms of the fleet's configuration."""
+
+    sender_owner: str
+    receiver_owner: str
+    resources: tuple[str, ...]  # Through which the sender reaches the channel.
+    push_values: dict[str, float]  # Empty, like `neutral_values`, if the sender has changed since.
+    neutral_values: dict[str, float]
+    unit: str
+    goal: Literal["minimize", "maximize"] | None
+    percent: float | None  # `effect` relative to |baseline|; None if that is within noise of zero.
+    harmful: bool | None  # Coupled and against `goal`; None if coupled and the channel has no goal.
+    is_outdated: bool  # The configuration of the sender or receiver changed after `decided_at`.
+
+
+class PairSummary(msgspec.Struct, frozen=True, gc=False):
+    """`status` is that of the newest verdict, if any, even if a later sweep set `is_open` or `reason`."""
+
+    sender: str
+    receiver: str
+    status: PairStatus
+    is_open: bool = False
+    reason: UndecidedReason | None = None
+
+
+class PairView(msgspec.Struct, frozen=True):
+    """An archived map has no `trace`, and a `verdict` only for coupled pairs."""
+
+    sender: str
+    receiver: str
+    status: PairStatus
+    is_open: bool
+    reason: UndecidedReason | None
+    verdict: VerdictView | None
+    trace: EvidenceTrace | None
+    revision: int
+
+
+class CouplingFilter(msgspec.Struct, frozen=True):
+    """All given conditions must hold. `loop` and `owner` match either end of a pair."""
+
+    harmful: bool | None = None  # True also selects channels without a goal, which may be harmed.
+    loop: str | None = None
+    sender: str | None = None
+    receiver: str | None = None
+    resource: str | None = None
+    owner: str | None = None
+
+
+class LoopCouplings(msgspec.Struct, frozen=True):
+    loop: str
+    incoming: list[VerdictView]
+    outgoing: list[VerdictView]
+    revision: int
+
+
+class LoopPairs(msgspec.Struct, frozen=True):
+    loop: Loop
+    incoming: list[PairSummary]
+    outgoing: list[PairSummary]
+    revision: int
+
+
+class LoopSummary(msgspec.Struct, frozen=True):
+    id: str
+    kind: str
+    owner: str
+    resources: tuple[str, ...]
+
+
+class ResourceSummary(msgspec.Struct, frozen=True):
+    id: str
+    kind: str
+    member_count: int
+
+
+class ResourceMatrix(msgspec.Struct, frozen=True):
+    """`rows[i][j]` is the status of `senders[j]` toward `receivers[i]`.
+
+    H: harmful. C: otherwise coupled. U: uncoupled. R: uncoupled at a reduced amplitude.
+    X: undecided. O: open. N: not measured. -: not a pair.
+    """
+
+    resource: ResourceSummary
+    senders: list[str]
+    receivers: list[str]
+    rows: list[str]
+    revision: int
+
+
+class SearchResults(msgspec.Struct, frozen=True):
+    loops: list[LoopSummary]
+    resources: list[ResourceSummary]
+    loop_count: int  # Matches before the limit.
+    resource_count: int
+
+
+ChangeKind = Literal["new", "resolved", "changed"]
+
+
+class PairChange(msgspec.Struct, frozen=True):
+    """`before` and `after` are None unless the pair is coupled in that map."""
+
+    kind: ChangeKind
+    sender: str
+    receiver: str
+    before_status: PairStatus
+    before: VerdictView | None
+    after: VerdictView | None
+
+
+class HeldLoop(msgspec.Struct, frozen=True):
+    loop: str
+    round_id: int
+    start: float
+    end: float
+
+
+class FleetUpdate(msgspec.Struct, frozen=True):
+    version: int
+    difference: FleetDifference
+    # The version is saved, and takes effect once the leases of the changed loops have closed.
+    is_pending: bool = False

@@ -1,0 +1,110 @@
+"""Archived maps: for each finished sweep, every pair's status and every coupling."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.protocol.verdicts import Verdict
+from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
+from vantra.store.codec import Codec
+from vantra.store.interface import Compare, Delete, Put, Store
+from vantra.store.mirror import load_prefix
+
+RETAINED_FULL_SWEEPS = 52
+RETAINED_OTHER_SWEEPS = 8
+MAX_HISTORY_BYTES = 2**30  # Before compression.
+
+_RECORD_PREFIX = "history/sweep/"
+_WEEK_SECONDS = 7 * 24 * 3600
+
+
+class ArchivedMap(msgspec.Struct, frozen=True):
+    # For each loop in the order of ids, a pair code for each of `Topology.list_senders`.
+    pair_codes: list[bytes]
+    couplings: list[Verdict]
+
+
+class HistoryRecord(msgspec.Struct, frozen=True):
+    sweep: Sweep
+    byte_count: int
+
+
+ARCHIVE_CODEC = Codec(ArchivedMap)
+_RECORD_CODEC = Codec(HistoryRecord)
+
+
+def select_expired_sweeps(records: Sequence[HistoryRecord]) -> list[int]:
+    """Return the ids of the sweeps to delete.
+
+    In order of priority, retention keeps the last completed full sweep of each of the newest 52 weeks that
+    have one, the newest 52 completed full sweeps, and the newest 8 retests and cancelled sweeps.
+    """
+    full: list[HistoryRecord] = []
+    others: list[HistoryRecord] = []
+    by_week: dict[float, HistoryRecord] = {}
+    for record in sorted(records, key=lambda record: -record.sweep.id):
+        if record.sweep.kind == "full" and record.sweep.state is SweepState.COMPLETED:
+            full.append(record)
+            by_week.setdefault(record.sweep.started_at // _WEEK_SECONDS, record)
+        else:
+            others.append(record)
+    weekly = list(by_week.values())[:RETAINED_FULL_SWEEPS]
+    retained: dict[int, int] = {}
+    for record in (*weekly, *full[:RETAINED_FULL_SWEEPS], *others[:RETAINED_OTHER_SWEEPS]):
+        if not retained or sum(retained.values()) + record.byte_count <= MAX_HISTORY_BYTES:
+            retained[record.sweep.id] = record.byte_count
+    return [record.sweep.id for record in records if record.sweep.id not in retained]
+
+
+def build_history_put(record: HistoryRecord) -> Put:
+    """Return the write that publishes a saved archive."""
+    return Put(_get_record_key(record.sweep.id), _RECORD_CODEC.encode(record))
+
+
+class HistoryRepository:
+    """Reads raise `LookupError` for a sweep that is not archived."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def list_records(self) -> list[HistoryRecord]:
+        page = await load_prefix(self._store, _RECORD_PREFIX)
+        return [_RECORD_CODEC.decode(entry.value) for entry in page.entries]
+
+    async def load_sweep(self, sweep_id: int) -> tuple[Sweep, int]:
+        """Return the sweep, and the revision at which it finished."""
+        entry = await self._store.get(_get_record_key(sweep_id))
+        if entry is None:
+            raise _build_missing_error(sweep_id)
+        return _RECORD_CODEC.decode(entry.value).sweep, entry.revision
+
+    async def load_archive(self, sweep_id: int) -> ArchivedMap:
+        entry = await load_chunked(self._store, _get_archive_key(sweep_id))
+        if entry is None:
+            raise _build_missing_error(sweep_id)
+        return ARCHIVE_CODEC.decode(entry.value)
+
+    async def save_archive(self, sweep_id: int, archive: bytes, compares: Sequence[Compare]) -> int | None:
+        return await save_chunked(self._store, _get_archive_key(sweep_id), archive, compares)
+
+    async def delete_expired_sweeps(self, fence: Compare) -> list[HistoryRecord]:
+        """Apply retention, and return the remaining records."""
+        records = await self.list_records()
+        expired = select_expired_sweeps(records)
+        for sweep_id in expired:
+            deletes = [Delete(_get_record_key(sweep_id)), *list_chunked_deletes(_get_archive_key(sweep_id))]
+            await self._store.commit([fence], deletes)
+        return [record for record in records if record.sweep.id not in expired]
+
+
+def _build_missing_error(sweep_id: int) -> LookupError:
+    return LookupError(f"sweep {sweep_id} does not exist, or its map is no longer retained")
+
+
+def _get_record_key(sweep_id: int) -> str:
+    return f"{_RECORD_PREFIX}{sweep_id:010d}"
+
+
+def _get_archive_key(sweep_id: int) -> str:
+    return f"history/map/{sweep_id:010d}"

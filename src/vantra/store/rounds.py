@@ -1,0 +1,109 @@
+"""Saved rounds, and the ledger of what finished rounds used."""
+
+from collections.abc import AsyncIterator, Sequence
+
+import msgspec
+
+from vantra.planning.sweep_ledger import RoundUsage
+from vantra.protocol.rounds import RoundPlan
+from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
+from vantra.store.codec import Codec
+from vantra.store.interface import Compare, Delete, Entry, Put, Store
+from vantra.store.mirror import iterate_pages
+
+ROUND_PREFIX = "round/"
+ROUND_COUNTER_KEY = f"{ROUND_PREFIX}counter"
+
+_LEDGER_PREFIX = "ledger/"
+_LEDGER_PAGE_SIZE = 32
+
+
+class RoundHeader(msgspec.Struct, frozen=True):
+    """Exists from the save of a round's plan until the round is finished."""
+
+    fleet_version: int
+    cancelled_at: float | None = None
+
+
+HEADER_CODEC = Codec(RoundHeader)
+PLAN_CODEC = Codec(RoundPlan)
+_USAGE_CODEC = Codec(RoundUsage)
+_COUNTER_CODEC = Codec(int)
+
+
+def get_header_key(round_id: int) -> str:
+    return f"{ROUND_PREFIX}{round_id:012d}"
+
+
+def get_plan_key(round_id: int) -> str:
+    return f"round-plan/{round_id:012d}"
+
+
+def _get_usage_key(round_id: int) -> str:
+    return f"{_LEDGER_PREFIX}{round_id:012d}"
+
+
+class RoundRepository:
+    """Each write returns its revision, or None if a compare is false."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def claim_counter(self, fence: Compare) -> tuple[int, Compare] | None:
+        """Make every delayed `save_round` fail. Return the last round id and the next save's compare."""
+        entry = await self._store.get(ROUND_COUNTER_KEY)
+        last_round_id = _COUNTER_CODEC.decode(entry.value) if entry else 0
+        revision = await self._store.commit(
+            [fence, Compare(ROUND_COUNTER_KEY, entry.revision if entry else 0)],
+            [Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(last_round_id))],
+        )
+        return None if revision is None else (last_round_id, Compare(ROUND_COUNTER_KEY, revision))
+
+    async def save_round(
+        self, plan: RoundPlan, fleet_version: int, compares: Sequence[Compare] = (), last_round_id: int = 0
+    ) -> int | None:
+        """Publish `plan`, and set the counter to the larger of its id and `last_round_id`."""
+        operations = [
+            Put(get_header_key(plan.id), HEADER_CODEC.encode(RoundHeader(fleet_version))),
+            Put(ROUND_COUNTER_KEY, _COUNTER_CODEC.encode(max(plan.id, last_round_id))),
+        ]
+        return await save_chunked(
+            self._store, get_plan_key(plan.id), PLAN_CODEC.encode(plan), compares, operations
+        )
+
+    async def load_plan(self, round_id: int) -> Entry | None:
+        """Return the encoded `RoundPlan`, or None if the round is finished."""
+        return await load_chunked(self._store, get_plan_key(round_id))
+
+    async def cancel_round(self, round_id: int, now: float, compares: Sequence[Compare] = ()) -> int | None:
+        """Also returns None if the round is already cancelled or finished."""
+        entry = await self._store.get(get_header_key(round_id))
+        if entry is None or (header := HEADER_CODEC.decode(entry.value)).cancelled_at is not None:
+            return None
+        return await self._store.commit(
+            [*compares, Compare(entry.key, entry.revision)],
+            [Put(entry.key, HEADER_CODEC.encode(RoundHeader(header.fleet_version, now)))],
+        )
+
+    async def finish_round(self, usage: RoundUsage, compares: Sequence[Compare] = ()) -> int | None:
+        """Atomically replace a round with its entry in the ledger."""
+        round_id = usage.round_id
+        deletes = [Delete(get_header_key(round_id)), *list_chunked_deletes(get_plan_key(round_id))]
+        return await save_chunked(
+            self._store, _get_usage_key(round_id), _USAGE_CODEC.encode(usage), compares, deletes
+        )
+
+    async def load_usage(self, round_id: int) -> RoundUsage | None:
+        entry = await load_chunked(self._store, _get_usage_key(round_id))
+        return _USAGE_CODEC.decode(entry.value) if entry else None
+
+    async def iterate_usage(self) -> AsyncIterator[RoundUsage]:
+        """Yield the ledger in the order of round ids."""
+        async for page in iterate_pages(self._store, _LEDGER_PREFIX, page_size=_LEDGER_PAGE_SIZE):
+            for entry in page.entries:
+                yield _USAGE_CODEC.decode(
+                    await resolve_chunked(self._store, entry.key, entry.value, page.revision)
+                )
+
+    async def delete_usage(self, round_id: int, fence: Compare) -> int | None:
+        return await self._store.commit([fence], list_chunked_deletes(_get_usage_key(round_id)))

@@ -1,0 +1,100 @@
+"""The control record of sweeps, with the policy and the active sweep's limits, progress and effort."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from vantra.planning.sweep_rules import ComponentEffort, LoopLimit
+from vantra.protocol.sweeps import PairScope, Sweep, SweepPolicy, SweepProgress
+from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
+from vantra.store.codec import Codec
+from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
+from vantra.store.mirror import load_prefix
+
+CONTROL_KEY = "sweep/control"
+
+_PROGRESS_KEY = "sweep/progress"
+_LIMITS_KEY = "sweep/limits"
+_EFFORT_PREFIX = "sweep/effort/"
+
+
+class SweepControl(msgspec.Struct, frozen=True):
+    """Operators write what they want here, and the leader carries it out."""
+
+    sweep: Sweep | None = None  # The active sweep, or else the last.
+    is_opened: bool = True  # False until the pairs of a full sweep are open.
+    pending_scope: PairScope | None = None  # Pairs that the leader has yet to reopen.
+    policy: SweepPolicy = msgspec.field(default_factory=SweepPolicy)
+    scheduled_after: float = 0.0  # Scheduled starts up to this time are done or skipped.
+
+    @property
+    def active_sweep(self) -> Sweep | None:
+        return self.sweep if self.sweep and not self.sweep.state.is_finished else None
+
+
+CONTROL_CODEC = Codec(SweepControl)
+_PROGRESS_CODEC = Codec(SweepProgress)
+_LIMITS_CODEC = Codec(dict[str, LoopLimit])
+_EFFORT_CODEC = Codec(ComponentEffort)
+
+
+class SweepRepository:
+    """Each write returns its revision, or None if a compare is false."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def load_control(self) -> tuple[SweepControl, Compare]:
+        """Return the record, and a compare that is true until it changes."""
+        return _decode_control(await self._store.get(CONTROL_KEY))
+
+    async def load_control_with_progress(self) -> SweepControl:
+        control_entry, progress_entry = await self._store.get_many([CONTROL_KEY, _PROGRESS_KEY])
+        control, _ = _decode_control(control_entry)
+        if control.active_sweep is None or progress_entry is None:
+            return control
+        progress = _PROGRESS_CODEC.decode(progress_entry.value)
+        sweep = msgspec.structs.replace(control.active_sweep, progress=progress)
+        return msgspec.structs.replace(control, sweep=sweep)
+
+    async def save_control(
+        self,
+        control: SweepControl,
+        compares: Sequence[Compare],
+        limits: dict[str, LoopLimit] | None = None,
+        operations: Sequence[Put] = (),
+    ) -> int | None:
+        writes: list[Put | Delete] = [Put(CONTROL_KEY, CONTROL_CODEC.encode(control)), *operations]
+        if limits is not None:
+            return await save_chunked(
+                self._store, _LIMITS_KEY, _LIMITS_CODEC.encode(limits), compares, writes
+            )
+        if control.active_sweep is None:
+            writes += Delete(_PROGRESS_KEY), Delete(_EFFORT_PREFIX, is_prefix=True)
+            writes += list_chunked_deletes(_LIMITS_KEY)
+        return await self._store.commit(compares, writes)
+
+    async def load_limits(self) -> dict[str, LoopLimit]:
+        entry = await load_chunked(self._store, _LIMITS_KEY)
+        if entry is None:
+            raise CompactedError(f"key {_LIMITS_KEY!r} was deleted with its sweep")
+        return _LIMITS_CODEC.decode(entry.value)
+
+    async def save_progress(self, progress: SweepProgress, compares: Sequence[Compare]) -> int | None:
+        return await self._store.commit(compares, [Put(_PROGRESS_KEY, _PROGRESS_CODEC.encode(progress))])
+
+    async def load_efforts(self) -> dict[str, ComponentEffort]:
+        page = await load_prefix(self._store, _EFFORT_PREFIX)
+        return {e.key.removeprefix(_EFFORT_PREFIX): _EFFORT_CODEC.decode(e.value) for e in page.entries}
+
+    async def save_effort(
+        self, component_id: str, effort: ComponentEffort, compares: Sequence[Compare]
+    ) -> int | None:
+        put = Put(_EFFORT_PREFIX + component_id, _EFFORT_CODEC.encode(effort))
+        return await self._store.commit(compares, [put])
+
+
+def _decode_control(entry: Entry | None) -> tuple[SweepControl, Compare]:
+    if entry is None:
+        return SweepControl(), Compare(CONTROL_KEY, 0)
+    return CONTROL_CODEC.decode(entry.value), Compare(CONTROL_KEY, entry.revision)
