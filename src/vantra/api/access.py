@@ -48,6 +48,9 @@ class AccessControl:
     async def run(self) -> None:
         await self._mirror.run()
 
+    async def wait_until_loaded(self) -> None:
+        await self._mirror.wait_until_loaded()
+
     def authenticate_header(self, authorization: str) -> Principal:
         """Verify an `Authorization` header against this worker's copy of the revocation list."""
         scheme, _, credential = authorization.partition(" ")

@@ -12,8 +12,6 @@ from vantra.api.routing import RequestContext, RouteTable
 from vantra.protocol.messages import (
     AGENT_PATH,
     CoordinatorMessage,
-    Hello,
-    StopConfirmed,
     decode_agent_message,
     encode_message,
 )
@@ -88,6 +86,9 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     metrics.agent_connection_count += 1
     try:
         async for frame in socket:
+            # A coordinator that is not ready only delivers stops. All else waits for the revocation list.
+            if not access.is_loaded and context.coordinator.is_ready:
+                await access.wait_until_loaded()
             if writer.is_closing or frame.type is not WSMsgType.BINARY:
                 break
             try:
@@ -96,9 +97,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                 logger.warning("Invalid agent message: %s", error, extra={"loop": principal.subject})
                 await socket.close(code=WSCloseCode.INVALID_TEXT)
                 break
-            # A worker that started without quorum has no revocation list, and serves only emergency stops.
-            if access.is_loaded or isinstance(message, Hello | StopConfirmed):
-                session.handle_message(message)
+            session.handle_message(message)
     finally:
         metrics.agent_connection_count -= 1
         access.untrack_connection(principal, writer.close)

@@ -35,6 +35,7 @@ class ApiClient:
         timeout_seconds: float = 30.0,
     ) -> None:
         self.endpoints = parse_endpoints(endpoints)
+        self.ca_file = ca_file
         self._headers = {"Authorization": f"Bearer {load_credential(credential)}"}
         self._ssl_context = create_ssl_context(ca_file)
         self._timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_SECONDS, sock_read=timeout_seconds)

@@ -15,6 +15,7 @@ _COMMAND_MODULES = (
     "demo",
     "simulate",
     "scenario",
+    "load",
     "plan",
     "cluster",
     "credentials",

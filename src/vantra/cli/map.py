@@ -38,7 +38,7 @@ async def list_couplings(
         int | None, typer.Option(min=0, help="Most rows; 0 for all. Default: 50, or all with --json.")
     ] = None,
 ) -> None:
-    """List couplings, the most harmful first."""
+    """List couplings, the largest relative effect first."""
     page = await session.fetch_pages(
         "/v1/couplings",
         (0 if session.is_json else 50) if limit is None else limit,

@@ -76,7 +76,7 @@ class PairHistoryEntry(msgspec.Struct, frozen=True):
 
 @routes.register_route("GET", "/v1/couplings", READERS)
 async def list_couplings(context: RequestContext, query: CouplingsQuery) -> ResultPage[VerdictView]:
-    """List couplings, the most harmful first.
+    """List couplings, the largest relative effect first.
 
     `loop` and `owner` match either end. `harmful=true` includes channels that have no goal.
     """
