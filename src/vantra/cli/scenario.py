@@ -133,7 +133,7 @@ def score_run_record(
     raise typer.Exit(bool(score.violations))
 
 
-def report_score(score: "Score", as_json: bool) -> None:
+def report_score(score: "Score", as_json: bool = False) -> None:
     import msgspec
 
     if as_json:

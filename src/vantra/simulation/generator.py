@@ -86,7 +86,7 @@ def _generate_fleet(rng: random.Random, options: GeneratorOptions) -> tuple[Docu
     scale = options.loop_count / (hall_count * HALL_LOOP_COUNT)
     resources, weights, hall_resources = [], {}, defaultdict(list)
     for kind, (prefix, count, *_) in RESOURCE_KINDS.items():
-        count = max(1, round(count * scale))
+        count = max(1, round(count * scale * options.resource_multiplier))
         for index in range(count * hall_count):
             resource_id = f"{prefix}-{index}"
             resources.append({"id": resource_id, "kind": kind})

@@ -21,6 +21,7 @@ class GeneratorOptions:
     single_channel: bool = False
     mixed_trial_periods: bool = False
     crowded_resources: tuple[int, ...] = ()  # The member count of each.
+    resource_multiplier: float = 1.0  # Gives a small fleet several resources of each kind.
     coupled_fraction: float = 0.03  # Of the pairs on each resource.
     max_effect: float = 12.0  # In units of the channel's `sigma`.
     max_hold_seconds: float | None = None
@@ -34,6 +35,7 @@ class GeneratorOptions:
     def validate_fields(self) -> None:
         validate_range("loop_count", self.loop_count, 2, MAX_LOOPS)
         validate_range("max_effect", self.max_effect, 1, 1e6)
+        validate_range("resource_multiplier", self.resource_multiplier, 0, 100)
         for field in dataclasses.fields(self):
             if field.name.endswith("_fraction"):
                 validate_range(field.name, getattr(self, field.name), 0, 1)

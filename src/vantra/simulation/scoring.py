@@ -170,7 +170,10 @@ def _score_verdicts(score: Score, scenario: Scenario, topology: Topology, verdic
 def _score_holds(score: Score, topology: Topology, timeline: Timeline) -> None:
     planned_holds = []
     for loop in topology.loops.values():
-        planned_holds += _score_loop_holds(score, loop, topology.settings, timeline)
+        checker = HoldChecker(loop, topology.settings, timeline)
+        score.holds_over_cap += len(checker.list_overlong_holds())
+        score.short_rests += len(checker.list_short_rests())
+        planned_holds += checker.list_planned_holds()
     score.peak_held_fraction = compute_peak_concurrency(planned_holds) / len(topology.loops)
     if holds := [hold for intervals in timeline.holds.values() for hold in intervals]:
         loop_hours = [_sum_hours(intervals) for intervals in timeline.holds.values()]
@@ -181,34 +184,48 @@ def _score_holds(score: Score, topology: Topology, timeline: Timeline) -> None:
     score.loops_left_held = sum(mode != "optimize" for mode in final_modes.values())
 
 
-def _score_loop_holds(score: Score, loop: Loop, settings: Settings, timeline: Timeline) -> list[Interval]:
-    """Check the loop's cap and rests. Return its holds that are free of outages and start-ups."""
-    trial_seconds = loop.get_trial_seconds(settings)
-    holds, outages = timeline.holds[loop.id], timeline.outages[loop.id]
-    # An agent applies neutral for at most one trial at start-up and after a restart.
-    startup_times = {
-        start
-        for index, (start, end) in enumerate(holds)
-        if end - start <= trial_seconds + TIME_TOLERANCE
-        and (index == 0 or any(first <= start <= last + trial_seconds for first, last in outages))
-    }
-    for start, end in holds:
-        # A loop whose own process is stopped at its deadline resumes when the process does.
-        deadline = start + loop.get_max_hold_seconds(settings)
-        for outage_start, outage_end in outages:
+class HoldChecker:
+    """Checks one loop's holds against its cap and the rest time."""
+
+    def __init__(self, loop: Loop, settings: Settings, timeline: Timeline) -> None:
+        self._trial_seconds = trial_seconds = loop.get_trial_seconds(settings)
+        self._cap_seconds = loop.get_max_hold_seconds(settings)
+        self._rest_seconds = settings.min_rest_seconds
+        self._holds, self._outages = timeline.holds[loop.id], timeline.outages[loop.id]
+        # An agent applies neutral for at most one trial at start-up and after a restart.
+        self._startup_times = {
+            start
+            for index, (start, end) in enumerate(self._holds)
+            if end - start <= trial_seconds + TIME_TOLERANCE
+            and (index == 0 or any(first <= start <= last + trial_seconds for first, last in self._outages))
+        }
+
+    def list_overlong_holds(self, tolerance: float = TIME_TOLERANCE) -> list[Interval]:
+        return [(start, end) for start, end in self._holds if end > self._compute_deadline(start + tolerance)]
+
+    def list_short_rests(self, tolerance: float = TIME_TOLERANCE) -> list[Interval]:
+        return [
+            (start, end)
+            for (_, start), (end, _) in pairwise(self._holds)
+            if end - start < self._rest_seconds - tolerance and end not in self._startup_times
+        ]
+
+    def list_planned_holds(self) -> list[Interval]:
+        """Return the holds that are free of outages and start-ups."""
+        return [
+            (start, end)
+            for start, end in self._holds
+            if start not in self._startup_times
+            and not any(first <= end and last >= start for first, last in self._outages)
+        ]
+
+    def _compute_deadline(self, start: float) -> float:
+        """A loop whose own process is stopped at its cap resumes when the process does."""
+        deadline = start + self._cap_seconds
+        for outage_start, outage_end in self._outages:
             if outage_start <= deadline:
-                deadline = max(deadline, outage_end + 2 * trial_seconds)
-        score.holds_over_cap += end > deadline + TIME_TOLERANCE
-    score.short_rests += sum(
-        later[0] - earlier[1] < settings.min_rest_seconds - TIME_TOLERANCE
-        for earlier, later in pairwise(holds)
-        if later[0] not in startup_times
-    )
-    return [
-        (start, end)
-        for start, end in holds
-        if start not in startup_times and not any(first <= end and last >= start for first, last in outages)
-    ]
+                deadline = max(deadline, outage_end + 2 * self._trial_seconds)
+        return deadline
 
 
 def _score_pushes(score: Score, topology: Topology, timeline: Timeline) -> None:

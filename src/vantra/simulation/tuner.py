@@ -4,7 +4,7 @@ import math
 import random
 
 from vantra.fleet.model import Loop
-from vantra.simulation.plant import Plant, compute_value
+from vantra.simulation.plant import compute_value
 from vantra.simulation.scenario import ReactiveTuner
 from vantra.simulation.trajectory import EXPLORATION_LIMIT
 
@@ -22,18 +22,18 @@ class TunerPolicy:
         self._average = 0.0
         self._read_at = -math.inf
 
-    def choose_values(self, plant: Plant, now: float) -> dict[str, float]:
+    def choose_values(self, reading: float | None, now: float) -> dict[str, float]:
+        """`reading` is the current value of the reactive channel, if there is one."""
         center, radius = 0.0, EXPLORATION_LIMIT
         if self._reactive:
             limit, radius = EXPLORATION_LIMIT - _REACTIVE_DITHER, _REACTIVE_DITHER
-            center = min(limit, max(-limit, self._compute_reaction(self._reactive, plant, now)))
+            center = min(limit, max(-limit, self._compute_reaction(self._reactive, reading, now)))
         return {
             name: compute_value(parameter, self._rng.uniform(center - radius, center + radius))
             for name, parameter in self._loop.parameters.items()
         }
 
-    def _compute_reaction(self, reactive: ReactiveTuner, plant: Plant, now: float) -> float:
-        reading = plant.read_channels(self._loop.id, now)[reactive.channel]
+    def _compute_reaction(self, reactive: ReactiveTuner, reading: float | None, now: float) -> float:
         if reading is None or math.isnan(reading):
             return 0.0
         weight = -math.expm1((self._read_at - now) / reactive.average_seconds)

@@ -28,6 +28,7 @@ Request = Callable[[Coordinator], Coroutine[Any, Any, Result]]
 FIRST_UNIX_TIME = 1_767_571_200.0  # Monday 2026-01-05 00:00 UTC.
 SWEEP_INTERVAL_SECONDS = 7 * 86400.0
 STARTUP_TIMEOUT_SECONDS = 600.0
+REQUEST_TIMEOUT_SECONDS = 6 * 3600.0
 POLL_SECONDS = 300.0
 
 
@@ -100,7 +101,8 @@ class Deployment:
 
     async def retry_request(self, request: Request[Result]) -> Result:
         """Repeat `request` on random nodes until one answers."""
-        while True:
+        deadline = self.event_loop.now + REQUEST_TIMEOUT_SECONDS
+        while self.event_loop.now < deadline:
             node = self._rng.choice(self.nodes)
             try:
                 if node.is_ready:
@@ -108,6 +110,7 @@ class Deployment:
             except StoreError:
                 pass
             await asyncio.sleep(5.0)
+        raise SimulationError(f"no coordinator answered for {REQUEST_TIMEOUT_SECONDS:g} virtual seconds")
 
     async def start_sweep(self) -> Sweep:
         try:

@@ -6,9 +6,10 @@ import heapq
 import itertools
 from collections import deque
 from collections.abc import Callable, Coroutine
-from typing import Any, TypeVar
+from typing import Any, TypeVar, TypeVarTuple
 
 Result = TypeVar("Result")
+Arguments = TypeVarTuple("Arguments")
 
 _MAX_CANCELLATION_COUNT = 8
 _current_process: contextvars.ContextVar["Process"] = contextvars.ContextVar("process")
@@ -117,20 +118,33 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
 
     get_time = time
 
-    def call_soon(self, callback: Any, *args: Any, context: contextvars.Context | None = None) -> Any:
+    def call_soon(
+        self,
+        callback: Callable[[*Arguments], object],
+        *args: *Arguments,
+        context: contextvars.Context | None = None,
+    ) -> Any:
         handle = _Handle(callback, args, context)
         self.ready_handles.append(handle)
         return handle
 
     def call_at(
-        self, when: float, callback: Any, *args: Any, context: contextvars.Context | None = None
+        self,
+        when: float,
+        callback: Callable[[*Arguments], object],
+        *args: *Arguments,
+        context: contextvars.Context | None = None,
     ) -> Any:
         handle = _Handle(callback, args, context)
         heapq.heappush(self._timers, (when, next(self._sequence), handle))
         return handle
 
     def call_later(
-        self, delay: float, callback: Any, *args: Any, context: contextvars.Context | None = None
+        self,
+        delay: float,
+        callback: Callable[[*Arguments], object],
+        *args: *Arguments,
+        context: contextvars.Context | None = None,
     ) -> Any:
         handle = _Handle(callback, args, context)
         when = self.now + delay / handle.process.timer_rate

@@ -5,12 +5,15 @@ import random
 from collections.abc import Sequence
 
 from vantra import AsyncAgent
+from vantra.agent.limits import OwnerLimits
 from vantra.agent.marker import MemoryMarkerStorage
+from vantra.agent.watchdog import Watchdog
 from vantra.fleet.model import Loop
 from vantra.simulation.plant import Plant
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.tuner import TunerPolicy
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, PlantClient
+from vantra.simulation.virtual.event_loop import Process
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import Network, Server, SimulatedConnector
 
@@ -44,6 +47,21 @@ class LoopHost(Host):
         self._interruption = asyncio.Event()
         self.plant_client.write_listeners.append(lambda _: self._interruption.set())
 
+    def start_watchdog(self) -> Process:
+        """Start a watchdog in its own process. It shares the tuner's disk, clock and network."""
+        client, process = self.plant_client, Process(self.event_loop, self.id)
+        watchdog = Watchdog(
+            self.id,
+            apply=client.apply,
+            read_parameters=client.read_parameters if self.has_readback else None,
+            marker_storage=self.marker_storage,
+            clock=self,
+            owner_limits=OwnerLimits(max_apply_seconds=MAX_APPLY_SECONDS),
+            connector=SimulatedConnector(self._network, process, self._servers, self.rng),
+        )
+        process.start_service(watchdog.run())
+        return process
+
     def kill_process(self) -> None:
         super().kill_process()
         if self.agent:
@@ -68,7 +86,8 @@ class LoopHost(Host):
         while self.loop.parameters:
             async with agent.trial():
                 if self._reactive:
-                    values = policy.choose_values(self._plant, self.event_loop.now)
+                    readings = self._plant.read_channels(self.id, self.event_loop.now)
+                    values = policy.choose_values(readings[self._reactive.channel], self.event_loop.now)
                     self._plant.write_parameters(self.id, values, self.event_loop.now)
                     agent.record_parameters(values)
                     await asyncio.sleep(self._trial_seconds)

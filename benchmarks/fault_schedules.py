@@ -1,0 +1,64 @@
+"""Runs seeded fault schedules in parallel. Exits with status 1 if any breaks an invariant."""
+
+import argparse
+import json
+import os
+import sys
+import time
+import traceback
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+
+from threadpoolctl import threadpool_limits
+
+from vantra.detection.analysis import compile_detector
+from vantra.fleet.model import Settings
+from vantra.planning.round_planner import compile_planner
+from vantra.simulation.faults.invariants import Violation
+from vantra.simulation.faults.runner import run_schedule
+from vantra.simulation.faults.schedule import generate_schedule
+from vantra.simulation.scoring import exceeds_rate
+
+POOLED_COUNTS = ("false_detections", "uncoupled_pairs", "misses", "relevant_pairs")
+
+
+def run_seed(seed: int) -> tuple[list[Violation], Counter[str]]:
+    try:
+        result = run_schedule(generate_schedule(seed))
+    except Exception:
+        return [Violation("exception", traceback.format_exc())], Counter()
+    counts = Counter({name: getattr(result.score, name) for name in POOLED_COUNTS})
+    counts.update(f"faults.{fault.kind}" for fault in result.history.faults)
+    counts.update({f"voids.{reason}": count for reason, count in result.sweep.progress.voids.items()})
+    counts.update(leases=len(result.history.grants), map_reads=len(result.history.map_reads))
+    return result.violations, counts
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--count", type=int, default=10_000)
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    threadpool_limits(1)
+    compile_detector()
+    compile_planner()
+    started_at, totals = time.monotonic(), Counter(schedules=arguments.count, failed_schedules=0)
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        for seed, (violations, counts) in zip(seeds, pool.map(run_seed, seeds), strict=True):
+            totals.update(counts, failed_schedules=bool(violations))
+            for check, detail in {v.check: v.detail for v in reversed(violations)}.items():
+                totals[f"violations.{check}"] += 1
+                print(f"seed {seed}: {check}: {detail}", flush=True)
+    print(json.dumps({"seconds": round(time.monotonic() - started_at), **totals}, indent=2, sort_keys=True))
+    settings = Settings()
+    return bool(
+        totals["failed_schedules"]
+        or exceeds_rate(totals["false_detections"], totals["uncoupled_pairs"], settings.false_alarm_rate)
+        or exceeds_rate(totals["misses"], totals["relevant_pairs"], 1 - settings.detection_probability)
+    )
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,86 @@
+"""What the plant, the network, an operator and a reader saw during one fault schedule."""
+
+import asyncio
+import contextlib
+import dataclasses
+import math
+import random
+from collections import defaultdict
+
+from vantra.coordinator.tasks import wait_for_event
+from vantra.protocol import messages
+from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import Experiment
+from vantra.protocol.views import VerdictRow
+from vantra.simulation.run_record import FaultRow
+from vantra.simulation.virtual.actuator import AppliedWrite
+from vantra.simulation.virtual.deployment import Deployment, export_verdicts
+from vantra.store.interface import StoreError
+
+READ_TIMEOUT_SECONDS = 10.0
+IDLE_READ_INTERVAL_SECONDS = 300.0
+
+
+@dataclasses.dataclass
+class StopEpisode:
+    id: str
+    resources: tuple[str, ...]  # Empty for the whole fleet.
+    requested_at: float
+    acknowledged_at: float = math.inf
+    cleared_at: float = math.inf  # When the operator first asked to clear it.
+    reports: list[tuple[float, list[str]]] = dataclasses.field(default_factory=list)  # Unconfirmed loops.
+
+
+@dataclasses.dataclass
+class Grant:
+    experiment: Experiment
+    times: list[float] = dataclasses.field(default_factory=list)  # Of the grant and each renewal.
+    void_reason: VoidReason | None = None  # As the sender reported it.
+
+
+class History:
+    """Times are virtual time."""
+
+    def __init__(self, deployment: Deployment) -> None:
+        self.actuations = deployment.actuations
+        self.faults: list[FaultRow] = []
+        self.clock_errors: dict[str, float] = defaultdict(float)  # Injected seconds, by host id.
+        self.writes: list[AppliedWrite] = []
+        self.readings: dict[str, list[tuple[float, dict[str, float | None]]]] = defaultdict(list)
+        self.grants: dict[tuple[str, int], Grant] = {}  # By sender and token.
+        self.stops: list[StopEpisode] = []
+        self.map_reads: list[list[VerdictRow]] = []  # Each read started after the previous one ended.
+        self._deployment = deployment
+        self._experiments: dict[str, Experiment] = {}
+        self._has_new_result = asyncio.Event()
+        deployment.network.message_listeners.append(self._record_message)
+        for host in deployment.loops.values():
+            host.plant_client.write_listeners.append(self.writes.append)
+            host.plant_client.read_listeners.append(self._record_reading)
+
+    async def read_maps(self, rng: random.Random) -> None:
+        """Read the map until cancelled, whenever it may have changed, each time from a random node."""
+        deployment = self._deployment
+        while True:
+            await wait_for_event(self._has_new_result, IDLE_READ_INTERVAL_SECONDS)
+            self._has_new_result.clear()
+            with contextlib.suppress(StoreError, TimeoutError):
+                async with asyncio.timeout(READ_TIMEOUT_SECONDS):
+                    node = rng.choice(deployment.nodes)
+                    self.map_reads.append(await deployment.send_request(node, export_verdicts))
+
+    def _record_reading(self, loop_id: str, readings: dict[str, float | None]) -> None:
+        self.readings[loop_id].append((self._deployment.event_loop.now, readings))
+
+    def _record_message(self, loop_id: str, message: messages.Message) -> None:
+        match message:
+            case messages.Assignment():
+                self._experiments.update((experiment.id, experiment) for experiment in message.experiments)
+            case messages.LeaseGranted(experiment_id, token):
+                grant = self.grants.setdefault((loop_id, token), Grant(self._experiments[experiment_id]))
+                grant.times.append(self._deployment.event_loop.now)
+            case messages.ReleaseLease(_, int(token)) if (loop_id, token) in self.grants:
+                grant = self.grants[loop_id, token]
+                grant.void_reason = grant.void_reason or message.void_reason
+            case messages.ObservationProcessed():
+                self._has_new_result.set()

@@ -1,0 +1,196 @@
+"""Applies the faults of a schedule to a deployment."""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Iterator
+
+from vantra.coordinator.node import Coordinator
+from vantra.simulation.faults.history import History, StopEpisode
+from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, Kind, Target
+from vantra.simulation.run_record import FaultRow
+from vantra.simulation.virtual.actuator import AppliedWrite, ReadFault, WriteFault
+from vantra.simulation.virtual.deployment import Deployment
+from vantra.simulation.virtual.host import Host
+from vantra.simulation.virtual.loop_host import LoopHost
+from vantra.simulation.virtual.network import ANY_HOST, MessageFaults
+from vantra.simulation.virtual.node_host import NodeHost
+from vantra.store.interface import StoreError
+
+MAX_CLOCK_STEP_SECONDS = 120.0
+MAX_WALL_CLOCK_STEP_SECONDS = 86400.0
+MAX_CLOCK_RATE_ERROR = 0.02
+MAX_MESSAGE_DELAY_SECONDS = 150.0
+TRIGGER_TIMEOUT_SECONDS = 3000.0
+STOP_POLL_SECONDS = 20.0
+
+WRITE_FAULTS: dict[str, WriteFault] = {
+    Kind.WRITE_REJECT: "reject",
+    Kind.WRITE_FAIL: "fail",
+    Kind.WRITE_HANG: "hang",
+    Kind.WRITE_LATE: "late",
+}
+READ_FAULTS: dict[str, ReadFault] = {Kind.READ_FAIL: "fail", Kind.READ_HANG: "hang", Kind.READ_NAN: "nan"}
+_INSTANT_KINDS = (Kind.CONNECTION_RESET, Kind.CLOCK_STEP, Kind.WALL_CLOCK_STEP, Kind.OWNER_ABORT)
+
+
+class ScheduleInjector:
+    def __init__(self, deployment: Deployment, history: History, seed: int) -> None:
+        self._deployment = deployment
+        self._history = history
+        self._event_loop = deployment.event_loop
+        self._rng = random.Random(f"{seed}/injection")
+        self._waiters: dict[str, list[asyncio.Future[str]]] = {}  # By trigger.
+        self._active_faults: set[tuple[str, str]] = set()  # Host id and category.
+        deployment.network.message_listeners.append(
+            lambda loop_id, message: self._fire_trigger(type(message).__name__, loop_id)
+        )
+        for host in deployment.loops.values():
+            host.plant_client.write_listeners.append(self._observe_write)
+
+    async def inject_fault(self, fault: Fault) -> None:
+        """Return when `fault` has ended. It is skipped if its trigger does not occur."""
+        await asyncio.sleep(fault.earliest_time - self._event_loop.now)
+        trigger: asyncio.Future[str] = self._event_loop.create_future()
+        self._waiters.setdefault(fault.trigger, []).append(trigger)
+        await asyncio.wait([trigger], timeout=TRIGGER_TIMEOUT_SECONDS)
+        if trigger.done():
+            await asyncio.sleep(fault.delay_seconds)
+            hosts = self._select_hosts(fault.target, trigger.result())
+            await asyncio.gather(*(self._inject_on_host(fault, host) for host in hosts))
+
+    def _observe_write(self, write: AppliedWrite) -> None:
+        if write.actuation.token is not None:
+            self._fire_trigger(PUSH_TRIGGER, write.loop)
+
+    def _fire_trigger(self, trigger: str, loop_id: str) -> None:
+        for future in self._waiters.pop(trigger, ()):
+            future.set_result(loop_id)
+
+    def _select_hosts(self, target: Target, loop_id: str) -> list[Host]:
+        deployment = self._deployment
+        candidates: list[Host]
+        match target:
+            case Target.LOOP:
+                candidates = [deployment.loops[loop_id]]
+            case Target.RECEIVER:
+                candidates = [
+                    h for h in deployment.loops.values() if deployment.plant.get_mode(h.id) == "hold"
+                ]
+                candidates = candidates or list(deployment.loops.values())
+            case Target.COORDINATOR:
+                connections = deployment.network.connections
+                candidates = [
+                    deployment.hosts[c.server.name] for c in connections if c.client.name == loop_id
+                ]
+            case Target.LEADER:
+                candidates = [node for node in deployment.nodes if node.coordinator.is_leader]
+            case Target.STORE_MEMBER:
+                candidates = deployment.store.members
+            case Target.ALL_COORDINATORS:
+                return list(deployment.nodes)
+            case Target.ALL_STORE_MEMBERS:
+                return deployment.store.members
+        return [self._rng.choice(candidates or deployment.nodes)]
+
+    async def _inject_on_host(self, fault: Fault, host: Host) -> None:
+        """Faults of one category exclude each other on a host."""
+        category = "crash" if fault.kind is Kind.PAUSE else fault.kind.partition("_")[0]
+        if (host.id, category) in self._active_faults:
+            return
+        self._active_faults.add((host.id, category))
+        start = self._event_loop.now
+        if fault.kind is Kind.EMERGENCY_STOP and isinstance(host, NodeHost):
+            await self._run_emergency_stop(fault, host)
+        else:
+            with self._apply_fault(fault, host):
+                self._deployment.update_connectivity()
+                await asyncio.sleep(0.0 if fault.kind in _INSTANT_KINDS else fault.duration_seconds)
+            self._deployment.update_connectivity()
+        self._history.faults.append(FaultRow(start, self._event_loop.now, fault.kind.value, host.id))
+        self._active_faults.remove((host.id, category))
+
+    def _apply_fault(self, fault: Fault, host: Host) -> contextlib.ExitStack:
+        """Start `fault`, and return the context whose exit ends it."""
+        network, undo, severity = self._deployment.network, contextlib.ExitStack(), abs(fault.severity)
+        for link in self._list_blocked_links(fault.kind, host.id):
+            network.blocked_links.append(link)
+            undo.callback(network.blocked_links.remove, link)
+        match fault.kind:
+            case Kind.PAUSE:
+                host.process.pause()
+                undo.callback(host.process.resume)
+            case Kind.CRASH:
+                host.kill_process()
+                undo.callback(host.start_process)
+            case Kind.MESSAGE_FAULTS:
+                network.message_faults[host.id] = MessageFaults(
+                    0.4 * severity, 0.3, 0.5 * severity, MAX_MESSAGE_DELAY_SECONDS * severity**2
+                )
+                undo.callback(network.message_faults.pop, host.id)
+            case Kind.CONNECTION_RESET:
+                for connection in list(network.connections):
+                    if host.id in (connection.client.name, connection.server.name):
+                        connection.close()
+            case Kind.STORE_FULL:
+                self._deployment.store.is_full = True
+                undo.callback(setattr, self._deployment.store, "is_full", False)
+            case Kind.CLOCK_STEP:
+                host.clock_offset += MAX_CLOCK_STEP_SECONDS * fault.severity**3
+                self._history.clock_errors[host.id] += MAX_CLOCK_STEP_SECONDS * severity**3
+            case Kind.CLOCK_RATE:
+                undo.callback(host.set_clock_rate, host.clock_rate)
+                host.set_clock_rate(1 + MAX_CLOCK_RATE_ERROR * fault.severity**3)
+                self._history.clock_errors[host.id] += abs(host.clock_rate - 1) * fault.duration_seconds
+            case Kind.WALL_CLOCK_STEP if isinstance(host, NodeHost):
+                host.unix_offset += MAX_WALL_CLOCK_STEP_SECONDS * fault.severity**5
+            case _ if isinstance(host, LoopHost):
+                self._apply_loop_fault(fault, host, undo)
+        return undo
+
+    def _apply_loop_fault(self, fault: Fault, host: LoopHost, undo: contextlib.ExitStack) -> None:
+        if fault.kind in WRITE_FAULTS:
+            host.plant_client.write_fault = WRITE_FAULTS[fault.kind]
+            undo.callback(setattr, host.plant_client, "write_fault", None)
+        elif fault.kind in READ_FAULTS:
+            host.plant_client.read_fault = READ_FAULTS[fault.kind]
+            undo.callback(setattr, host.plant_client, "read_fault", None)
+        elif fault.kind is Kind.SLOW_TRIAL:
+            host.stalled_until = self._event_loop.now + fault.duration_seconds
+        elif fault.kind is Kind.OWNER_ABORT and host.agent:
+            host.process.schedule_call(0.0, host.agent.abort_experiment)
+
+    def _list_blocked_links(self, kind: Kind, host_id: str) -> Iterator[tuple[str, str]]:
+        if kind in (Kind.PARTITION, Kind.INBOUND_PARTITION):
+            yield ANY_HOST, host_id
+        if kind in (Kind.PARTITION, Kind.OUTBOUND_PARTITION):
+            yield host_id, ANY_HOST
+        if kind is Kind.STORE_PARTITION:
+            for member in self._deployment.store.members:
+                yield from ((host_id, member.id), (member.id, host_id))
+
+    async def _run_emergency_stop(self, fault: Fault, node: NodeHost) -> None:
+        """Stop the fleet, or one resource if `severity` is negative; follow the status; clear the stop."""
+        deployment, event_loop = self._deployment, self._event_loop
+        resources = (self._rng.choice(deployment.scenario.fleet.resources).id,) if fault.severity < 0 else ()
+        episode = StopEpisode(f"stop-{len(self._history.stops)}", resources, requested_at=event_loop.now)
+        self._history.stops.append(episode)
+        with contextlib.suppress(StoreError):
+            await deployment.send_request(
+                node, lambda node: node.stops.create_stop(resources, "test", "simulation", episode.id)
+            )
+            episode.acknowledged_at = event_loop.now
+        while event_loop.now < episode.requested_at + fault.duration_seconds:
+            for status in await deployment.retry_request(lambda node: node.stops.list_statuses()):
+                if status.stop.id == episode.id:
+                    episode.reports.append((event_loop.now, status.unconfirmed_loops))
+            await asyncio.sleep(STOP_POLL_SECONDS)
+        episode.cleared_at = event_loop.now
+
+        async def clear_stop(node: Coordinator) -> None:
+            # A node that is down may have the only copy, and only a known stop can be cleared.
+            with contextlib.suppress(ValueError, LookupError):  # An earlier attempt has cleared it.
+                await node.stops.create_stop(resources, "test", "simulation", episode.id)
+                await node.stops.clear_stop(episode.id, "simulation")
+
+        await deployment.retry_request(clear_stop)

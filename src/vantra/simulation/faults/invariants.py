@@ -1,0 +1,136 @@
+"""Checks the promises against a history. P6 is statistical, so it is checked over many schedules."""
+
+import math
+from bisect import bisect_left
+from collections import defaultdict
+from collections.abc import Collection, Iterator
+from itertools import pairwise
+from operator import itemgetter
+
+import msgspec
+
+from vantra.fleet.topology import Topology
+from vantra.protocol.views import VerdictRow
+from vantra.simulation.faults.history import History
+from vantra.simulation.faults.injection import WRITE_FAULTS
+from vantra.simulation.faults.schedule import FaultSchedule
+from vantra.simulation.run_record import RunRecord
+from vantra.simulation.scoring import EvidenceChecker, HoldChecker, Score
+from vantra.simulation.timeline import Interval, Timeline, has_overlap
+from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS
+from vantra.simulation.virtual.runner import convert_verdicts
+
+# Counts of the scorer that no fault may raise.
+_ZERO_COUNTS = (
+    "overlapping_pushes",
+    "token_order_errors",
+    "duplicate_verdicts",
+    "malformed_verdicts",
+    "verdicts_without_both_edges",
+    "loops_left_held",
+    "pairs_without_verdict",
+)
+
+
+class Violation(msgspec.Struct, frozen=True):
+    check: str
+    detail: str
+
+
+class PromiseChecker:
+    def __init__(self, schedule: FaultSchedule, history: History) -> None:
+        self.schedule = schedule
+        self.history = history
+        self.topology = Topology(schedule.scenario.fleet)
+        self.timeline = Timeline(history.actuations, history.faults)
+        self.pulses: dict[tuple[str, int], list[Interval]] = defaultdict(list)  # By sender and token.
+        for (sender, token), (start, end) in self.timeline.token_spans.items():
+            self.pulses[sender, token] = [
+                p for p in self.timeline.pushes[sender] if has_overlap([p], start, end)
+            ]
+
+    def find_violations(self, score: Score) -> Iterator[Violation]:
+        for name in _ZERO_COUNTS:
+            if count := getattr(score, name):
+                yield Violation(name, f"count is {count}")
+        yield from self._check_evidence()
+        yield from self._check_map_reads()
+        yield from self._check_holds()
+
+    def has_fault(self, host_ids: Collection[str], kinds: Collection[str], start: float, end: float) -> bool:
+        return any(
+            fault.start <= end and start <= fault.end and fault.target in host_ids and fault.kind in kinds
+            for fault in self.history.faults
+        )
+
+    def _check_evidence(self) -> Iterator[Violation]:
+        """P2 and P5, for every verdict that a reader ever saw."""
+        checker = EvidenceChecker(self.topology, self.timeline, RunRecord(faults=self.history.faults))
+        rows = list(dict.fromkeys(row for rows in self.history.map_reads for row in rows))
+        for verdict in convert_verdicts(rows):
+            pair = f"{verdict.sender} -> {verdict.receiver}"
+            if not checker.has_complete_phases(verdict):
+                yield Violation("incomplete_phases", f"{pair}, tokens {verdict.tokens}")
+            if checker.is_contaminated(verdict):
+                yield Violation("contaminated_verdict", f"{pair}, tokens {verdict.tokens}")
+            for token in verdict.tokens:
+                if check := self._check_experiment(verdict.sender, verdict.receiver, token):
+                    yield Violation(check, f"{pair}, token {token} at {self.pulses[verdict.sender, token]}")
+
+    def _check_experiment(self, sender: str, receiver: str, token: int) -> str | None:
+        grant, pulses, settings = (
+            self.history.grants.get((sender, token)),
+            self.pulses[sender, token],
+            self.topology.settings,
+        )
+        if grant is None or not pulses:
+            return "unknown_token"
+        start, end = pulses[0][0], pulses[-1][1]
+        renewals = [time for time in grant.times if time < end] + [end]
+        if max(b - a for a, b in pairwise(renewals)) > settings.lease_seconds + settings.trial_seconds / 2:
+            return "stale_token"
+        tolerance = settings.trial_seconds + self.topology.loops[sender].compute_ramp_seconds()
+        planned_edges = [edge for pulse in grant.experiment.pulses for edge in (pulse.start, pulse.end)]
+        actual_edges = [edge - start + planned_edges[0] for pulse in pulses for edge in pulse]
+        if len(actual_edges) != len(planned_edges) or any(
+            abs(actual - planned) > tolerance
+            for actual, planned in zip(actual_edges, planned_edges, strict=True)
+        ):
+            return "unplanned_pulses"
+        readings = self.history.readings[receiver]
+        first, last = (bisect_left(readings, time, key=itemgetter(0)) for time in (start, end))
+        has_reading = any(
+            has_overlap(pulses, time, time)
+            and any(v is not None and math.isfinite(v) for v in values.values())
+            for time, values in readings[first:last]
+        )
+        return None if has_reading else "push_without_reading"
+
+    def _check_map_reads(self) -> Iterator[Violation]:
+        """P3 and P4."""
+        latest: dict[tuple[str, str], VerdictRow] = {}
+        for index, rows in enumerate(self.history.map_reads):
+            current = {(row.sender, row.receiver): row for row in rows}
+            for pair, earlier in latest.items():
+                if (row := current.get(pair)) is None:
+                    yield Violation("lost_verdict", f"{pair} is missing from read {index}")
+                elif row != earlier and (row.version <= earlier.version or row.token < earlier.token):
+                    yield Violation("older_verdict", f"read {index} has {row} after {earlier}")
+            latest = current
+
+    def _check_holds(self) -> Iterator[Violation]:
+        """P7. The agent measures caps and rests on its own clock, so they inherit that clock's error."""
+        settings = self.topology.settings
+        for loop in self.topology.loops.values():
+            checker = HoldChecker(loop, settings, self.timeline)
+            tolerance = self.history.clock_errors[loop.id] + 1e-6
+            for hold in checker.list_overlong_holds(tolerance):
+                yield Violation("hold_over_cap", f"{loop.id} at {hold}")
+            for start, end in checker.list_short_rests(tolerance):
+                # A failed write of neutral may take effect while the tuner runs.
+                if not self.has_fault([loop.id], WRITE_FAULTS, end - MAX_APPLY_SECONDS, end):
+                    yield Violation("short_rest", f"{loop.id} at {(start, end)}")
+            cap_seconds = loop.get_max_hold_seconds(settings) + tolerance
+            for start, end in self.timeline.holds[loop.id] if loop.id in self.schedule.watchdog_loops else ():
+                if end - start > cap_seconds and not self.has_fault([loop.id], WRITE_FAULTS, start, end):
+                    yield Violation("hold_over_cap_with_watchdog", f"{loop.id} at {(start, end)}")

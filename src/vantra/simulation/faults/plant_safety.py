@@ -1,0 +1,166 @@
+"""Checks guardrails, equipment limits, push deadlines and emergency stops against a history."""
+
+import math
+from bisect import bisect_right
+from collections.abc import Iterator
+from itertools import pairwise
+from operator import itemgetter
+
+from vantra.fleet.model import Channel, Loop
+from vantra.protocol.records import VoidReason
+from vantra.simulation.faults.history import StopEpisode
+from vantra.simulation.faults.injection import READ_FAULTS, WRITE_FAULTS
+from vantra.simulation.faults.invariants import PromiseChecker, Violation
+from vantra.simulation.faults.schedule import Kind
+from vantra.simulation.timeline import compute_peak_concurrency, has_overlap
+from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS
+
+# After a fault ends, a host may need this long to reconnect and to resolve its writes.
+RECOVERY_SECONDS = 60.0
+SECONDS_PER_DAY = 86400.0
+_TOLERANCE = 1.001  # Covers the rate error of a healthy clock.
+_PROCESS_FAULTS = (Kind.PAUSE, Kind.CRASH)
+_CLOCK_FAULTS = (Kind.CLOCK_STEP, Kind.CLOCK_RATE)
+_CONNECTIVITY_FAULTS = frozenset(Kind) - {
+    *READ_FAULTS,
+    Kind.SLOW_TRIAL,
+    Kind.OWNER_ABORT,
+    Kind.EMERGENCY_STOP,
+    Kind.WALL_CLOCK_STEP,
+}
+_URGENT_REASONS = (
+    VoidReason.GUARDRAIL,
+    VoidReason.GUARDRAIL_STALE,
+    VoidReason.EMERGENCY_STOP,
+    VoidReason.OWNER_VETO,
+)
+
+
+def _is_within_limits(channel: Channel, value: float | None) -> bool:
+    minimum = -math.inf if channel.min is None else channel.min
+    return value is not None and minimum <= value <= (math.inf if channel.max is None else channel.max)
+
+
+class PlantSafetyChecker:
+    def __init__(self, promises: PromiseChecker) -> None:
+        self._promises = promises
+        self._history, self._timeline = promises.history, promises.timeline
+        self._loops, self._settings = promises.topology.loops, promises.topology.settings
+        self._service_ids = {fault.target for fault in self._history.faults} - self._loops.keys()
+
+    def find_violations(self) -> Iterator[Violation]:
+        yield from self._check_writes()
+        peak_count = compute_peak_concurrency(p for pushes in self._timeline.pushes.values() for p in pushes)
+        if peak_count > (self._settings.max_concurrent_pushes or math.inf):
+            yield Violation("max_concurrent_pushes", f"{peak_count} pushes at once")
+        for loop in self._loops.values():
+            yield from self._check_daily_pushes(loop)
+            yield from self._check_pulse_durations(loop)
+            yield from self._check_guardrails(loop)
+            for stop in self._history.stops:
+                if not stop.resources or not set(stop.resources).isdisjoint(loop.resources):
+                    yield from self._check_emergency_stop(loop, stop)
+
+    def _is_connected(self, loop_ids: list[str], start: float, end: float) -> bool:
+        host_ids = {*loop_ids, *self._service_ids}
+        return not self._promises.has_fault(host_ids, _CONNECTIVITY_FAULTS, start - RECOVERY_SECONDS, end)
+
+    def _has_write_fault(self, loop: Loop, start: float, end: float) -> bool:
+        return self._promises.has_fault([loop.id], WRITE_FAULTS, start - MAX_APPLY_SECONDS, end)
+
+    def _check_writes(self) -> Iterator[Violation]:
+        """A ramp is a staircase, and its first step of a fifth of a trial is applied at once."""
+        written_at: dict[str, float] = {}
+        step_seconds = self._settings.trial_seconds / 5
+        for write in self._history.writes:
+            loop = self._loops[write.loop]
+            seconds = min(write.time - written_at.get(loop.id, -math.inf), 2 * step_seconds)
+            written_at[loop.id] = write.time
+            for name, parameter in loop.parameters.items():
+                value = write.actuation[name]
+                if not parameter.low <= value <= parameter.high:
+                    yield Violation("parameter_limits", f"{name} in {write}")
+                max_change = (parameter.max_slew_rate or math.inf) * max(seconds, step_seconds) * _TOLERANCE
+                is_too_fast = abs(value - write.previous_values[name]) > max_change
+                if is_too_fast and not self._has_write_fault(loop, write.time - 2 * step_seconds, write.time):
+                    yield Violation("max_slew_rate", f"{name} in {write}")
+
+    def _check_daily_pushes(self, loop: Loop) -> Iterator[Violation]:
+        starts = [start for start, _ in self._timeline.pushes[loop.id]]
+        for first, last in zip(starts, starts[loop.max_pushes_per_day or len(starts) :], strict=False):
+            if last - first < SECONDS_PER_DAY:
+                yield Violation("max_pushes_per_day", f"{loop.id} at {(first, last)}")
+                return
+
+    def _check_pulse_durations(self, loop: Loop) -> Iterator[Violation]:
+        """A pulse lasts for the dwell time, and ends on time if any process or fence can end it."""
+        clock_error = self._history.clock_errors[loop.id]
+        dwell_seconds = loop.min_dwell_seconds / _TOLERANCE - clock_error
+        is_supervised = loop.fenced_actuator or loop.id in self._promises.schedule.watchdog_loops
+        for (_, start), (end, _) in pairwise(self._timeline.pushes[loop.id]):
+            if end - start < dwell_seconds and not self._has_write_fault(loop, start, end):
+                yield Violation("min_dwell_seconds", f"{loop.id} is neutral at {(start, end)}")
+        for (sender, token), grant in self._history.grants.items():
+            max_seconds = max(pulse.end - pulse.start for pulse in grant.experiment.pulses)
+            max_seconds += 2 * (self._settings.trial_seconds + loop.compute_ramp_seconds())
+            max_seconds += clock_error + sum(self._history.clock_errors[host] for host in self._service_ids)
+            for start, end in self._promises.pulses[sender, token] if sender == loop.id else ():
+                if dwell_seconds <= end - start <= max_seconds or self._has_write_fault(loop, start, end):
+                    continue
+                is_stopped = self._promises.has_fault([loop.id], _PROCESS_FAULTS, start, end)
+                if end - start > max_seconds and (is_supervised or not is_stopped):
+                    yield Violation("push_past_deadline", f"{loop.id} at {(start, end)}")
+                if (
+                    end - start < dwell_seconds
+                    and not is_stopped
+                    and grant.void_reason not in _URGENT_REASONS
+                ):
+                    yield Violation("min_dwell_seconds", f"{loop.id} pushes at {(start, end)}")
+
+    def _check_guardrails(self, receiver: Loop) -> Iterator[Violation]:
+        """A connected sender starts back within one trial of a bad reading, or of two trials without one."""
+        for channel in receiver.channels:
+            resources = set(receiver.get_channel_resources(channel) if channel.has_guardrail else ())
+            for sender in self._loops.values():
+                for start, end in self._timeline.pushes[sender.id] if resources & {*sender.resources} else ():
+                    time = self._find_guardrail_violation(receiver, channel, start, end)
+                    deadline = time + sender.get_trial_seconds(self._settings) + sender.compute_ramp_seconds()
+                    if end > deadline and self._is_connected([sender.id, receiver.id], time, deadline):
+                        yield Violation(
+                            "guardrail_reaction", f"{sender.id} -> {receiver.id} at {(time, end)}"
+                        )
+
+    def _find_guardrail_violation(self, receiver: Loop, channel: Channel, start: float, end: float) -> float:
+        """Return the first time from `start` on at which the reading is bad or stale."""
+        readings = self._history.readings[receiver.id]
+        stale_seconds = 2 * receiver.get_trial_seconds(self._settings)
+        stale_at = start + stale_seconds
+        first, last = (bisect_right(readings, time, key=itemgetter(0)) for time in (start, end))
+        for time, values in readings[first:last]:
+            if time > stale_at or not _is_within_limits(channel, values[channel.id]):
+                return min(time, stale_at)
+            stale_at = time + stale_seconds
+        return stale_at
+
+    def _check_emergency_stop(self, loop: Loop, stop: StopEpisode) -> Iterator[Violation]:
+        holds, pushes = self._timeline.holds[loop.id], self._timeline.pushes[loop.id]
+        push_seconds = loop.get_trial_seconds(self._settings) + loop.compute_ramp_seconds()
+        for time, unconfirmed_loops in stop.reports:
+            if loop.id not in unconfirmed_loops and has_overlap(pushes, time, stop.cleared_at):
+                yield Violation("false_stop_confirmation", f"{loop.id} pushes after {time}")
+                break
+        # The stop must reach the loop when it is acknowledged, or else after a fault ends.
+        recovery_times = [fault.end + RECOVERY_SECONDS + 1 for fault in self._history.faults]
+        for time in sorted({max(stop.acknowledged_at, time) for time in (0.0, *recovery_times)}):
+            for intervals, seconds in (
+                (pushes, push_seconds),
+                (holds, push_seconds + loop.min_dwell_seconds),
+            ):
+                deadline = time + seconds
+                if (
+                    deadline < stop.cleared_at
+                    and has_overlap(intervals, deadline, stop.cleared_at)
+                    and self._is_connected([loop.id], time, deadline)
+                ):
+                    yield Violation("emergency_stop", f"{loop.id} is not optimizing after {deadline}")
+                    return

@@ -1,0 +1,62 @@
+"""Runs one fault schedule and checks its history."""
+
+import asyncio
+import dataclasses
+import random
+
+from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.simulation.faults.history import History
+from vantra.simulation.faults.injection import ScheduleInjector
+from vantra.simulation.faults.invariants import PromiseChecker, Violation
+from vantra.simulation.faults.plant_safety import PlantSafetyChecker
+from vantra.simulation.faults.schedule import FaultSchedule
+from vantra.simulation.run_record import RunRecord
+from vantra.simulation.scoring import MAX_SWEEP_HOURS, Score, score_run
+from vantra.simulation.virtual.deployment import Deployment, export_verdicts
+from vantra.simulation.virtual.runner import RECOVERY_SECONDS, convert_verdicts, run_strictly
+
+
+@dataclasses.dataclass(frozen=True)
+class ScheduleResult:
+    violations: list[Violation]
+    sweep: Sweep
+    score: Score
+    history: History
+
+
+def run_schedule(schedule: FaultSchedule) -> ScheduleResult:
+    """Sweep the schedule's fleet under its faults. Raises `SimulationError` if a service fails."""
+    deployment = Deployment(schedule.scenario, schedule.seed, node_count=schedule.node_count)
+    history = History(deployment)
+    sweep = run_strictly(deployment.event_loop, _run_sweep(schedule, deployment, history))
+    return check_history(schedule, history, sweep)
+
+
+def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> ScheduleResult:
+    record = RunRecord(convert_verdicts(history.map_reads[-1]), history.actuations, history.faults)
+    score = score_run(schedule.scenario, record)
+    promises = PromiseChecker(schedule, history)
+    violations = [*promises.find_violations(score), *PlantSafetyChecker(promises).find_violations()]
+    if sweep.state is not SweepState.COMPLETED:
+        violations.append(Violation("unfinished_sweep", str(sweep.progress)))
+    return ScheduleResult(violations, sweep, score, history)
+
+
+async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: History) -> Sweep:
+    await deployment.start_hosts()
+    injector = ScheduleInjector(deployment, history, schedule.seed)
+    watchdogs = [deployment.loops[loop_id].start_watchdog() for loop_id in schedule.watchdog_loops]
+    async with asyncio.TaskGroup() as group:
+        reader = group.create_task(history.read_maps(random.Random(f"{schedule.seed}/reader")))
+        injections = [group.create_task(injector.inject_fault(fault)) for fault in schedule.faults]
+        sweep = await deployment.start_sweep()
+        await asyncio.gather(*injections)
+        await asyncio.sleep(RECOVERY_SECONDS)
+        for watchdog in watchdogs:
+            watchdog.kill()
+        sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_HOURS * 3600)
+        reader.cancel()
+    await asyncio.sleep(RECOVERY_SECONDS)
+    deployment.plant.expire_pushes(deployment.event_loop.now)
+    history.map_reads.append(await deployment.retry_request(export_verdicts))
+    return sweep

@@ -1,0 +1,147 @@
+"""Draws a small fleet and a list of faults from one seed."""
+
+import dataclasses
+import random
+from enum import StrEnum, auto
+
+import msgspec
+from msgspec.structs import replace
+
+from vantra.simulation.generator import GeneratorOptions, generate_scenario
+from vantra.simulation.scenario import Scenario
+
+
+class Kind(StrEnum):
+    PAUSE = auto()
+    CRASH = auto()
+    PARTITION = auto()
+    INBOUND_PARTITION = auto()
+    OUTBOUND_PARTITION = auto()
+    MESSAGE_FAULTS = auto()  # Lost, late, repeated and reordered; at the store, unknown outcomes.
+    CONNECTION_RESET = auto()
+    STORE_PARTITION = auto()  # A coordinator still reaches its agents.
+    STORE_FULL = auto()
+    CLOCK_STEP = auto()  # Of the monotonic clock.
+    CLOCK_RATE = auto()
+    WALL_CLOCK_STEP = auto()
+    WRITE_REJECT = auto()
+    WRITE_FAIL = auto()
+    WRITE_HANG = auto()
+    WRITE_LATE = auto()
+    READ_FAIL = auto()
+    READ_HANG = auto()
+    READ_NAN = auto()
+    SLOW_TRIAL = auto()
+    OWNER_ABORT = auto()
+    EMERGENCY_STOP = auto()
+
+
+class Target(StrEnum):
+    LOOP = auto()  # The loop of the trigger: a sender or a receiver at that step of the protocol.
+    RECEIVER = auto()  # A loop that is at neutral.
+    COORDINATOR = auto()  # The one that serves the loop of the trigger.
+    LEADER = auto()
+    ALL_COORDINATORS = auto()
+    STORE_MEMBER = auto()
+    ALL_STORE_MEMBERS = auto()
+
+
+PUSH_TRIGGER = "push"  # A write under a token takes effect. Every other trigger names a message.
+_TRIGGERS = (
+    *("Assignment", "AcquireLease", "LeaseGranted", "RenewLease", "ReleaseLease", "SubmitObservation"),
+    *[PUSH_TRIGGER] * 3,
+)
+_LOOPS = (Target.LOOP, Target.LOOP, Target.RECEIVER)
+_COORDINATORS = (Target.COORDINATOR, Target.LEADER, Target.ALL_COORDINATORS)
+_HOSTS = (*_LOOPS, *_LOOPS, *_COORDINATORS, Target.STORE_MEMBER, Target.ALL_STORE_MEMBERS)
+# The relative frequency and the possible targets of each kind; the default is (1, _LOOPS).
+_KIND_TABLE = {
+    Kind.PAUSE: (6, _HOSTS),
+    Kind.CRASH: (6, _HOSTS),
+    Kind.PARTITION: (3, _HOSTS),
+    Kind.INBOUND_PARTITION: (2, _HOSTS),
+    Kind.OUTBOUND_PARTITION: (2, _HOSTS),
+    Kind.MESSAGE_FAULTS: (5, _HOSTS),
+    Kind.STORE_PARTITION: (1, _COORDINATORS),
+    Kind.STORE_FULL: (1, (Target.ALL_STORE_MEMBERS,)),
+    Kind.CLOCK_STEP: (1, (*_LOOPS, Target.COORDINATOR, Target.LEADER)),
+    Kind.CLOCK_RATE: (1, (*_LOOPS, Target.COORDINATOR, Target.LEADER)),
+    Kind.WALL_CLOCK_STEP: (1, _COORDINATORS),
+    Kind.EMERGENCY_STOP: (1, (Target.COORDINATOR,)),
+}
+# Within a guard time, within a lease, beyond a lease, and beyond a hold cap.
+_DURATION_RANGES = ((0.2, 8.0), (8.0, 90.0), (90.0, 300.0), (90.0, 300.0), (300.0, 2400.0))
+
+
+class Fault(msgspec.Struct, frozen=True):
+    """Starts `delay_seconds` after the first `trigger` from `earliest_time` on."""
+
+    kind: Kind
+    target: Target
+    trigger: str
+    duration_seconds: float
+    earliest_time: float = 0.0
+    delay_seconds: float = 0.0
+    severity: float = 1.0  # From -1 to 1. Scales a clock error or the probabilities of message faults.
+
+
+@dataclasses.dataclass(frozen=True)
+class FaultSchedule:
+    seed: int
+    scenario: Scenario
+    faults: tuple[Fault, ...]
+    node_count: int = 3
+    watchdog_loops: tuple[str, ...] = ()
+
+
+def generate_schedule(seed: int) -> FaultSchedule:
+    rng = random.Random(f"{seed}/schedule")
+    scenario = _generate_small_scenario(seed, rng)
+    settings = scenario.fleet.settings
+    round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
+    faults: list[Fault] = []
+    for _ in range(rng.randint(2, 8)):  # Faults come in bursts, so that they overlap.
+        time = rng.uniform(0, 3 * round_seconds)
+        faults += [_generate_fault(time + rng.uniform(0, 120), rng) for _ in range(rng.randint(1, 5))]
+    watchdog_loops = tuple(loop.id for loop in scenario.fleet.loops if loop.parameters and rng.random() < 0.3)
+    return FaultSchedule(seed, scenario, tuple(faults), rng.choice((3, 3, 3, 5)), watchdog_loops)
+
+
+def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:
+    def draw_fraction(probability: float, fraction: float) -> float:
+        return fraction if rng.random() < probability else 0.0
+
+    options = GeneratorOptions(
+        loop_count=rng.randint(4, 9),
+        seed=seed,
+        resource_multiplier=rng.choice((1, 5, 8)),
+        coupled_fraction=0.1,
+        mixed_channels=rng.random() < 0.3,
+        mixed_trial_periods=rng.random() < 0.15,
+        guardrail_fraction=draw_fraction(0.35, 0.25),
+        equipment_limit_fraction=draw_fraction(0.25, 0.4),
+        monitor_only_fraction=draw_fraction(0.2, 0.1),
+        reactive_fraction=draw_fraction(0.1, 0.2),
+    )
+    scenario = generate_scenario(options)
+    settings = replace(
+        scenario.fleet.settings,
+        lease_seconds=rng.choice((45.0, 90.0, 90.0)),
+        min_rest_seconds=rng.choice((300.0, 900.0)),
+    )
+    return dataclasses.replace(scenario, fleet=replace(scenario.fleet, settings=settings))
+
+
+def _generate_fault(earliest_time: float, rng: random.Random) -> Fault:
+    table = {kind: _KIND_TABLE.get(kind, (1, _LOOPS)) for kind in Kind}
+    [kind] = rng.choices(list(table), [weight for weight, _ in table.values()])
+    return Fault(
+        kind,
+        target=rng.choice(table[kind][1]),
+        trigger="Assignment" if kind is Kind.SLOW_TRIAL else rng.choice(_TRIGGERS),
+        duration_seconds=rng.uniform(*rng.choice(_DURATION_RANGES)),
+        earliest_time=earliest_time,
+        # At once, within the trigger's store transaction, or in a later phase.
+        delay_seconds=rng.choice((0.0, rng.uniform(0, 0.01), rng.uniform(0, 60))),
+        severity=rng.uniform(-1, 1),
+    )
