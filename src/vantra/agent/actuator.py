@@ -35,6 +35,7 @@ class Move:
 class _UnresolvedWrite:
     call: Call | None  # None if an earlier incarnation made it.
     token: int | None
+    failed_at: float
     expires_at: float
 
 
@@ -249,17 +250,20 @@ class Actuator:
             self._next_call_time = self._context.now + self._context.configuration.trial_seconds * fraction
 
     def _add_unresolved_write(self, call: Call | None, token: int | None) -> None:
-        configuration = self._context.configuration
+        configuration, now = self._context.configuration, self._context.now
         seconds = configuration.max_apply_seconds
         if seconds == math.inf and (token is None or configuration.loop.fenced_actuator):
             # This write cannot start a push, so an assumed bound puts no other sender at risk.
             seconds = configuration.settings.lease_seconds
-        self._unresolved_writes.append(_UnresolvedWrite(call, token, self._context.now + seconds))
+        self._unresolved_writes.append(_UnresolvedWrite(call, token, now, now + seconds))
 
     def _resolve_write(self, write: _UnresolvedWrite) -> bool:
         """Return whether `write` is resolved. It may have replaced `move`, which is then repeated."""
         context, call, move = self._context, write.call, self.move
         if not (call and _is_resolved(call)) and not context.is_due(write.expires_at):
+            if write.token is not None and self._is_repetition_due(write):
+                self._assume_push(write.token)
+                self._repeat_move()
             return False
         if call and call.finished_at is None:
             context.abandoned_calls.append(call)
@@ -270,8 +274,26 @@ class Actuator:
                 return True  # The write that revokes the token replaces or excludes this one.
             self._assume_push(write.token)
         if move and not (call and call.arguments[0] == move.target and write.token is None):
-            move.finished_at = self.position = None
+            self._repeat_move()
+        return True
+
+    def _is_repetition_due(self, write: _UnresolvedWrite) -> bool:
+        """While a push may still take effect, it is overwritten once a trial, for a bounded time."""
+        configuration, move = self._context.configuration, self.move
+        if (
+            configuration.loop.fenced_actuator
+            or self.push_token is not None
+            or (move and move.finished_at is None)
+        ):
+            return False
+        # Without a move the tuner is running, and its own writes soon take over this job.
+        seconds = configuration.max_hold_seconds if move else configuration.settings.lease_seconds
+        time = self._written_at + configuration.trial_seconds
+        return time < write.failed_at + seconds and self._context.is_due(time)
+
+    def _repeat_move(self) -> None:
+        if self.move:
+            self.move.finished_at = self.position = None
             self._has_read_position = False
             if self._call:  # It started earlier, so its success must not confirm `move`.
-                self._call_move = Move(move.target)
-        return True
+                self._call_move = Move(self.move.target)

@@ -31,13 +31,14 @@ class ClockOffset:
     def compute_error(self, now: float) -> float:
         return self._error + self.rate_error * abs(now - self.measured_at)
 
-    def add_reply(self, reply: ClockReply, now: float) -> float:
+    def add_reply(self, reply: ClockReply, now: float) -> float | None:
         """Update the interval. Return how far earlier conversions may have exceeded their bounds.
 
-        The result is 0 if `reply` agrees with the interval, and infinite for a new timeline.
+        The result is 0 if `reply` agrees with the interval, infinite for a new timeline, and None
+        for a reply that is a duplicate or out of order.
         """
         if not self._requested_at < reply.local_time <= now:
-            return 0.0
+            return None
         previous_error = self.compute_error(now)
         low = reply.service_time - reply.error_seconds - now
         high = reply.service_time + reply.error_seconds - reply.local_time

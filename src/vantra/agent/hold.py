@@ -92,6 +92,7 @@ class LocalHold:
         self._held_at = math.inf
         self._observation_start = math.inf  # Service time.
         self._exit_started_at = math.inf
+        self._restore_time = -math.inf
 
     @property
     def blocks_trials(self) -> bool:
@@ -120,6 +121,9 @@ class LocalHold:
         if self.phase is HoldPhase.HELD:
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
             self._outbox.add_observation(self._build_observation(reason))
+            if reason is not VoidReason.EMERGENCY_STOP:
+                latest_time = self._get_latest_exit_time()
+                self._restore_time = min(self._sender.neutral_phase_end, latest_time)
         else:
             for experiment in self._experiments:
                 self._sender.skip_experiment(experiment, skip_reason)
@@ -239,6 +243,8 @@ class LocalHold:
     def _advance_entering(self) -> None:
         context, move = self._context, self._actuator.move
         if move is None or move.finished_at is not None:
+            if context.configuration.ramp_seconds and not context.is_due(self._actuator.resolution_time):
+                return  # A delayed step of the ramp would move the loop off neutral.
             self.phase = HoldPhase.HELD
             self._held_at = context.now
             self._observation_start = context.service_time + context.clock.compute_error(context.now)
@@ -262,7 +268,7 @@ class LocalHold:
                 if context.is_due(deadline - configuration.ramp_seconds - configuration.trial_seconds / 2):
                     actuator.move.ignores_dwell = True
                 return
-            if not context.is_due(resolution_time):
+            if not context.is_due(max(resolution_time, self._restore_time)):
                 return
             if self._restore is None and self.marker.restore_values is not None:
                 self._restore = actuator.start_move(self.marker.restore_values)

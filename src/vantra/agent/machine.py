@@ -9,6 +9,7 @@ import math
 from msgspec.structs import replace
 
 from vantra.agent.actuator import Actuator
+from vantra.agent.clock_sync import ClockSync
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.hold import HoldPhase, LocalHold, TunerState
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
@@ -25,9 +26,18 @@ from vantra.protocol.records import VoidReason
 
 MAX_INCARNATION_COUNT = 64
 MAX_KNOWN_ROUND_COUNT = 64
-MAX_CLOCK_BACKOFF_EXPONENT = 6
 # A hold ends if a guardrail stays violated for this many trials beyond the settling time.
 MAX_VIOLATION_TRIALS = 4
+
+
+def is_valid_assignment(assignment: messages.Assignment) -> bool:
+    """Return whether each experiment has a pulse, and each interval is finite and ordered."""
+    intervals = [(pulse.start, pulse.end) for e in assignment.experiments for pulse in e.pulses]
+    intervals += assignment.neighbor_pushes
+    if assignment.hold:
+        intervals.append((assignment.hold.start, assignment.hold.end))
+    has_pulses = all(experiment.pulses for experiment in assignment.experiments)
+    return has_pulses and all(-math.inf < start <= end < math.inf for start, end in intervals)
 
 
 class AgentMachine:
@@ -65,8 +75,7 @@ class AgentMachine:
         self._monitor_origin: float | None = None
         self._veto_call: Call | None = None
         self._violated_since = math.inf
-        self._clock_request_time = -math.inf
-        self._clock_request_count = 0
+        self._clock_sync = ClockSync(context)
         self._is_closing = False
         self._must_confirm_stop = False
         self._must_report_availability = False
@@ -195,25 +204,19 @@ class AgentMachine:
         self._configure_loop(welcome.loop, welcome.settings)
         if not self.is_connected:
             self.is_connected = self._must_report_availability = context.needs_clock_sync = True
-            self._clock_request_time, self._clock_request_count = -math.inf, 0
+            self._clock_sync.reset_backoff()
             self.outbox.reset_backoff()
 
     def _handle_clock_reply(self, reply: messages.ClockReply) -> None:
         context = self.context
-        discrepancy = context.clock.add_reply(reply, context.now)
-        if context.clock.measured_at != context.now:
+        discrepancy = self._clock_sync.handle_reply(reply, needs_accuracy=bool(self.holds))
+        if discrepancy is None:
             return
-        trial_seconds = context.configuration.settings.trial_seconds
-        context.needs_clock_sync = (
-            bool(self.holds) and context.clock.compute_error(context.now) > trial_seconds / 4
-        )
-        if not context.needs_clock_sync:
-            self._clock_request_time, self._clock_request_count = -math.inf, 0
         if self.sender.push:
             self.sender.push.add_clock_error(discrepancy)
         if self.holds:
             self.holds[0].add_clock_error(discrepancy)
-        if discrepancy > trial_seconds / 2:
+        if discrepancy > context.configuration.settings.trial_seconds / 2:
             self.end_current_hold(VoidReason.CLOCK_ERROR)
 
     def _register_round(self, round_id: int) -> bool:
@@ -229,6 +232,9 @@ class AgentMachine:
         context, round_id = self.context, assignment.round_id
         context.messages.append(messages.RoundReceived(round_id))
         if not self._register_round(round_id):
+            return
+        if not is_valid_assignment(assignment):
+            context.warnings.append(f"ignored the invalid assignment of round {round_id}")
             return
         self.neighbors.add_round(round_id, assignment.neighbor_pushes)
         if context.clock.compute_error(context.now) > context.configuration.settings.trial_seconds / 10:
@@ -383,19 +389,5 @@ class AgentMachine:
         if self._must_report_availability and not self.recovery.blocks_trials:
             self._must_report_availability = False
             context.messages.append(messages.Availability(max(0.0, self.tuner.rest_until - context.now)))
-        self._request_clock()
+        self._clock_sync.send_due_request(self.blocks_trials or self._monitor_origin is not None)
         self.outbox.send_due_messages()
-
-    def _request_clock(self) -> None:
-        """Measure the offset on demand, and whenever drift adds a tenth of a trial to the error."""
-        context, clock = self.context, self.context.clock
-        if not context.needs_clock_sync and (self.blocks_trials or self._monitor_origin is not None):
-            drift_seconds = context.configuration.settings.trial_seconds / 10 / clock.rate_error
-            context.needs_clock_sync = context.is_due(clock.measured_at + drift_seconds)
-        if context.needs_clock_sync and context.is_due(self._clock_request_time):
-            # First in the queue, so that the other messages add nothing to the round trip.
-            context.messages.insert(0, messages.ClockRequest(context.now))
-            backoff_seconds = 1 << min(self._clock_request_count, MAX_CLOCK_BACKOFF_EXPONENT)
-            self._clock_request_count += 1
-            self._clock_request_time = context.now + backoff_seconds * context.speed
-            context.is_due(self._clock_request_time)

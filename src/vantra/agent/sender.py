@@ -30,6 +30,8 @@ class Sender:
         self.push: Push | None = None
         self.pulse_times: tuple[float, ...] = ()  # Service times, for `max_pushes_per_day`.
         self.highest_token = 0
+        # An experiment that is reported as completed still needs its last neutral phase.
+        self.neutral_phase_end = -math.inf
         self._violation: GuardrailViolation | None = None
         self._unproven_releases: dict[str, ReleaseLease] = {}
 
@@ -182,5 +184,7 @@ class Sender:
             self._outbox.add_release(release)
             return
         self._unproven_releases[release.experiment_id] = release
-        if release.void_reason is not None:
+        if release.void_reason is None:
+            self.neutral_phase_end = self._context.now + self._context.configuration.settings.trial_seconds
+        else:
             self._actuator.start_move(self._loop.get_neutral_values())

@@ -5,6 +5,7 @@ import atexit
 import contextlib
 import inspect
 import os
+import signal
 import threading
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -17,6 +18,29 @@ from vantra.clock import Clock
 from vantra.fleet.model import Loop
 
 _Result = TypeVar("_Result")
+
+
+_running_agents: list["Agent"] = []
+
+
+def _install_sigterm_handler() -> None:
+    """Unless the application handles SIGTERM, end every push before the signal ends the process."""
+
+    def close_agents() -> None:
+        try:
+            for agent in list(_running_agents):
+                agent.close()
+        finally:
+            os.kill(os.getpid(), signal.SIGTERM)
+
+    def handle_sigterm(*_: object) -> None:
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        # The interrupted main thread may hold a lock that `apply` needs, so it must continue.
+        threading.Thread(target=close_agents, name="vantra-shutdown", daemon=False).start()
+
+    if signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
+        signal.signal(signal.SIGTERM, handle_sigterm)
+        os.register_at_fork(after_in_child=_running_agents.clear)
 
 
 def _wrap_callback(name: str, callback: Any) -> Any:
@@ -100,6 +124,9 @@ class Agent:
         )
         self._thread.start()
         atexit.register(self.close)
+        if threading.current_thread() is threading.main_thread():
+            _install_sigterm_handler()
+        _running_agents.append(self)
         try:
             self._submit_coroutine(self.async_agent.start()).result()
         except BaseException:
@@ -115,6 +142,8 @@ class Agent:
             self._event_loop = None
         if self._thread:
             self._thread.join()
+        with contextlib.suppress(ValueError):
+            _running_agents.remove(self)
 
     @contextlib.contextmanager
     def trial(self) -> Iterator[Trial]:

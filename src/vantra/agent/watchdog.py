@@ -40,7 +40,7 @@ class WatchdogMachine:
         self._is_locked = False
         self._target: Values | None = None
         self._restore_time = math.inf
-        self._repeat_until: float | None = None  # Set when the watchdog takes over the push.
+        self._has_adopted_push = False
 
     def observe_agent(self, marker: Marker | None, is_locked: bool) -> None:
         if (marker, is_locked) == (self._marker, self._is_locked):
@@ -48,7 +48,8 @@ class WatchdogMachine:
         context = self.context
         self._marker, self._is_locked, self.has_changed = marker, is_locked, True
         self._actuator = Actuator(context)
-        self.release = self._target = self._repeat_until = None
+        self.release = self._target = None
+        self._has_adopted_push = False
         if marker:
             context.configuration = LoopConfiguration(
                 marker.loop, marker.settings, context.configuration.owner_limits
@@ -63,15 +64,14 @@ class WatchdogMachine:
         context.wakeup_time, self.has_changed = math.inf, False
         if marker is None:
             return
-        configuration, hold, push = context.configuration, marker.hold, marker.push
+        hold, push = marker.hold, marker.push
         actuator.collect_results()
         target = None
         if push and (not self._is_locked or (push.deadline is not None and context.is_due(push.deadline))):
             target = hold.neutral_values if hold else marker.loop.get_neutral_values()
-            if self._repeat_until is None:
+            if not self._has_adopted_push:
                 actuator.adopt_push(push.token, push.is_write_pending)
-                seconds = min(configuration.max_apply_seconds, configuration.max_hold_seconds)
-                self._repeat_until = context.now + seconds if push.is_write_pending else -math.inf
+                self._has_adopted_push = True
         if hold and hold.restore_values and context.is_due(self._restore_time):
             target = hold.restore_values
         if target is None:
@@ -79,7 +79,6 @@ class WatchdogMachine:
         if target != self._target:
             state = "has missed its deadline" if self._is_locked else "is not running"
             context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
-        if target != self._target or self._is_repetition_due():
             self._target = target
             actuator.start_move(target, ignores_dwell=True)
         actuator.start_next_call(is_marker_saved=True)
@@ -87,21 +86,13 @@ class WatchdogMachine:
         # A holder that still has the lock may resume and write again, unless a fence refuses it.
         if (
             push
-            and self._repeat_until is not None
+            and self._has_adopted_push
             and actuator.has_neutral_proof
             and (marker.loop.fenced_actuator or not self._is_locked)
         ):
             self.release = ReleaseLease(
                 push.experiment_id, push.token, (), VoidReason.LEASE_EXPIRED, push.incarnation
             )
-
-    def _is_repetition_due(self) -> bool:
-        """While a write of the agent may still take effect, the target is written once a trial."""
-        move, context = self._actuator.move, self.context
-        if move is None or move.finished_at is None or self._repeat_until is None:
-            return False
-        time = move.finished_at + context.configuration.trial_seconds
-        return time < self._repeat_until and context.is_due(time)
 
 
 class Watchdog:

@@ -1,0 +1,310 @@
+"""P1 and P2 at the sender: leases, equipment limits, guardrails and proof of neutral."""
+
+import asyncio
+import itertools
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from tests.agent.harness import (
+    HIGH,
+    HOLD_END,
+    LOOP,
+    LOW,
+    NEUTRAL,
+    PULSE_END,
+    PULSE_START,
+    SERVICE_OFFSET,
+    TUNED,
+    Plant,
+    get_time,
+    sleep_until,
+    start_harness,
+    start_push,
+    use_virtual_time,
+)
+from vantra import WriteRejectedError
+from vantra.agent.marker import MemoryMarkerStorage
+from vantra.fleet.model import Channel, Parameter
+from vantra.protocol.messages import (
+    AcquireLease,
+    GuardrailHeartbeat,
+    GuardrailViolation,
+    Hello,
+    LeaseGranted,
+    ReleaseLease,
+    RenewLease,
+    RevokeLease,
+    SubmitObservation,
+)
+from vantra.protocol.records import VoidReason
+
+GUARDED_LOOP = replace(LOOP, channels=(Channel("temperature", min=10, max=30),))
+SLOW_LOOP = replace(LOOP, parameters={"setpoint": Parameter(LOW, NEUTRAL, HIGH, max_slew_rate=0.1)})
+
+
+class DelayingPlant(Plant):
+    """The first push takes effect 40 s late. Its call blocks until then, or raises `error` at once."""
+
+    def __init__(self, error=None):
+        super().__init__()
+        self.error = error
+
+    async def apply(self, actuation):
+        if actuation.token != 1:
+            return super().apply(actuation)
+        if not isinstance(self.error, WriteRejectedError):
+            asyncio.get_running_loop().call_later(40, super().apply, actuation)
+        if self.error:
+            raise self.error
+        await asyncio.sleep(40.1)
+
+
+def revoke_lease(harness, reason):
+    incarnation = harness.service.list_messages(Hello)[0].incarnation
+    harness.service.send_message(RevokeLease("1-0", 1, incarnation, reason))
+
+
+@use_virtual_time
+async def test_completed_experiment_reports_bounds_on_its_actual_edges():
+    harness = await start_harness()
+    harness.service.busy_until = PULSE_START - 3
+    harness.service.assign_round([(1100, 1115), (1130, 1300)])
+    await sleep_until(HOLD_END + 5)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, LOW, NEUTRAL, TUNED]
+    edges = harness.plant.writes[-5:-1]
+    assert [write.token for write in edges] == [1, None, 1, None]
+    assert [write.time for write in edges] == pytest.approx([1100, 1115, 1130, 1300], abs=0.1)
+    [release] = harness.service.list_messages(ReleaseLease)
+    assert (release.token, release.void_reason) == (1, None)
+    bounds = [
+        b
+        for p in release.pulses
+        for b in [(p.rise_earliest, p.rise_latest), (p.fall_earliest, p.fall_latest)]
+    ]
+    for write, (earliest, latest) in zip(edges, bounds, strict=True):
+        assert earliest <= write.time + SERVICE_OFFSET <= latest < earliest + 1
+    assert len(harness.service.list_messages(RenewLease)) == 4
+
+
+@use_virtual_time
+async def test_grant_after_its_deadline_starts_no_push():
+    harness = await start_harness()
+    harness.service.ignored_types = AcquireLease
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 10)
+    harness.service.send_message(LeaseGranted("1-0", 1, SERVICE_OFFSET + 1200))
+    await sleep_until(HOLD_END + 5)
+    assert harness.plant.list_values() == [NEUTRAL, TUNED]
+    assert harness.service.list_void_reasons() == [VoidReason.LATE_GRANT]
+    assert harness.service.list_observations()[0].abort_reason is None
+
+
+@use_virtual_time
+async def test_partitioned_sender_returns_to_neutral_before_expiry_and_reports_later():
+    harness = await start_push()
+    expiry = harness.service.list_times(RenewLease)[-1] + 90
+    harness.service.disconnect_agent()
+    await sleep_until(2000)
+    assert harness.plant.get_value_at(expiry) == NEUTRAL
+    harness.service.is_reachable = True
+    await asyncio.sleep(5)
+    assert harness.service.list_void_reasons() == [VoidReason.LEASE_EXPIRED]
+    assert len(harness.service.list_observations()[0].times) == 40
+
+
+@use_virtual_time
+async def test_push_survives_a_failover_and_reports_are_repeated():
+    harness = await start_push()
+    harness.service.ignored_types = (ReleaseLease, SubmitObservation)
+    harness.service.connection.close()
+    await sleep_until(2000)
+    assert set(harness.service.list_void_reasons()[1:]) == {None}
+    assert len(harness.service.list_observations()) > 1
+
+
+@pytest.mark.parametrize(
+    ("error", "max_apply_seconds", "release_delay"),
+    [(None, None, 40), (TimeoutError(), 60, 60), (WriteRejectedError(), None, 0)],
+)
+@use_virtual_time
+async def test_proof_waits_until_every_push_write_is_resolved(error, max_apply_seconds, release_delay):
+    harness = await start_harness(plant=DelayingPlant(error), max_apply_seconds=max_apply_seconds)
+    harness.service.assign_round([(PULSE_START, PULSE_END)], [(1400, 1430)])
+    await sleep_until(HOLD_END + 5)
+    assert harness.service.list_void_reasons()[1:] == [None]
+    release_time = harness.service.list_times(ReleaseLease)[0]
+    assert release_time == pytest.approx(PULSE_START + release_delay, abs=1)
+    assert harness.plant.get_value_at(release_time) == NEUTRAL
+    assert all(write.time < release_time for write in harness.plant.writes if write.token == 1)
+
+
+@use_virtual_time
+async def test_unbounded_write_gives_no_proof_until_an_operator_releases_the_lease():
+    harness = await start_harness(plant=DelayingPlant(TimeoutError()))
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(2900)
+    assert harness.service.list_void_reasons() == []
+    assert harness.plant.get_value_at(PULSE_START + 40 + 15) == NEUTRAL
+    assert harness.plant.get_value_at(HOLD_END + 5) == TUNED
+    harness.service.assign_round([(3100, 3130)], round_id=2, hold=(3000, 3200))
+    await sleep_until(3300)
+    assert harness.service.list_messages(ReleaseLease)[-1].pulses
+
+
+@use_virtual_time
+async def test_proof_uses_the_readback():
+    class StuckPlant(Plant):
+        def apply(self, actuation):
+            if not 1200 < get_time() < 2000:
+                super().apply(actuation)
+
+    plant = StuckPlant()
+    harness = await start_push(plant=plant, read_parameters=plant.read_parameters)
+    await sleep_until(1999)
+    assert not harness.agent.is_held
+    assert harness.service.list_void_reasons() == []
+    await sleep_until(2020)
+    assert plant.get_value_at(2020) == TUNED
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@use_virtual_time
+async def test_hung_actuator_does_not_block_the_tuner():
+    class HangingPlant(Plant):
+        def apply(self, actuation):
+            return asyncio.Event().wait() if get_time() > 1200 else super().apply(actuation)
+
+    harness = await start_push(plant=HangingPlant())
+    async with harness.agent.trial():
+        assert get_time() < HOLD_END + 200
+    assert harness.service.list_void_reasons() == []
+
+
+@use_virtual_time
+async def test_no_push_without_a_durable_marker():
+    class FullStorage(MemoryMarkerStorage):
+        def save_marker(self, marker):
+            if marker.push:
+                raise OSError("no space left on device")
+
+    harness = await start_harness(storage=FullStorage())
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(HOLD_END + 5)
+    assert HIGH not in harness.plant.list_values()
+    assert harness.service.list_void_reasons() == [VoidReason.LATE_PUSH]
+
+
+@pytest.mark.parametrize("interruption", [None, "abort", "crash"])
+@use_virtual_time
+async def test_every_write_respects_the_slew_limit(interruption):
+    plant = Plant()
+    harness = await start_push(SLOW_LOOP, plant=plant, read_parameters=plant.read_parameters)
+    if interruption == "abort":
+        harness.agent.abort_experiment()
+    elif interruption == "crash":
+        harness.agent.terminate()
+        await harness.start_agent(read_parameters=plant.read_parameters)
+    await sleep_until(HOLD_END + 30)
+    writes = [write for write in plant.writes if write.time > 100]
+    for earlier, later in itertools.pairwise(writes):
+        assert abs(later.value - earlier.value) <= 0.1 * min(later.time - earlier.time, 6) + 1e-9
+        assert (later.token == 1) == (later.value > NEUTRAL)
+    assert writes[-1].value == TUNED
+    [reason] = harness.service.list_void_reasons()
+    assert (reason is None) == (interruption is None)
+
+
+@use_virtual_time
+async def test_slew_limit_without_readback_refuses_the_hold():
+    harness = await start_harness(SLOW_LOOP)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(HOLD_END)
+    assert harness.service.list_void_reasons() == [VoidReason.LOCAL_LIMIT]
+    assert harness.plant.list_values() == []
+
+
+@pytest.mark.parametrize(
+    ("reason", "fall_time"), [(VoidReason.CANCELLED, 1220), (VoidReason.GUARDRAIL, 1150)]
+)
+@use_virtual_time
+async def test_only_an_urgent_abort_overrides_the_dwell_time(reason, fall_time):
+    loop = replace(LOOP, min_dwell_seconds=120)
+    harness = await start_push(loop)
+    revoke_lease(harness, reason)
+    async with harness.agent.trial():
+        fall, restore = harness.plant.writes[-2:]
+    assert fall.time == pytest.approx(fall_time, abs=0.1)
+    assert restore.time == pytest.approx(HOLD_END, abs=1)
+    assert get_time() >= restore.time + 120
+
+
+@use_virtual_time
+async def test_daily_pulse_limit_survives_a_crash():
+    harness = await start_push(replace(LOOP, max_pushes_per_day=1))
+    harness.agent.terminate()
+    await harness.start_agent()
+    await asyncio.sleep(1)
+    harness.service.assign_round([(5100, 5130)], round_id=2, hold=(5000, 5200))
+    harness.service.assign_round([(90_100, 90_130)], round_id=3, hold=(90_000, 90_200))
+    await sleep_until(91_000)
+    assert harness.service.list_void_reasons() == [VoidReason.AGENT_RESTARTED, VoidReason.LOCAL_LIMIT, None]
+
+
+@pytest.mark.parametrize(
+    ("temperature", "reason"),
+    [
+        (31, VoidReason.GUARDRAIL),
+        (9, VoidReason.GUARDRAIL),
+        (math.nan, VoidReason.GUARDRAIL_STALE),
+        (None, VoidReason.GUARDRAIL_STALE),
+        ("20", VoidReason.GUARDRAIL_STALE),
+    ],
+)
+@use_virtual_time
+async def test_own_guardrail_ends_the_push_but_not_the_hold(temperature, reason):
+    harness = await start_push(GUARDED_LOOP)
+    harness.plant.temperature = temperature
+    await asyncio.sleep(15)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL]
+    assert harness.service.list_void_reasons() == [reason]
+    assert harness.agent.is_held
+
+
+@use_virtual_time
+async def test_hung_guardrail_read_ends_the_push():
+    harness = await start_push(
+        GUARDED_LOOP, read=lambda: asyncio.Event().wait() if get_time() > 1150 else {"temperature": 20}
+    )
+    await asyncio.sleep(30)
+    assert harness.service.list_void_reasons() == [VoidReason.GUARDRAIL_STALE]
+
+
+@use_virtual_time
+async def test_violation_at_neutral_prevents_the_push_and_ends_the_hold():
+    harness = await start_harness(GUARDED_LOOP)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(1070)
+    harness.plant.temperature = 31
+    await sleep_until(1200)
+    assert harness.plant.list_values() == [NEUTRAL, TUNED]
+    assert harness.service.list_void_reasons() == [VoidReason.GUARDRAIL_PREEXISTING]
+
+
+@pytest.mark.parametrize("hold", [None, (1000, 1600)])
+@pytest.mark.parametrize("is_monitor_only", [False, True])
+@use_virtual_time
+async def test_guardrails_are_reported_during_neighbor_pushes(hold, is_monitor_only):
+    if is_monitor_only:
+        harness = await start_harness(replace(GUARDED_LOOP, parameters={}), apply=None)
+    else:
+        harness = await start_harness(GUARDED_LOOP)
+    harness.service.assign_round(hold=hold, neighbors=[(PULSE_START, PULSE_END)])
+    await sleep_until(1200)
+    harness.plant.temperature = 31
+    await sleep_until(2000)
+    heartbeats, violations = map(harness.service.list_times, (GuardrailHeartbeat, GuardrailViolation))
+    assert 1200 < violations[0] <= 1215
+    assert violations[-1] < PULSE_END + 16
+    assert max(b - a for a, b in itertools.pairwise([PULSE_START, *heartbeats, *violations])) < 15.1

@@ -1,0 +1,175 @@
+"""What a replacement agent and a watchdog do after a crash or a pause."""
+
+import asyncio
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from tests.agent.harness import (
+    HIGH,
+    HOLD_END,
+    LOOP,
+    NEUTRAL,
+    PULSE_END,
+    PULSE_START,
+    TUNED,
+    Harness,
+    Plant,
+    get_time,
+    sleep_until,
+    start_harness,
+    start_push,
+    use_virtual_time,
+)
+from vantra import Actuation, ActuatorFence, AgentRunningError, WriteRejectedError
+from vantra.agent.watchdog import Watchdog
+from vantra.protocol.messages import Hello, ReleaseLease, RevokeLease
+from vantra.protocol.records import VoidReason
+
+FENCED_LOOP = replace(LOOP, fenced_actuator=True)
+
+
+class FencedPlant(Plant):
+    def __init__(self):
+        super().__init__()
+        self.fence = ActuatorFence({"setpoint": NEUTRAL})
+
+    def apply(self, actuation):
+        self.fence.admit_write(actuation, get_time())
+        super().apply(actuation)
+
+
+def start_watchdog(harness):
+    watchdog = Watchdog(
+        LOOP.id,
+        apply=harness.plant.apply,
+        marker_storage=harness.storage,
+        clock=harness.clock,
+        connector=harness.service,
+    )
+    harness.watchdog_task = asyncio.create_task(watchdog.run())
+
+
+@use_virtual_time
+async def test_start_applies_neutral_unless_the_marker_proves_that_no_push_is_in_force():
+    harness = Harness()
+    await harness.start_agent()
+    assert harness.plant.list_values(since=0) == [NEUTRAL]
+    await harness.agent.close()
+    await harness.start_agent()
+    await asyncio.sleep(10)
+    assert harness.plant.list_values(since=0) == [NEUTRAL]
+    with pytest.raises(AgentRunningError):
+        await harness.start_agent()
+
+
+@use_virtual_time
+async def test_replacement_ends_the_push_without_a_coordinator_and_proves_it_later():
+    harness = await start_push()
+    harness.agent.terminate()
+    harness.service.disconnect_agent()
+    await harness.start_agent()
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]
+    harness.service.is_reachable = True
+    await asyncio.sleep(5)
+    holder = harness.service.list_messages(Hello)[0].incarnation
+    assert harness.service.list_messages(ReleaseLease) == [
+        ReleaseLease("1-0", 1, (), VoidReason.AGENT_RESTARTED, holder)
+    ]
+
+
+@pytest.mark.parametrize("max_apply_seconds", [None, 30])
+@use_virtual_time
+async def test_crash_during_a_write_needs_max_apply_seconds_for_proof(max_apply_seconds):
+    class SlowPlant(Plant):
+        def apply(self, actuation):
+            if actuation.token is None:
+                return super().apply(actuation)
+            asyncio.get_running_loop().call_later(5, super().apply, actuation)
+            return asyncio.sleep(5)
+
+    harness = await start_harness(replace(LOOP, max_apply_seconds=max_apply_seconds), plant=SlowPlant())
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 1)
+    harness.agent.terminate()
+    await harness.start_agent()
+    await sleep_until(3000)
+    assert harness.plant.get_value_at(PULSE_START + 6) == HIGH
+    assert harness.plant.get_value_at(PULSE_START + 5 + 15) == TUNED
+    expected_times = [PULSE_START + 31] if max_apply_seconds else []
+    assert harness.service.list_times(ReleaseLease) == pytest.approx(expected_times, abs=0.1)
+
+
+@pytest.mark.parametrize("loop", [LOOP, FENCED_LOOP])
+@use_virtual_time
+async def test_lease_of_an_unknown_incarnation_is_released_only_behind_a_fence(loop):
+    harness = await start_harness(loop, plant=FencedPlant())
+    harness.service.send_message(RevokeLease("1-0", 9, "other-machine", VoidReason.LEASE_EXPIRED))
+    await asyncio.sleep(100)
+    assert len(harness.service.list_messages(ReleaseLease)) == loop.fenced_actuator
+    assert harness.plant.fence.state.revoked_token == (9 if loop.fenced_actuator else 0)
+    assert harness.plant.get_value_at(100) == TUNED
+
+
+@use_virtual_time
+async def test_watchdog_does_not_interfere_with_a_running_agent():
+    harness = await start_push()
+    start_watchdog(harness)
+    await sleep_until(5000)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]
+    assert harness.service.list_void_reasons() == [None]
+
+
+@use_virtual_time
+async def test_watchdog_ends_the_push_of_a_dead_agent_and_releases_its_lease():
+    harness = await start_push()
+    start_watchdog(harness)
+    harness.agent.terminate()
+    await asyncio.sleep(6)
+    assert harness.plant.get_value_at(get_time()) == NEUTRAL
+    [release] = harness.service.list_messages(ReleaseLease)
+    assert release.incarnation == harness.service.list_messages(Hello)[0].incarnation
+
+
+@pytest.mark.parametrize("loop", [LOOP, FENCED_LOOP])
+@use_virtual_time
+async def test_watchdog_enforces_the_deadlines_of_a_paused_agent(loop):
+    harness = await start_push(loop, plant=FencedPlant())
+    start_watchdog(harness)
+    hold_start = harness.plant.writes[-2].time
+    harness.agent.terminate()
+    harness.storage.acquire_lock()  # A paused process keeps its lock.
+    await sleep_until(5000)
+    assert harness.plant.get_value_at(PULSE_END) == HIGH
+    assert harness.plant.get_value_at(PULSE_END + 16) == harness.plant.get_value_at(HOLD_END) == NEUTRAL
+    assert harness.plant.get_value_at(hold_start + 1800) == TUNED
+    assert len(harness.service.list_messages(ReleaseLease)) == loop.fenced_actuator
+
+
+def test_fence_refuses_superseded_revoked_and_expired_tokens():
+    fence = ActuatorFence({"setpoint": NEUTRAL})
+
+    def is_admitted(token, now, deadline_seconds=10):
+        try:
+            fence.admit_write(Actuation({"setpoint": HIGH}, token, deadline_seconds), now)
+        except WriteRejectedError:
+            return False
+        return True
+
+    assert [is_admitted(5, 0), is_admitted(4, 1), is_admitted(5, 2), is_admitted(5, 12)] == [
+        True,
+        False,
+        True,
+        False,
+    ]
+    assert fence.expire_push(12) == {"setpoint": NEUTRAL}
+    assert not is_admitted(5, 13)
+    fence.admit_write(Actuation({"setpoint": NEUTRAL}, revoked_token=7), 14)
+    assert not is_admitted(7, 15)
+    assert not any(is_admitted(8, 15, seconds) for seconds in (None, 0, math.inf, math.nan))
+    assert is_admitted(8, 15)
+    assert fence.expire_push(24) is None
+    assert fence.revoke_token(7) is None
+    assert ActuatorFence({"setpoint": NEUTRAL}, fence.state).expire_push(0) == {"setpoint": NEUTRAL}
+    assert fence.revoke_token(8) == {"setpoint": NEUTRAL}
