@@ -83,8 +83,10 @@ def update_lag(
     if model.lag_quality >= limit or len(times) < 8:
         return
     duration = float(times[-1])
-    max_delay = min(duration / 3, max(2 * model.configuration.lag_seconds, 6 * trial_seconds))
-    delay_step = max(trial_seconds / 2, max_delay / 16)
+    max_delay = min(
+        duration / 3, 2 * model.configuration.lag_seconds + (12 if len(own_pulses) else 2) * trial_seconds
+    )
+    delay_step = max(trial_seconds / 2, max_delay / 24)
     delays = np.arange(0.0, max_delay, delay_step)
     ratio = (25 * duration / trial_seconds) ** (1 / 13)
     time_constants = trial_seconds / 50 * ratio ** np.arange(14.0)

@@ -26,6 +26,8 @@ CONFIRMATION_MARGIN = 1.3
 # A screening pulse lasts this many trials plus this many time constants.
 PULSE_TRIALS = 4.0
 PULSE_TIME_CONSTANTS = 2.0
+# A retest adds at least this fraction of the information already pooled.
+MIN_GROWTH = 0.7
 # A confirmation waits until at most this many senders on its channel are still being screened.
 MAX_OPEN_NEIGHBORS = 1
 # Candidate values of (min_effect / standard error) squared for one more experiment.
@@ -68,7 +70,7 @@ def _compute_screening_information(ledger: Ledger, indexes: NDArray[np.intp]) ->
     bounds = (sizes * (known + persistent) + margins * np.sqrt(_INFORMATION_GRID)) / total
     bounds += screening.compute_boundaries(tests["look_count"], ledger.settings) / np.sqrt(total)
     information = _INFORMATION_GRID[np.minimum((bounds > 1).sum(axis=0), len(_INFORMATION_GRID) - 1), 0]
-    return np.asarray(np.clip(information, 0.3 * known, np.maximum(30.0, 0.3 * known)))
+    return np.asarray(np.clip(information, MIN_GROWTH * known, np.maximum(30.0, MIN_GROWTH * known)))
 
 
 def _size_train(

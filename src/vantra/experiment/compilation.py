@@ -9,5 +9,9 @@ Kernel = TypeVar("Kernel", bound=Callable[..., Any])
 
 
 def compile_kernel(function: Kernel) -> Kernel:
-    """Compile `function` on first use. The result is cached on disk and releases the GIL."""
+    """Compile `function` on first use. The result is cached on disk and releases the GIL.
+
+    Numba invalidates its cache only when the kernel's own file changes, so a kernel must not call
+    kernels, or use tuples or constants, that another file can change.
+    """
     return cast(Kernel, numba.njit(cache=True, nogil=True, error_model="numpy")(function))

@@ -13,7 +13,7 @@ from vantra.planning.round_fleet import FleetArrays
 SCREENING_MEAN_POWER = 4.0
 # Neutral time between pulses, and a receiver's reference window on each side, relative to a pulse.
 GAP_FRACTION = 0.2
-REFERENCE_FRACTION = 0.5
+REFERENCE_FRACTION = 0.7
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64

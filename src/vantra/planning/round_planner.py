@@ -164,6 +164,7 @@ def compile_planner() -> None:
         cost,
         cost,
         row,
+        one,
         row,
         np.zeros(1, np.float32),
         row,

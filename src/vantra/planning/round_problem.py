@@ -13,6 +13,9 @@ from vantra.planning.round_schedule import Problem
 # busiest lock. They trade held time against the duration of the sweep.
 DELAY_COST = 0.01
 CRITICAL_DELAY_COST = 0.02
+# Neutral time on a resource after a job.
+PADDING_CELLS = 0.0
+PADDING_TIME_CONSTANTS = 2.5
 SPARE_ROUND_COUNT = 4
 MAX_ROUND_COUNT = 14
 # A round is at most this long unless a job needs more, so that results guide the next one.
@@ -96,6 +99,26 @@ def _list_quiet_resources(
     return group_values(job_indexes, resources, len(jobs.senders)), costs[is_other].astype(np.float32)
 
 
+def _compute_lock_lengths(
+    fleet: FleetArrays,
+    demand: RoundDemand,
+    requests: Requests,
+    request_jobs: IntArray,
+    jobs: Jobs,
+    lock_keys: IntArray,
+) -> IntArray:
+    """Extend each lock past its job, so that the channels on it settle and get a reference window."""
+    lock_count = len(fleet.lock_indexes)
+    rows, resources = gather_rows(fleet.channel_resources, requests.channels)
+    keys = request_jobs[rows] * lock_count + resources
+    entries = np.searchsorted(lock_keys, keys).clip(max=len(lock_keys) - 1)
+    lag_cells = demand.channels["lag_seconds"][requests.channels[rows]] / fleet.cell_seconds
+    paddings = (PADDING_CELLS + PADDING_TIME_CONSTANTS * lag_cells) * (lock_keys[entries] == keys)
+    paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
+    lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
+    return np.asarray(lengths + np.rint(np.minimum(paddings, lengths)), np.int64)
+
+
 def build_problem(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
 ) -> Problem | None:
@@ -106,14 +129,14 @@ def build_problem(
         return None
     costs = np.bincount(job_indexes, befores + afters, job_count)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
-    loads = np.bincount(locks, (jobs.lengths * (costs > 0))[lock_jobs], lock_count)
+    lock_keys = lock_jobs * lock_count + locks
+    lock_lengths = _compute_lock_lengths(fleet, demand, requests, request_jobs, jobs, lock_keys)
+    loads = np.bincount(locks, lock_lengths * (costs > 0)[lock_jobs], lock_count)
     job_loads = reduce_groups(np.maximum, lock_jobs, loads[locks], np.zeros(job_count))
     job_befores = reduce_groups(np.maximum, job_indexes, befores, np.zeros(job_count, np.int64))
     job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros(job_count, np.int64))
     horizon = int(max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (job_befores + job_afters).max()))
-    quiet_resources, quiet_costs = _list_quiet_resources(
-        fleet, requests, request_jobs, jobs, lock_jobs * lock_count + locks
-    )
+    quiet_resources, quiet_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
     order = np.argsort(loops, kind="stable")
     return Problem(
         lengths=jobs.lengths,
@@ -122,6 +145,7 @@ def build_problem(
         standalone_costs=costs.astype(float),
         delay_costs=costs * (DELAY_COST + CRITICAL_DELAY_COST * job_loads / loads.max()),
         locks=group_values(lock_jobs, locks, job_count),
+        lock_lengths=lock_lengths,
         quiet_resources=quiet_resources,
         quiet_costs=quiet_costs,
         participants=group_values(job_indexes, loops, job_count),

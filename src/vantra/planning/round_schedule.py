@@ -27,6 +27,7 @@ class Problem(NamedTuple):
     standalone_costs: FloatArray
     delay_costs: FloatArray
     locks: RaggedArray
+    lock_lengths: IntArray  # By entry of `locks`: the job's length plus a neutral reference window.
     quiet_resources: RaggedArray
     quiet_costs: NDArray[np.float32]
     participants: RaggedArray
@@ -57,7 +58,8 @@ class Schedule(NamedTuple):
 
 def create_schedule(problem: Problem) -> Schedule:
     job_count, round_count = len(problem.lengths), problem.round_count
-    shape = (problem.lock_count, round_count, problem.horizon)
+    cell_count = problem.horizon + int(problem.lock_lengths.max())
+    shape = (problem.lock_count, round_count, cell_count)
     return Schedule(
         np.full(job_count, UNSCHEDULED),
         np.zeros(job_count, np.int64),
@@ -66,7 +68,7 @@ def create_schedule(problem: Problem) -> Schedule:
         np.zeros(shape[1:], np.int32),
         np.full(shape, UNSCHEDULED, np.int32),
         np.zeros(shape if len(problem.quiet_costs) else (0, 0, 0), np.float32),
-        np.zeros((3, problem.horizon + 2), np.float32),
+        np.zeros((3, cell_count + 1), np.float32),
     )
 
 
@@ -97,7 +99,7 @@ def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> flo
         return float(1.2 * problem.standalone_costs[job] + problem.delay_costs[job] * problem.round_count)
     end = start + problem.lengths[job]
     for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
-        for cell in range(start, end):
+        for cell in range(start, start + problem.lock_lengths[entry]):
             schedule.owners[problem.locks.values[entry], round_index, cell] = (
                 job if change > 0 else UNSCHEDULED
             )
@@ -178,19 +180,22 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
     best_cost = mark_job(problem, schedule, job, np.int64(1))
     for round_index in range(problem.round_count):
         low, high = problem.earliest_starts[job], problem.latest_starts[job]
-        # scratch[1, cell] becomes the number of free cells from there on.
-        for cell in range(low, high + length):
-            scratch[1, cell] = schedule.push_counts[round_index, cell] < problem.push_limit
-        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
-            lock = problem.locks.values[entry]
-            for cell in range(low, high + length):
-                scratch[1, cell] *= schedule.owners[lock, round_index, cell] < 0
-        free_count, first_free, last_free = 0, high + 1, -1
+        # scratch[1, cell] becomes 1 if the job can start there.
+        free_count = 0
         for cell in range(high + length - 1, low - 1, -1):
-            free_count = free_count + 1 if scratch[1, cell] else 0
-            scratch[1, cell] = free_count
-            if free_count >= length:
-                first_free, last_free = cell, max(last_free, cell)
+            free_count = free_count + 1 if schedule.push_counts[round_index, cell] < problem.push_limit else 0
+            scratch[1, cell] = free_count >= length
+        first_free, last_free = low, high
+        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+            lock, lock_length = problem.locks.values[entry], problem.lock_lengths[entry]
+            cells = range(last_free + lock_length - 1, first_free - 1, -1)
+            free_count, first_free, last_free = 0, NO_HOLD, -1
+            for cell in cells:
+                free_count = free_count + 1 if schedule.owners[lock, round_index, cell] < 0 else 0
+                if free_count < lock_length:
+                    scratch[1, cell] = 0
+                elif scratch[1, cell]:
+                    first_free, last_free = cell, max(last_free, cell)
         if last_free < 0:
             continue
 
@@ -230,3 +235,9 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
             slope += scratch[2, start]
             cost += slope - scratch[0, start]
     return add_job(problem, schedule, job, best_round, best_start)
+
+
+@compile_kernel
+def insert_jobs(problem: Problem, schedule: Schedule, jobs: IntArray) -> None:
+    for job in jobs:
+        insert_job(problem, schedule, job)

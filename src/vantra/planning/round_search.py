@@ -2,15 +2,7 @@
 
 import numpy as np
 
-from vantra.experiment.compilation import compile_kernel
-from vantra.planning.round_arrays import IntArray
-from vantra.planning.round_schedule import Problem, Schedule, create_schedule, insert_job
-
-
-@compile_kernel
-def insert_jobs(problem: Problem, schedule: Schedule, jobs: IntArray) -> None:
-    for job in jobs:
-        insert_job(problem, schedule, job)
+from vantra.planning.round_schedule import Problem, Schedule, create_schedule, insert_jobs
 
 
 def search_schedule(problem: Problem, rng: np.random.Generator) -> Schedule:
