@@ -265,3 +265,12 @@ async def test_new_timeline_discards_unverified_readings():
     await sleep_until(HOLD_END + 5)
     [observation] = harness.service.list_observations()
     assert (observation.abort_reason, observation.times) == (VoidReason.CLOCK_ERROR, [])
+
+
+@use_virtual_time
+async def test_hold_parameters_do_not_shrink_a_one_sided_probe():
+    harness = await start_harness(replace(LOOP, probes=({"setpoint": "high"},)))
+    harness.agent.set_hold_parameters({"setpoint": HIGH})
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(HOLD_END + 5)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]

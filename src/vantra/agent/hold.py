@@ -169,7 +169,7 @@ class LocalHold:
             self._call = self._call or context.start_call(CallKind.CAN_PARTICIPATE)
             if context.is_call_pending(self._call):
                 return
-        self._loop = configuration.center_loop(self._tuner.hold_values)
+        self._loop = configuration.center_loop(self._tuner.hold_values, is_sender=bool(self._experiments))
         if reason := self._find_refusal():
             self.end_hold(reason)
             return
