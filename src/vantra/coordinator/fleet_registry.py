@@ -95,7 +95,7 @@ class FleetRegistry(Observable[[]]):
             current = await self.resolve_head(head, guard)
             if expected_version not in (None, head.version):
                 raise ConflictError(
-                    f"expected_version is {expected_version}, but the fleet has changed to version {head.version}"
+                    f"expected_version is {expected_version}, but the fleet is at version {head.version}"
                 )
             old_fleet = current.record.fleet if head.version else None
             difference = await self._run_blocking(compute_difference, old_fleet, fleet)

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Callable, Mapping
+from typing import Any
 
 from msgspec.structs import astuple
 
@@ -30,7 +31,8 @@ Rows = Mapping[str, Mapping[str, Verdict]]  # By receiver and sender.
 
 
 def build_row(verdict: Verdict) -> VerdictRow:
-    return VerdictRow(*(*astuple(verdict), max(verdict.tokens)))
+    fields: tuple[Any, ...] = (*astuple(verdict), max(verdict.tokens))
+    return VerdictRow(*fields)
 
 
 def is_harmful(topology: Topology, verdict: Verdict) -> bool | None:
@@ -50,7 +52,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
     has_new_sender = record.sender_change_times.get(sender.id, -math.inf) >= verdict.decided_at
     has_new_receiver = record.receiver_change_times.get(receiver.id, -math.inf) >= verdict.decided_at
     has_level = abs(verdict.baseline) > verdict.threshold
-    fields = (
+    fields: tuple[Any, ...] = (
         *astuple(verdict),
         verdict.token,
         sender.owner,

@@ -146,7 +146,7 @@ class SweepLedger:
         self.accounts: dict[str, SweepAccount] = {}
         self.round_ids: set[int] = set()
         self.totals = SweepProgress()
-        # By loop id, a flat sequence of (end, held seconds, pulse count). Tuples would take 5 times the memory.
+        # By loop id, a flat sequence of (end, held seconds, pulse count).
         self._holds: dict[str, array[float]] = {}
 
     def add_round(self, usage: RoundUsage) -> None:

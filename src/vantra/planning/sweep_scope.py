@@ -8,7 +8,7 @@ import msgspec
 
 from vantra.fleet.difference import FleetDifference
 from vantra.fleet.errors import format_value
-from vantra.fleet.model import Fleet, Loop
+from vantra.fleet.model import Fleet, Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import PairScope
 
