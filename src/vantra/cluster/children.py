@@ -11,6 +11,7 @@ from vantra.api.settings import ServerSettings
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.etcd_binary import read_etcd_version
 from vantra.cluster.process import ManagedProcess
+from vantra.store.etcd import DEFAULT_PROGRESS_SECONDS
 
 PROGRESS_SECONDS = 5
 
@@ -83,6 +84,7 @@ def create_worker_process(
         state_directory=str(config.data_directory / "state"),
         etcd_endpoints=config.etcd_endpoints,
         etcd_tls=config.etcd_tls,
+        etcd_progress_seconds=DEFAULT_PROGRESS_SECONDS if config.cluster.external_etcd else PROGRESS_SECONDS,
         tls=config.tls if config.cluster.has_api_tls else None,
         peer_urls=tuple(map(config.cluster.format_api_url, config.peers)),
         speed=config.cluster.speed,
@@ -93,3 +95,14 @@ def create_worker_process(
         standard_input=msgspec.json.encode(msgspec.structs.replace(settings, **overrides)) + b"\n",
         log_path=log_path,
     )
+
+
+async def compile_kernels(log_path: Path | None = None) -> None:
+    """Fill numba's disk cache once, so that the workers do not each compile. They report any failure."""
+    command = [sys.executable, "-P", "-m", "vantra.cluster.compilation"]
+    process = ManagedProcess("compilation", command, log_path=log_path)
+    try:
+        process.start()
+        await process.wait_for_exit()
+    finally:
+        process.kill()

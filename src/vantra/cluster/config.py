@@ -1,12 +1,12 @@
 """A node's configuration directory, as written by `vantra init`."""
 
-import ipaddress
 import ssl
 from pathlib import Path
 from typing import Annotated, Literal
 
 import msgspec
 
+from vantra.agent.endpoints import is_loopback_host
 from vantra.api.settings import TlsFiles
 from vantra.cluster.errors import ClusterError
 from vantra.store.etcd import EtcdStore
@@ -18,6 +18,7 @@ KEY_FILE = "node.key"
 SIGNING_KEY_FILE = "signing.key"
 
 DEFAULT_QUOTA_BYTES = 8 * 1024**3
+MAX_SPEED = 10_000
 MEMBER_COUNTS = (1, 3, 5, 7)
 
 Port = Annotated[int, msgspec.Meta(ge=1, le=65535)]
@@ -54,11 +55,13 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     id: str
     nodes: tuple[NodeAddress, ...]
-    speed: Annotated[float, msgspec.Meta(gt=0, le=10_000)] = 1.0
+    speed: float = 1.0
     quota_bytes: Annotated[int, msgspec.Meta(ge=1024**2)] = DEFAULT_QUOTA_BYTES
     external_etcd: ExternalEtcd | None = None
 
     def __post_init__(self) -> None:
+        if not 0 < self.speed <= MAX_SPEED:
+            raise ValueError(f"speed must be above 0 and at most {MAX_SPEED}, got {self.speed}")
         if self.external_etcd is None and len(self.nodes) not in MEMBER_COUNTS:
             raise ValueError(f"the number of hosts must be one of {MEMBER_COUNTS}, got {len(self.nodes)}")
 
@@ -130,8 +133,11 @@ class NodeConfig(msgspec.Struct, frozen=True):
     def read_signing_key(self) -> str:
         return (self.directory / SIGNING_KEY_FILE).read_text().strip()
 
+    def create_etcd_context(self) -> ssl.SSLContext | None:
+        return create_mutual_context(self.etcd_tls) if self.etcd_tls else None
+
     def open_store(self) -> EtcdStore:
-        return EtcdStore(self.etcd_endpoints, create_mutual_context(self.etcd_tls) if self.etcd_tls else None)
+        return EtcdStore(self.etcd_endpoints, self.create_etcd_context())
 
 
 def load_node_config(directory: Path, data_directory: Path | None = None) -> NodeConfig:
@@ -147,14 +153,6 @@ def load_node_config(directory: Path, data_directory: Path | None = None) -> Nod
 
 def create_mutual_context(tls: TlsFiles, purpose: ssl.Purpose = ssl.Purpose.SERVER_AUTH) -> ssl.SSLContext:
     """Return a context that presents the certificate of `tls` and requires one from the peer."""
-    context = ssl.create_default_context(purpose, cafile=tls.ca_file)
-    context.load_cert_chain(tls.certificate_file, tls.key_file)
+    context = tls.create_context(purpose)
     context.verify_mode = ssl.CERT_REQUIRED
     return context
-
-
-def is_loopback_host(host: str) -> bool:
-    try:
-        return ipaddress.ip_address(host).is_loopback
-    except ValueError:
-        return host == "localhost"

@@ -10,6 +10,7 @@ from urllib.parse import urlsplit
 
 import msgspec
 
+from vantra.agent.endpoints import is_loopback_host
 from vantra.api.credentials import Role, generate_signing_key, issue_credential
 from vantra.api.settings import TlsFiles
 from vantra.cluster.certificates import KeyPair, create_authority, issue_node_certificate
@@ -25,11 +26,10 @@ from vantra.cluster.config import (
     NodeConfig,
     NodeSettings,
     create_mutual_context,
-    is_loopback_host,
     load_node_config,
 )
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.files import write_atomically
+from vantra.files import write_atomically
 
 PORTS_PER_NODE = 4
 AUTHORITY_DIRECTORY = "authority"
@@ -113,7 +113,6 @@ def _render_node_files(node: NodeAddress, cluster: ClusterConfig, authority: Key
     else:
         listen_host = "::" if ":" in node.host else "0.0.0.0"
     settings = msgspec.json.encode(NodeSettings(name=node.name, listen_host=listen_host, cluster=cluster))
-    msgspec.json.decode(settings, type=NodeSettings)  # Checks the fields' ranges before anything is written.
     key_pair = issue_node_certificate(authority, node.name, node.host)
     return {
         CONFIG_FILE: msgspec.json.format(settings) + b"\n",

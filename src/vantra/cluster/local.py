@@ -12,7 +12,8 @@ import aiohttp
 import msgspec
 
 from vantra.api.credentials import Role, issue_credential
-from vantra.cluster.children import create_member_process, create_worker_process
+from vantra.cluster.children import compile_kernels, create_member_process, create_worker_process
+from vantra.cluster.compaction import compact_periodically
 from vantra.cluster.config import ClusterConfig, NodeAddress, NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd_binary import locate_etcd
@@ -101,9 +102,16 @@ class LocalCluster:
     async def __aenter__(self) -> Self:
         try:
             await self._create_processes()
-            for process in reversed(self.processes):
-                process.start()
+            for member in self.members:
+                member.start()
+            if self._worker_count * self._node_count > 1:
+                await compile_kernels(self.directory / "compilation.log")
+            for coordinator in self.coordinators:
+                coordinator.start()
             await self.wait_until_ready()
+            compaction = asyncio.create_task(compact_periodically(self.configs[0]))
+            self._resources.push_async_callback(asyncio.wait, [compaction])
+            self._resources.callback(compaction.cancel)
         except BaseException:
             await self.__aexit__()
             raise
@@ -131,7 +139,7 @@ class LocalCluster:
                     await asyncio.sleep(POLL_SECONDS)
         except TimeoutError:
             raise ClusterError(
-                f"the cluster was not ready after {START_TIMEOUT_SECONDS:g} s; its logs are in {self.directory}"
+                f"start-up exceeded {START_TIMEOUT_SECONDS:g} s; see the logs in {self.directory}"
             ) from None
         finally:
             await store.close()

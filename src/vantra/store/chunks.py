@@ -42,8 +42,13 @@ async def save_chunked(
 
     marker_key = f"{prefix}staging"
     manifest, marker = await store.get_many([key, marker_key])
-    abandoned = [Delete(f"{prefix}{marker.revision}/", is_prefix=True)] if marker else []
-    generation = await store.commit(
+    old_generation = 0
+    if manifest and manifest.value.startswith(_CHUNKED_FORMAT):
+        old_generation, _ = _MANIFEST.unpack(manifest.value[1:])
+    abandoned = []
+    if marker:
+        abandoned = [Delete(f"{prefix}{_get_generation(marker.revision, old_generation)}/", is_prefix=True)]
+    marker_revision = await store.commit(
         [
             *compares,
             Compare(key, manifest.revision if manifest else 0),
@@ -51,9 +56,10 @@ async def save_chunked(
         ],
         [Put(marker_key, b""), *abandoned],
     )
-    if generation is None:
+    if marker_revision is None:
         return None
-    compares = [*compares, Compare(marker_key, generation)]
+    generation = _get_generation(marker_revision, old_generation)
+    compares = [*compares, Compare(marker_key, marker_revision)]
     offsets = range(0, len(data), CHUNK_BYTES)
     for index, offset in enumerate(offsets):
         chunk = Put(f"{prefix}{generation}/{index}", data[offset : offset + CHUNK_BYTES])
@@ -61,8 +67,7 @@ async def save_chunked(
             return None
     publication = [Put(key, _CHUNKED_FORMAT + _MANIFEST.pack(generation, len(offsets))), *operations]
     publication.append(Delete(marker_key))
-    if manifest and manifest.value.startswith(_CHUNKED_FORMAT):
-        old_generation, _ = _MANIFEST.unpack(manifest.value[1:])
+    if old_generation:
         publication.append(Delete(f"{prefix}{old_generation}/", is_prefix=True))
     return await store.commit(compares, publication)
 
@@ -104,3 +109,8 @@ def list_chunked_deletes(key: str) -> list[Delete]:
 
 def _get_chunk_prefix(key: str) -> str:
     return f"{CHUNK_PREFIX}{quote(key, safe='')}/"
+
+
+def _get_generation(marker_revision: int, old_generation: int) -> int:
+    # Revisions repeat after a restore, so one of them can equal that of the published generation.
+    return 2 * marker_revision + (2 * marker_revision == old_generation)

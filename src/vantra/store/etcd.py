@@ -46,11 +46,11 @@ class _KeyValue(msgspec.Struct, gc=False):
 
 
 class _RangeResult(msgspec.Struct):
-    kvs: list[_KeyValue] = []
+    kvs: tuple[_KeyValue, ...] = ()
 
 
 class _RangeReply(HeaderReply):
-    kvs: list[_KeyValue] = []
+    kvs: tuple[_KeyValue, ...] = ()
     more: bool = False
 
 
@@ -75,7 +75,7 @@ class _WatchResult(HeaderReply):
     created: bool = False
     canceled: bool = False
     compact_revision: int = 0
-    events: list[_Event] = []
+    events: tuple[_Event, ...] = ()
 
 
 class _WatchLine(msgspec.Struct):

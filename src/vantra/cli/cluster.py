@@ -1,0 +1,166 @@
+"""`vantra init`, `node`, `backup` and `restore`."""
+
+import secrets
+import shlex
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Annotated
+
+import typer
+
+from vantra.cli.errors import CommandError
+
+NodeDirectory = Annotated[Path, typer.Argument(help="A node's directory from `vantra init`.")]
+DataDirectory = Annotated[
+    Path | None, typer.Option(help="The node's data directory.", show_default="NODE_DIRECTORY/data")
+]
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("init")(run_init)
+    app.command("node")(run_node)
+    app.command("backup")(run_backup)
+    app.command("restore")(run_restore)
+
+
+def run_init(
+    directory: Annotated[Path, typer.Argument(help="An empty or new output directory.")],
+    hosts: Annotated[
+        list[str] | None,
+        typer.Option("--host", help="HOST or HOST:PORT, once per node.", show_default="3 nodes on loopback"),
+    ] = None,
+    port: Annotated[int, typer.Option(help="The API port. A node also uses the next 3 ports.")] = 7400,
+    fleet: Annotated[
+        Path | None, typer.Option(help="Issue a credential for each loop of this fleet.")
+    ] = None,
+    quota_mib: Annotated[int, typer.Option(min=16, help="The size limit of etcd's database.")] = 8192,
+    speed: Annotated[float, typer.Option(help="Plant seconds per second. For simulated plants only.")] = 1.0,
+    authority: Annotated[
+        Path | None, typer.Option(help="Reuse the keys in an earlier cluster's authority directory.")
+    ] = None,
+    etcd_endpoints: Annotated[
+        list[str] | None,
+        typer.Option("--etcd-endpoint", help="The URL of an existing etcd member; repeatable."),
+    ] = None,
+    etcd_ca_file: Annotated[Path | None, typer.Option(help="The existing etcd's CA certificate.")] = None,
+    etcd_certificate_file: Annotated[Path | None, typer.Option(help="A client certificate for it.")] = None,
+    etcd_key_file: Annotated[Path | None, typer.Option(help="The client certificate's key.")] = None,
+) -> None:
+    """Write a cluster's configuration, certificates and credentials."""
+    from vantra.api.settings import TlsFiles
+    from vantra.cluster.config import ClusterConfig, ExternalEtcd
+    from vantra.cluster.initialization import initialize_cluster, parse_addresses
+    from vantra.fleet.loading import load_fleet
+
+    tls_paths = [str(path) for path in (etcd_ca_file, etcd_certificate_file, etcd_key_file) if path]
+    if tls_paths and (len(tls_paths) != 3 or not etcd_endpoints):
+        raise CommandError(
+            "--etcd-ca-file, --etcd-certificate-file and --etcd-key-file need each other and --etcd-endpoint"
+        )
+    external_etcd = None
+    if etcd_endpoints:
+        external_etcd = ExternalEtcd(tuple(etcd_endpoints), TlsFiles(*tls_paths) if tls_paths else None)
+    with _convert_errors(ValueError):
+        cluster = ClusterConfig(
+            id=secrets.token_hex(8),
+            nodes=parse_addresses(hosts or ["127.0.0.1"] * 3, port),
+            speed=speed,
+            quota_bytes=quota_mib * 1024**2,
+            external_etcd=external_etcd,
+        )
+        loop_ids = [loop.id for loop in load_fleet(fleet).loops] if fleet else []
+        initialize_cluster(directory, cluster, loop_ids=loop_ids, authority_directory=authority)
+    print("Copy each node's directory to its host, and start all of them:")
+    for node in cluster.nodes:
+        print(f"  vantra node {shlex.quote(str(directory / node.name))}  # {cluster.format_api_url(node)}")
+    print(f"Configure the CLI:\n  . {shlex.quote(str(directory.absolute() / 'client/operator.env'))}")
+    if loop_ids:
+        print(f"Credentials of {len(loop_ids)} loops: {directory / 'client/loop-credentials.json'}")
+    print(f"Keep {directory / 'authority'} private: its keys issue certificates and credentials.")
+
+
+def run_node(
+    node_directory: NodeDirectory,
+    data_directory: DataDirectory = None,
+    workers: Annotated[
+        int | None,
+        typer.Option(
+            min=0,
+            max=256,
+            help="Coordinator processes; 0 runs only the etcd member.",
+            show_default="half of the cores, at most 4",
+        ),
+    ] = None,
+    assume_lost: Annotated[
+        list[str] | None,
+        typer.Option(
+            help="Recover the quorum without this unreachable node. "
+            "This asserts that no other node's disk was rolled back."
+        ),
+    ] = None,
+) -> None:
+    """Run a coordinator node and its etcd member."""
+    import asyncio
+
+    from vantra.api.logs import configure_logging
+    from vantra.cluster import node
+    from vantra.cluster.config import load_node_config
+
+    with _convert_errors():
+        config = load_node_config(node_directory, data_directory)
+        configure_logging(node=config.name)
+        asyncio.run(node.run_node(config, workers, assume_lost or ()))
+
+
+def run_backup(
+    node_directory: NodeDirectory,
+    backup_file: Annotated[Path, typer.Argument(help="The file to create.")],
+    offline: Annotated[
+        bool, typer.Option("--offline", help="Read this stopped node's disk, after the others' were lost.")
+    ] = False,
+    data_directory: DataDirectory = None,
+) -> None:
+    """Save a consistent copy of everything that the cluster stores."""
+    import asyncio
+
+    from vantra.cluster.config import load_node_config
+    from vantra.cluster.disaster_recovery import back_up_cluster, back_up_stopped_member
+
+    with _convert_errors():
+        config = load_node_config(node_directory, data_directory)
+        key_count = asyncio.run((back_up_stopped_member if offline else back_up_cluster)(config, backup_file))
+    print(f"Saved {key_count} keys to {backup_file}.")
+
+
+def run_restore(
+    node_directory: NodeDirectory,
+    backup_file: Annotated[Path, typer.Argument(help="A file from `vantra backup`.")],
+    data_directory: DataDirectory = None,
+) -> None:
+    """Restore a backup into a stopped, empty cluster. Run it on one node."""
+    import asyncio
+
+    from vantra.cluster.config import load_node_config
+    from vantra.cluster.disaster_recovery import restore_cluster
+
+    with _convert_errors():
+        config = load_node_config(node_directory, data_directory)
+        key_count = asyncio.run(restore_cluster(config, backup_file))
+    if config.cluster.external_etcd:
+        print(f"Restored {key_count} keys. Start the nodes.")
+    else:
+        print(f"Staged {key_count} keys. Start this node, and every other node with an empty data directory.")
+    print("The cluster starts a new token epoch with every resource quarantined.")
+
+
+@contextmanager
+def _convert_errors(*additional_types: type[Exception]) -> Iterator[None]:
+    from vantra.cluster.errors import ClusterError
+    from vantra.store.interface import StoreError
+
+    error_types: tuple[type[Exception], ...] = (ClusterError, StoreError, *additional_types)
+    try:
+        yield
+    except error_types as error:
+        raise CommandError(str(error)) from error

@@ -1,0 +1,129 @@
+"""Back up every key at one revision, and restore them into an empty store with a new token epoch.
+
+A backup is a gzip stream: a header line, then frames of a 4-byte length and a MessagePack list of
+(key, value) pairs. gzip's checksum and length detect a damaged or truncated file.
+"""
+
+import gzip
+import zlib
+from collections.abc import AsyncIterator, Iterator
+from pathlib import Path
+
+import msgspec
+
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
+from vantra.coordinator.restore import start_new_epoch
+from vantra.files import open_atomically
+from vantra.store.interface import (
+    MAX_REQUEST_BYTES,
+    MAX_TRANSACTION_OPERATIONS,
+    Compare,
+    Delete,
+    Entry,
+    Put,
+    Store,
+    StoreUnavailableError,
+)
+
+_HEADER = b"vantra backup " + FORMAT_VERSION + b"\n"
+_LENGTH_BYTES = 4
+_TARGET_PAGE_BYTES = 16 * 1024**2
+_MIN_PAGE_SIZE, _MAX_PAGE_SIZE = 16, 4096
+
+
+class StoreNotEmptyError(ClusterError):
+    def __init__(self) -> None:
+        super().__init__("the store already has data; a restore needs an empty store on every node")
+
+
+async def write_backup(store: Store, path: Path) -> int:
+    """Return the number of keys written. `path` appears only when it is complete."""
+    if path.exists():
+        raise ClusterError(f"backup file {path} already exists")
+    if not path.parent.is_dir():
+        raise ClusterError(f"directory {path.parent} of the backup file does not exist")
+    if await read_format(store) == RESTORING:
+        raise ClusterError("the store holds an incomplete restore")
+    key_count = 0
+    # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
+    with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
+        stream.write(_HEADER)
+        async for entries in _iterate_snapshot(store):
+            pairs = [(entry.key, entry.value) for entry in entries if entry.key != FORMAT_KEY]
+            frame = msgspec.msgpack.encode(pairs)
+            stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)
+            key_count += len(pairs)
+    return key_count
+
+
+def verify_backup(path: Path) -> int:
+    """Read the whole file and return its number of keys."""
+    return sum(map(len, _iterate_batches(path)))
+
+
+async def load_backup(store: Store, path: Path, unix_time: float) -> None:
+    """Restore into a store that is empty or holds an interrupted restore. No coordinator may be running."""
+    marker = await store.get(FORMAT_KEY)
+    if not (marker and marker.value == RESTORING) and (await store.get_range("", limit=1)).entries:
+        raise StoreNotEmptyError
+    fence = Compare(FORMAT_KEY, marker.revision if marker else 0)
+    fence = Compare(FORMAT_KEY, await _commit_fenced(store, fence, [Put(FORMAT_KEY, RESTORING)]))
+    async for entries in _iterate_snapshot(store):
+        deletes: list[Put | Delete] = [Delete(entry.key) for entry in entries if entry.key != FORMAT_KEY]
+        for offset in range(0, len(deletes), MAX_TRANSACTION_OPERATIONS):
+            await _commit_fenced(store, fence, deletes[offset : offset + MAX_TRANSACTION_OPERATIONS])
+    for batch in _iterate_batches(path):
+        await _commit_fenced(store, fence, batch)
+    try:
+        await start_new_epoch(store, unix_time)
+    except ValueError as error:
+        raise ClusterError(f"cannot start a new token epoch: {error}") from error
+    await _commit_fenced(store, fence, [Put(FORMAT_KEY, FORMAT_VERSION)])
+
+
+async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | Delete]) -> int:
+    revision = await store.commit([fence], operations)
+    if revision is None:
+        raise ClusterError("another restore or a running node changed the store during the restore")
+    return revision
+
+
+async def _iterate_snapshot(store: Store) -> AsyncIterator[list[Entry]]:
+    """Yield pages whose size adapts to the values, which range from bytes to megabytes."""
+    start_after, revision, page_size = "", 0, _MIN_PAGE_SIZE
+    while True:
+        try:
+            page = await store.get_range("", start_after=start_after, limit=page_size, revision=revision)
+        except StoreUnavailableError:
+            if page_size == _MIN_PAGE_SIZE:
+                raise
+            page_size = _MIN_PAGE_SIZE
+            continue
+        yield page.entries
+        if not page.has_more:
+            return
+        start_after, revision = page.entries[-1].key, page.revision
+        byte_count = sum(len(entry.key) + len(entry.value) for entry in page.entries)
+        page_size = min(2 * page_size, page_size * _TARGET_PAGE_BYTES // byte_count, _MAX_PAGE_SIZE)
+        page_size = max(page_size, _MIN_PAGE_SIZE)
+
+
+def _iterate_batches(path: Path) -> Iterator[list[Put | Delete]]:
+    batch: list[Put | Delete] = []
+    byte_count = 0
+    try:
+        with gzip.open(path) as stream:
+            if (header := stream.read(len(_HEADER))) != _HEADER:
+                raise ClusterError(f"backup file {path} has the header {header!r}; expected {_HEADER!r}")
+            while length := int.from_bytes(stream.read(_LENGTH_BYTES)):
+                for key, value in msgspec.msgpack.decode(stream.read(length), type=list[tuple[str, bytes]]):
+                    size = len(key.encode()) + len(value)
+                    if len(batch) == MAX_TRANSACTION_OPERATIONS or byte_count + size > MAX_REQUEST_BYTES // 2:
+                        yield batch
+                        batch, byte_count = [], 0
+                    batch.append(Put(key, value))
+                    byte_count += size
+    except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise ClusterError(f"backup file {path} is damaged: {error}") from error
+    yield batch

@@ -1,0 +1,86 @@
+"""Backup and restore for a node's configuration: online, from a stopped member, and staged."""
+
+import asyncio
+import shutil
+import tempfile
+import time
+from contextlib import AsyncExitStack
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from vantra.cluster.backup import load_backup, verify_backup, write_backup
+from vantra.cluster.children import create_member_process
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd_admin import MemberClient
+from vantra.cluster.etcd_binary import locate_etcd
+from vantra.cluster.local import allocate_addresses
+from vantra.cluster.member_disk import MemberDisk, lock_data_directory
+from vantra.cluster.process import POLL_SECONDS
+from vantra.cluster.raft_log import read_log_state
+from vantra.files import open_atomically
+from vantra.store.etcd_gateway import EtcdGateway
+
+
+def get_staged_backup_path(config: NodeConfig) -> Path:
+    return config.data_directory / "staged.backup"
+
+
+async def back_up_cluster(config: NodeConfig, path: Path) -> int:
+    store = config.open_store()
+    try:
+        return await write_backup(store, path)
+    finally:
+        await store.close()
+
+
+async def back_up_stopped_member(config: NodeConfig, path: Path) -> int:
+    """Back up without a quorum: run a temporary copy of the member's data as a cluster of one."""
+    source = MemberDisk(config).get_current_copy()
+    if read_log_state(source) is None:
+        raise ClusterError(f"data directory {config.data_directory} has no etcd data")
+    async with AsyncExitStack() as resources:
+        resources.enter_context(lock_data_directory(config.data_directory))
+        copy = Path(resources.enter_context(tempfile.TemporaryDirectory(dir=path.parent))) / "etcd"
+        shutil.copytree(source, copy)
+        (address,) = allocate_addresses(1, resources)
+        cluster = replace(config.cluster, nodes=(address,))
+        isolated = replace(
+            config,
+            settings=replace(config.settings, name=address.name, listen_host=address.host, cluster=cluster),
+        )
+        # Without peer certificates, the copy cannot reach the members that its log still names.
+        options = dict.fromkeys(["peer-cert-file", "peer-key-file", "peer-trusted-ca-file"], "")
+        options |= {"force-new-cluster": "true", "peer-auto-tls": "true"}
+        process = create_member_process(isolated, locate_etcd(), copy, extra_options=options)
+        resources.callback(process.kill)
+        process.start()
+        gateway = EtcdGateway(isolated.create_etcd_context())
+        resources.push_async_callback(gateway.close)
+        while not await MemberClient(gateway, address.etcd_client_url).has_quorum():
+            if not process.is_running:
+                raise ClusterError(f"etcd exited with code {process.exit_code} on a copy of {source}")
+            await asyncio.sleep(POLL_SECONDS)
+        return await back_up_cluster(isolated, path)
+
+
+async def restore_cluster(config: NodeConfig, path: Path) -> int:
+    """Load the backup into an external etcd, or stage it for the node's next start. Return its key count."""
+    key_count = verify_backup(path)
+    with lock_data_directory(config.data_directory):
+        if config.cluster.external_etcd:
+            store = config.open_store()
+            try:
+                await load_backup(store, path, time.time())
+            finally:
+                await store.close()
+        elif MemberDisk(config).get_current_copy().exists():
+            raise ClusterError(
+                f"data directory {config.data_directory} has etcd data; "
+                "stop every node and rename each node's data directory first"
+            )
+        else:
+            with path.open("rb") as source, open_atomically(get_staged_backup_path(config)) as target:
+                shutil.copyfileobj(source, target)
+    return key_count

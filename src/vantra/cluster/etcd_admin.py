@@ -1,0 +1,107 @@
+"""etcd's membership and maintenance calls."""
+
+import asyncio
+from collections.abc import Sequence
+
+import msgspec
+
+from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
+from vantra.store.etcd_selector import probe_member
+from vantra.store.interface import StoreError
+
+DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
+
+
+class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
+    id: int
+    peer_urls: list[str]
+    is_learner: bool = False
+
+
+class MemberStatus(HeaderReply, rename="camel"):
+    raft_index: int = 0
+    raft_applied_index: int = 0
+    db_size: int = 0
+    db_size_in_use: int = 0
+    errors: tuple[str, ...] = ()
+
+    @property
+    def has_space_alarm(self) -> bool:
+        return any("NOSPACE" in error for error in self.errors)
+
+
+class _MemberList(msgspec.Struct):
+    members: list[Member]
+
+
+class _AddedMember(msgspec.Struct):
+    member: Member
+
+
+class _Alarm(msgspec.Struct, rename={"member_id": "memberID"}):
+    alarm: str
+    member_id: int = 0
+
+
+class _AlarmList(msgspec.Struct):
+    alarms: tuple[_Alarm, ...] = ()
+
+
+class MemberClient:
+    """Calls to the member at `endpoint`. Each raises `StoreError` on failure and is not retried."""
+
+    def __init__(self, gateway: EtcdGateway, endpoint: str) -> None:
+        self._gateway = gateway
+        self._endpoint = endpoint.rstrip("/")
+
+    async def has_quorum(self) -> bool:
+        try:
+            await probe_member(self._gateway, self._endpoint)
+        except StoreError:
+            return False
+        return True
+
+    async def get_status(self) -> MemberStatus:
+        return await self._gateway.send_request(self._endpoint, "maintenance/status", {}, MemberStatus)
+
+    async def list_members(self) -> list[Member]:
+        await probe_member(self._gateway, self._endpoint)  # etcd 3.4 lists members from its local state.
+        reply = await self._gateway.send_request(self._endpoint, "cluster/member/list", {}, _MemberList)
+        return reply.members
+
+    async def add_member(self, peer_url: str, *, is_learner: bool) -> Member:
+        request = {"peerURLs": [peer_url], "isLearner": is_learner}
+        reply = await self._gateway.send_request(self._endpoint, "cluster/member/add", request, _AddedMember)
+        return reply.member
+
+    async def remove_member(self, member_id: int) -> None:
+        await self._send_command("cluster/member/remove", {"ID": str(member_id)})
+
+    async def promote_member(self, member_id: int) -> None:
+        await self._send_command("cluster/member/promote", {"ID": str(member_id)})
+
+    async def compact_history(self, revision: int) -> None:
+        await self._send_command("kv/compaction", {"revision": revision})
+
+    async def defragment_database(self) -> None:
+        await self._gateway.send_request(
+            self._endpoint, "maintenance/defragment", {}, dict, DEFRAGMENTATION_TIMEOUT_SECONDS
+        )
+
+    async def raise_space_alarm(self) -> None:
+        await self._send_command("maintenance/alarm", {"action": "ACTIVATE", "alarm": "NOSPACE"})
+
+    async def clear_space_alarms(self) -> None:
+        reply = await self._gateway.send_request(self._endpoint, "maintenance/alarm", {}, _AlarmList)
+        for alarm in reply.alarms:
+            if alarm.alarm == "NOSPACE":
+                request = {"action": "DEACTIVATE", "alarm": "NOSPACE", "memberID": str(alarm.member_id)}
+                await self._send_command("maintenance/alarm", request)
+
+    async def _send_command(self, method: str, request: object) -> None:
+        await self._gateway.send_request(self._endpoint, method, request, dict)
+
+
+async def find_quorum_member(clients: Sequence[MemberClient]) -> MemberClient | None:
+    results = await asyncio.gather(*(client.has_quorum() for client in clients))
+    return clients[results.index(True)] if any(results) else None

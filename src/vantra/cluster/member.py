@@ -1,0 +1,147 @@
+"""Supervise a node's etcd member, so that an old or empty disk never decides an election."""
+
+import asyncio
+import logging
+import random
+from collections.abc import Collection
+from pathlib import Path
+
+from vantra.cluster.children import create_member_process
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd_admin import MemberClient, find_quorum_member
+from vantra.cluster.maintenance import SpaceMaintainer
+from vantra.cluster.member_disk import MemberDisk
+from vantra.cluster.membership import promote_learner, register_learner
+from vantra.cluster.process import ManagedProcess
+from vantra.cluster.raft_log import LogState, read_log_state
+from vantra.cluster.recovery_rules import MemberState, find_start_blocker
+from vantra.cluster.reports import ReportExchange
+from vantra.store.etcd_gateway import EtcdGateway
+from vantra.store.interface import StoreError
+
+POLL_SECONDS = 0.2
+RESTART_DELAY_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
+
+
+class MemberSupervisor:
+    def __init__(
+        self, config: NodeConfig, executable: Path, exchange: ReportExchange, lost_names: Collection[str]
+    ) -> None:
+        self._config = config
+        self._executable = executable
+        self._exchange = exchange
+        self._report = exchange.local
+        self._lost_names = lost_names
+        self._disk = MemberDisk(config)
+        self._gateway = EtcdGateway(config.create_etcd_context())
+        self._client, *self._peers = (MemberClient(self._gateway, url) for url in config.etcd_endpoints)
+        self._process: ManagedProcess | None = None
+        self._is_disk_verified = False
+        self._last_blocker = ""
+
+    async def run(self) -> None:
+        try:
+            while True:
+                try:
+                    await self._monitor_member(await self._start_member())
+                except (ClusterError, StoreError, OSError) as error:
+                    logger.warning("starting the etcd member failed and will be retried: %s", error)
+                finally:
+                    await self._stop_member()
+                await asyncio.sleep(RESTART_DELAY_SECONDS)
+        finally:
+            await self._gateway.close()
+
+    async def _start_member(self) -> ManagedProcess:
+        while not self._disk.has_free_space():
+            self._log_blocker(
+                f"{self._config.data_directory} has less free space than "
+                f"min_free_bytes={self._config.settings.min_free_bytes}"
+            )
+            await asyncio.sleep(RESTART_DELAY_SECONDS)
+        if self._disk.consume_shutdown_record(await self._read_log_state()):
+            self._is_disk_verified = True
+            return self._start_voter("its log is unchanged since it stopped")
+        while True:
+            self._report.state = MemberState.WAITING
+            if peer := await find_quorum_member(self._peers):
+                # Each node announces before it reads, so two connected nodes never both proceed.
+                self._report.state = MemberState.REJOINING
+                reports = await self._exchange.collect_reports()
+                if sum(report.state is MemberState.REJOINING for report in reports.values() if report) == 1:
+                    return await self._rejoin_cluster(peer)
+                self._report.state = MemberState.WAITING
+                self._log_blocker("another node is rejoining")
+            else:
+                reports = await self._exchange.collect_reports()
+                blocker = find_start_blocker(self._config.name, reports, self._lost_names)
+                if blocker is None:
+                    return self._start_voter("no waiting member has a newer log")
+                self._log_blocker(blocker)
+            await asyncio.sleep(POLL_SECONDS * random.uniform(0.5, 1.5))
+
+    def _start_voter(self, reason: str) -> ManagedProcess:
+        logger.info("starting the etcd member at %s: %s", self._report.position or "an empty log", reason)
+        self._process = create_member_process(self._config, self._executable, self._disk.get_current_copy())
+        self._process.start()
+        self._report.state = MemberState.VOTING
+        return self._process
+
+    async def _rejoin_cluster(self, peer: MemberClient) -> ManagedProcess:
+        logger.info("the other members have a quorum; copying their data as a learner")
+        learner_id = await register_learner(self._config, peer)
+        copy = await asyncio.to_thread(self._disk.prepare_new_copy)
+        self._process = create_member_process(
+            self._config, self._executable, copy, extra_options={"initial-cluster-state": "existing"}
+        )
+        self._process.start()
+        await promote_learner(learner_id, self._process, self._client, peer)
+        self._disk.adopt_copy(copy)
+        self._is_disk_verified = True
+        await self._read_log_state()
+        self._report.state = MemberState.VOTING
+        return self._process
+
+    async def _monitor_member(self, process: ManagedProcess) -> None:
+        while process.is_running:
+            has_quorum = await self._client.has_quorum()
+            if not self._report.has_history:
+                await self._read_log_state()
+            if has_quorum:
+                self._is_disk_verified = True
+                self._lost_names = ()  # The operator's assertion covers one recovery.
+                self._last_blocker = ""
+                logger.info("the etcd member is up to date and voting")
+                async with asyncio.TaskGroup() as group:
+                    task = group.create_task(
+                        SpaceMaintainer(self._config, self._client, self._disk, self._exchange).run()
+                    )
+                    await process.wait_for_exit()
+                    task.cancel()
+            else:
+                await asyncio.sleep(POLL_SECONDS)
+        logger.error("the etcd member exited with code %s", process.exit_code)
+
+    async def _stop_member(self) -> None:
+        self._report.state = MemberState.STOPPED
+        # A member that exited by itself may have done so because its disk was damaged or replaced.
+        is_clean_stop = self._is_disk_verified and self._process is not None and self._process.is_running
+        if self._process:
+            await self._process.stop()
+            self._process = None
+        if is_clean_stop and (log_state := await self._read_log_state()):
+            self._disk.save_shutdown_record(log_state)
+        self._is_disk_verified = False
+
+    async def _read_log_state(self) -> LogState | None:
+        log_state = await asyncio.to_thread(read_log_state, self._disk.get_current_copy())
+        self._report.position = log_state.position if log_state else None
+        return log_state
+
+    def _log_blocker(self, blocker: str) -> None:
+        if blocker != self._last_blocker:
+            logger.warning("the etcd member is waiting: %s", blocker)
+        self._last_blocker = blocker

@@ -1,0 +1,153 @@
+"""`vantra node`: supervise the API workers and the etcd member of one machine."""
+
+import asyncio
+import logging
+import os
+import signal
+import time
+from collections.abc import Collection
+from contextlib import AsyncExitStack
+
+from vantra.cluster.backup import StoreNotEmptyError, load_backup
+from vantra.cluster.children import compile_kernels, create_worker_process
+from vantra.cluster.compaction import compact_periodically
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.disaster_recovery import get_staged_backup_path
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd_binary import RECOMMENDED_VERSION, locate_etcd, read_etcd_version
+from vantra.cluster.member import MemberSupervisor
+from vantra.cluster.member_disk import lock_data_directory
+from vantra.cluster.process import ManagedProcess
+from vantra.cluster.recovery_rules import NodeReport
+from vantra.cluster.reports import ReportExchange
+from vantra.cluster.store_format import FORMAT_VERSION, initialize_format, read_format
+from vantra.files import write_atomically
+from vantra.store.interface import Store, StoreError
+
+POLL_SECONDS = 0.2
+MIN_RESTART_SECONDS, MAX_RESTART_SECONDS = 0.2, 10.0
+STABLE_UPTIME_SECONDS = 60.0
+MAX_DEFAULT_WORKER_COUNT = 4
+
+logger = logging.getLogger(__name__)
+
+
+async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Collection[str]) -> None:
+    """Run until SIGTERM or SIGINT."""
+    peer_names = [peer.name for peer in config.peers]
+    for name in lost_names:
+        if name not in peer_names:
+            raise ClusterError(f"--assume-lost must name one of the other nodes {peer_names}, got {name!r}")
+    default_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, (os.cpu_count() or 1) // 2))
+    if worker_count is None:
+        worker_count = config.settings.worker_count or default_count
+    should_stop = asyncio.Event()
+    for signal_number in (signal.SIGTERM, signal.SIGINT):
+        asyncio.get_running_loop().add_signal_handler(signal_number, should_stop.set)
+    try:
+        async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
+            resources.enter_context(lock_data_directory(config.data_directory))
+            tasks = [group.create_task(compact_periodically(config))]
+            exchange = None
+            if config.cluster.external_etcd is None:
+                executable = locate_etcd()
+                if read_etcd_version(executable) < RECOMMENDED_VERSION:
+                    logger.warning(
+                        "%s is older than the recommended %d.%d.%d", executable, *RECOMMENDED_VERSION
+                    )
+                report = NodeReport(has_pending_restore=get_staged_backup_path(config).exists())
+                exchange = await resources.enter_async_context(ReportExchange(config, report))
+                tasks.append(
+                    group.create_task(MemberSupervisor(config, executable, exchange, lost_names).run())
+                )
+            is_initialized = asyncio.Event()
+            tasks.append(group.create_task(_prepare_store(config, exchange, lost_names, is_initialized)))
+            tasks.append(group.create_task(_run_workers(config, worker_count, is_initialized)))
+            await should_stop.wait()
+            logger.info("stopping")
+            for task in reversed(tasks):  # Workers first, so that they can finish their writes.
+                task.cancel()
+                await asyncio.wait([task])
+    except* (ClusterError, OSError) as errors:
+        raise ClusterError(str(errors.exceptions[0])) from errors
+
+
+async def _prepare_store(
+    config: NodeConfig,
+    exchange: ReportExchange | None,
+    lost_names: Collection[str],
+    is_initialized: asyncio.Event,
+) -> None:
+    """Initialize or restore the store, and set `is_initialized` once workers may use it."""
+    marker_path = config.data_directory / "initialized"
+    staged_path = get_staged_backup_path(config)
+    if marker_path.exists() and not staged_path.exists():
+        is_initialized.set()  # Workers must accept emergency stops without a quorum.
+    store = config.open_store()
+    try:
+        while True:
+            try:
+                if exchange and staged_path.exists():
+                    await _load_staged_backup(config, store)
+                    exchange.local.has_pending_restore = False
+                stored_format = await read_format(store)
+                if stored_format == FORMAT_VERSION:
+                    break
+                if stored_format and (exchange is None or is_initialized.is_set()):
+                    marker_path.unlink(missing_ok=True)
+                    raise ClusterError(
+                        "the store holds an incomplete restore; complete `vantra restore` first"
+                    )
+                reports = await exchange.collect_reports() if exchange else {}
+                if stored_format is None and all(
+                    not report.has_pending_restore if report else name in lost_names
+                    for name, report in reports.items()
+                ):
+                    await initialize_format(store)
+                    continue
+            except StoreError as error:
+                logger.info("waiting for the store: %s", error)
+            await asyncio.sleep(POLL_SECONDS)
+    finally:
+        await store.close()
+    if not is_initialized.is_set():
+        write_atomically(marker_path, b"")
+        is_initialized.set()
+
+
+async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
+    path = get_staged_backup_path(config)
+    try:
+        await load_backup(store, path, time.time())
+        logger.info("restored the backup; every resource is quarantined")
+    except StoreNotEmptyError as error:
+        logger.error("discarding the staged copy of the backup: %s", error)
+    path.unlink()
+
+
+async def _run_workers(config: NodeConfig, worker_count: int, is_initialized: asyncio.Event) -> None:
+    if worker_count > 1:
+        await compile_kernels()
+    await is_initialized.wait()
+    (config.data_directory / "state").mkdir(exist_ok=True)
+    logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))
+    async with asyncio.TaskGroup() as group:
+        for index in range(worker_count):
+            group.create_task(_supervise_worker(create_worker_process(config, index)))
+
+
+async def _supervise_worker(process: ManagedProcess) -> None:
+    loop = asyncio.get_running_loop()
+    delay_seconds = MIN_RESTART_SECONDS
+    try:
+        while True:
+            start_time = loop.time()
+            process.start()
+            await process.wait_for_exit()
+            if loop.time() - start_time > STABLE_UPTIME_SECONDS:
+                delay_seconds = MIN_RESTART_SECONDS
+            logger.error("worker %s exited with code %s; restarting it", process.name, process.exit_code)
+            await asyncio.sleep(delay_seconds)
+            delay_seconds = min(2 * delay_seconds, MAX_RESTART_SECONDS)
+    finally:
+        await process.stop()

@@ -1,0 +1,107 @@
+"""A restore brings back every key and never repeats a token."""
+
+import asyncio
+import random
+
+import pytest
+
+from tests.cluster.harness import run_vantra, wait_until
+from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
+from vantra.coordinator.election import EPOCH_CODEC, EPOCH_KEY
+from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
+from vantra.store.interface import Put
+from vantra.store.memory import MemoryStore
+
+UNIX_TIME = 1_800_000_000
+LARGE_VALUE = random.Random(1).randbytes(2 * CHUNK_BYTES)
+
+
+@pytest.fixture
+async def backup_path(tmp_path):
+    store = MemoryStore()
+    for index in range(300):
+        await store.commit([], [Put(f"test/{index}", b"%d" % index)])
+    await save_chunked(store, "large", LARGE_VALUE)
+    await write_backup(store, tmp_path / "backup")
+    return tmp_path / "backup"
+
+
+async def read_current_token(store):
+    return EPOCH_CODEC.decode((await store.get(EPOCH_KEY)).value).token_offset + store.revision
+
+
+async def test_each_restore_of_one_backup_has_higher_tokens(backup_path):
+    first, second = MemoryStore(), MemoryStore()
+    await load_backup(first, backup_path, UNIX_TIME)
+    for _ in range(1000):
+        await first.commit([], [Put("a", b"")])
+    await load_backup(second, backup_path, UNIX_TIME + 10)
+    assert await read_current_token(second) > await read_current_token(first)
+    assert len((await second.get_range("test/")).entries) == 300
+    assert (await load_chunked(second, "large")).value == LARGE_VALUE
+
+
+async def test_chunked_save_survives_repeated_revision(backup_path):
+    store = MemoryStore()
+    await load_backup(store, backup_path, UNIX_TIME)
+    while store.revision < 301:  # The revision at which the backed-up value was staged.
+        await store.commit([], [Put("a", b"")])
+    await save_chunked(store, "large", LARGE_VALUE[::-1])
+    assert (await load_chunked(store, "large")).value == LARGE_VALUE[::-1]
+
+
+async def test_restore_replaces_only_an_interrupted_restore(backup_path):
+    store = MemoryStore()
+    await store.commit([], [Put("existing", b"")])
+    with pytest.raises(StoreNotEmptyError):
+        await load_backup(store, backup_path, UNIX_TIME)
+    assert len((await store.get_range("")).entries) == 1
+    await store.commit([], [Put(FORMAT_KEY, RESTORING)])
+    await load_backup(store, backup_path, UNIX_TIME)
+    assert await store.get("existing") is None
+    assert await read_format(store) == FORMAT_VERSION
+
+
+async def test_damaged_backup_is_refused(backup_path):
+    data = backup_path.read_bytes()
+    assert verify_backup(backup_path) == 304
+    with pytest.raises(ClusterError, match="already exists"):
+        await write_backup(MemoryStore(), backup_path)
+    for damaged in (b"", b"text", data[:-1], data[:5000], data[:5000] + bytes(8) + data[5008:]):
+        backup_path.write_bytes(damaged)
+        with pytest.raises(ClusterError, match="backup file"):
+            verify_backup(backup_path)
+
+
+async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):
+    directory = cluster.configs[0].directory
+    assert await run_vantra("backup", directory, tmp_path / "online") == (
+        0,
+        f"Saved 5 keys to {tmp_path / 'online'}.\n",
+    )
+    exit_code, output = await run_vantra("restore", directory, tmp_path / "online")
+    assert exit_code == 1 and "is in use" in output
+    await cluster.write_keys()
+    await cluster.check_acknowledged_keys(0)
+    await cluster.processes[0].stop()
+    await cluster.kill_nodes(1, 2)
+    for index in (1, 2):
+        cluster.replace_disk(index)
+    exit_code, output = await run_vantra("backup", "--offline", directory, tmp_path / "offline")
+    assert exit_code == 0, output
+    exit_code, output = await run_vantra("restore", directory, tmp_path / "offline")
+    assert exit_code == 1 and "has etcd data" in output
+
+    cluster.replace_disk(0)
+    exit_code, output = await run_vantra("restore", directory, tmp_path / "offline")
+    assert exit_code == 0, output
+    cluster.start_nodes(0, 1, 2)
+    store = cluster.open_store(cluster.configs[1].etcd_endpoints)
+    await cluster.wait_for_message(1, "starting 0 workers")
+    page, epoch = await asyncio.gather(
+        wait_until(lambda: store.get_range("test/")), wait_until(lambda: store.get_many([EPOCH_KEY]))
+    )
+    assert [entry.key for entry in page.entries] == list(cluster.acknowledged)
+    assert epoch != [None]
