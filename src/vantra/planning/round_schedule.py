@@ -230,7 +230,7 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
             cost += scratch[0, cell]
         for start in range(first_free, high + 1):
             cost += scratch[0, start + length - 1]
-            if cost < best_cost and start >= low and scratch[1, start] >= length:
+            if cost < best_cost and start >= low and scratch[1, start]:
                 best_cost, best_round, best_start = cost, round_index, start
             slope += scratch[2, start]
             cost += slope - scratch[0, start]
