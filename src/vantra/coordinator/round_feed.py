@@ -1,0 +1,99 @@
+"""Every node's in-memory copy of the unfinished rounds."""
+
+import asyncio
+from contextlib import aclosing
+
+from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
+from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
+from vantra.experiment.round_index import RoundIndex
+from vantra.store.interface import Change, Compare, Store, StoreError
+from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.rounds import (
+    HEADER_CODEC,
+    PLAN_CODEC,
+    ROUND_COUNTER_KEY,
+    ROUND_PREFIX,
+    RoundRepository,
+    get_header_key,
+    get_plan_key,
+)
+
+
+class ActiveRound:
+    def __init__(self, fleet: FleetVersion, index: RoundIndex, revision: int) -> None:
+        self.fleet = fleet
+        self.index = index
+        self.cancelled_at: float | None = None
+        self.is_finished = False
+        # True until the round is cancelled or finished.
+        self.open_guard = Compare(get_header_key(index.plan.id), revision)
+        # True until the round is finished. Observations that arrive later are discarded.
+        self.retained_guard = Compare(get_plan_key(index.plan.id), revision)
+
+    @property
+    def is_cancelled(self) -> bool:
+        return self.cancelled_at is not None
+
+
+class RoundFeed(Observable[[ActiveRound]]):
+    """Listeners get each round when it is added, when it is cancelled and when it is finished."""
+
+    def __init__(self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking = run_inline) -> None:
+        super().__init__()
+        self.repository = RoundRepository(store)
+        self.rounds: dict[int, ActiveRound] = {}
+        self._store = store
+        self._fleets = fleets
+        self._run_blocking = run_blocking
+        self._revision = 0
+        self._next_update = asyncio.Event()
+
+    async def run(self) -> None:
+        async with aclosing(follow_prefix(self._store, ROUND_PREFIX)) as updates:
+            async for update in updates:
+                for change in update.changes:
+                    while change.key != ROUND_COUNTER_KEY:
+                        try:
+                            await self._apply_change(change)
+                            break
+                        except StoreError:
+                            await asyncio.sleep(RETRY_SECONDS)
+                self._revision = update.revision
+                self._next_update.set()
+                self._next_update = asyncio.Event()
+
+    async def wait_until_loaded(self) -> None:
+        await self.wait_for_revision(1)
+
+    async def wait_for_revision(self, revision: int) -> None:
+        """Wait for `revision`, which must be that of a write of `RoundRepository` to a round."""
+        while self._revision < revision:
+            await self.wait_for_update()
+
+    async def wait_for_update(self) -> None:
+        await self._next_update.wait()
+
+    async def load_round(self, round_id: int) -> ActiveRound | None:
+        """Return the round even if this node's copy lags; None means that it is finished or unknown."""
+        if round_id not in self.rounds and (entry := await self._store.get(get_header_key(round_id))):
+            await self.wait_for_revision(entry.revision)
+        return self.rounds.get(round_id)
+
+    async def _apply_change(self, change: Change) -> None:
+        round_id = int(change.key.removeprefix(ROUND_PREFIX))
+        active_round = self.rounds.get(round_id)
+        if change.value is None:
+            if active_round is None:
+                return
+            del self.rounds[round_id]
+            active_round.is_finished = True
+        else:
+            header = HEADER_CODEC.decode(change.value)
+            if active_round is None:
+                if (entry := await self.repository.load_plan(round_id)) is None:
+                    return
+                fleet = await self._fleets.load_version(header.fleet_version)
+                index = await self._run_blocking(RoundIndex, fleet.topology, PLAN_CODEC.decode(entry.value))
+                active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
+            active_round.cancelled_at = header.cancelled_at
+        self._notify_listeners(active_round)
