@@ -102,9 +102,10 @@ class Election(Observable[[]]):
     ) -> None:
         logger.info("Node %s is the leader", self.node)
         async with asyncio.TaskGroup() as group:
-            group.create_task(
-                Mirror(self._store, NODE_PREFIX, _HEARTBEAT_CODEC.decode, self._record_heartbeat).run()
-            )
+            heartbeats = Mirror(self._store, NODE_PREFIX, _HEARTBEAT_CODEC.decode, self._record_heartbeat)
+            group.create_task(heartbeats.run())
+            await heartbeats.wait_until_loaded()
+            self._receipts.clear()  # The loaded heartbeats are old, so their bounds would be loose.
             group.create_task(lead(leadership))
             while True:
                 await self._node_joined.wait()

@@ -150,8 +150,10 @@ class Leases(Observable[[str]]):
 
     async def adopt_lease(self, sender: str) -> None:
         """Supervise the lease that a newly connected loop may have acquired elsewhere."""
-        self._remember_record(await self.repository.read_open_record(sender))
-        self.revoke_unsafe_leases()
+        if record := await self.repository.read_open_record(sender):
+            self._remember_record(record)
+            self.revoke_unsafe_leases()
+            self._notify_listeners(sender)
 
     def forget_sender(self, sender: str) -> None:
         self._local_leases.pop(sender, None)

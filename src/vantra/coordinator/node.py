@@ -178,12 +178,14 @@ class Coordinator:
             self.connections.close_sessions()
             await self.tasks.close()
 
+    async def drive_sweeps(self, leadership: Leadership) -> None:
+        await SweepDriver(self.services, self, self.service_clock.local_clock, self._rng).run(leadership)
+
     async def _lead_cluster(self, leadership: Leadership) -> None:
         await self.wait_until_ready()
-        driver = SweepDriver(self.services, self, self.service_clock.local_clock, self._rng)
         async with asyncio.TaskGroup() as group:
             group.create_task(self._maintenance.run(leadership))
-            group.create_task(driver.run(leadership))
+            group.create_task(self.drive_sweeps(leadership))
 
     def _update_readiness(self) -> None:
         is_ready = self._is_loaded and self.service_clock.is_synchronized and self.election.has_quorum

@@ -14,7 +14,7 @@ from vantra.coordinator.lease_repository import (
 from vantra.fleet.topology import Topology
 from vantra.leasing.tokens import Epoch, create_epoch
 from vantra.protocol.records import Lease, LeaseState, VoidReason
-from vantra.store.fleets import FLEET_CODEC, FleetRepository
+from vantra.store.fleets import FleetRepository
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Store
 
 
@@ -42,7 +42,7 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     head, _ = await fleets.load_head()
     if head.version:
         puts = _list_quarantine_puts(
-            Topology(FLEET_CODEC.decode(await fleets.load_version(head.version)).fleet), epoch, unix_time
+            Topology((await fleets.load_version(head.version)).fleet), epoch, unix_time
         )
         for start in range(0, len(puts), MAX_TRANSACTION_OPERATIONS):
             await store.commit([], puts[start : start + MAX_TRANSACTION_OPERATIONS])

@@ -2,10 +2,11 @@
 
 import asyncio
 import os
-import tempfile
 from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
+
+from vantra.files import write_atomically
 
 POLL_SECONDS = 0.1
 
@@ -60,7 +61,7 @@ class DirectoryStopStorage:
         return values
 
     async def save_value(self, name: str, value: bytes) -> None:
-        await asyncio.to_thread(self._write_file, name, value)
+        await asyncio.to_thread(write_atomically, self._directory / name, value)
 
     def delete_value(self, name: str) -> None:
         (self._directory / name).unlink(missing_ok=True)
@@ -72,15 +73,3 @@ class DirectoryStopStorage:
 
     def _list_names(self) -> list[str]:
         return sorted(name for name in os.listdir(self._directory) if not name.startswith("."))
-
-    def _write_file(self, name: str, value: bytes) -> None:
-        with tempfile.NamedTemporaryFile(dir=self._directory, prefix=".", delete=False) as file:
-            file.write(value)
-            file.flush()
-            os.fsync(file.fileno())
-        os.replace(file.name, self._directory / name)
-        descriptor = os.open(self._directory, os.O_RDONLY)
-        try:
-            os.fsync(descriptor)
-        finally:
-            os.close(descriptor)

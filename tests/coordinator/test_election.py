@@ -1,0 +1,96 @@
+"""Leadership, failure detection and service time."""
+
+import asyncio
+import itertools
+
+import pytest
+
+from tests.coordinator.scripted_cluster import SkewedClock, run_on_cluster
+from vantra.protocol.messages import CancelRound, LeaseDenied
+from vantra.store.interface import Put
+
+
+async def check_clocks(cluster, seconds):
+    """Check that each node's time is monotonic, and agrees with the others within small bounds."""
+    previous = dict.fromkeys(cluster.nodes, 0.0)
+    for _ in range(int(seconds / 0.07)):
+        readings = {i: n.service_clock.get_time_and_error() for i, n in cluster.nodes.items() if n.is_ready}
+        for (time, error), (other_time, other_error) in itertools.combinations(readings.values(), 2):
+            assert abs(time - other_time) <= error + other_error + 1e-6
+        for index, (time, error) in readings.items():
+            assert time >= previous[index] and error < 0.05
+            previous[index] = time
+        await asyncio.sleep(0.07)
+
+
+@run_on_cluster
+async def test_partitioned_leader_is_replaced_and_fenced(cluster):
+    await cluster.start_fleet()
+    (old,) = cluster.list_leaders()
+    fence = cluster.nodes[old].election.leadership.fence
+    cluster.links[old].connected.clear()
+    await asyncio.sleep(3.5)
+    (new,) = set(cluster.list_leaders()) - {old}
+    assert await cluster.store.commit([fence], [Put("key", b"")]) is None
+    cluster.links[old].connected.set()
+    await asyncio.sleep(10)
+    assert cluster.list_leaders() == [new]
+
+
+@run_on_cluster
+async def test_store_outage_closes_sessions_and_keeps_the_leader(cluster):
+    await cluster.start_fleet()
+    leaders, agent = cluster.list_leaders(), await cluster.connect_agent(0, "a")
+    for link in cluster.links.values():
+        link.connected.clear()
+    await asyncio.sleep(60)
+    assert agent.is_closed and not any(node.is_ready for node in cluster.nodes.values())
+    for link in cluster.links.values():
+        link.connected.set()
+    await asyncio.sleep(10)
+    assert cluster.list_leaders() == leaders
+    await check_clocks(cluster, 2)
+
+
+@run_on_cluster
+async def test_service_time_survives_leader_changes_and_wall_clock_steps(cluster):
+    await cluster.start_fleet()
+    timeline = cluster.get_clock().timeline
+    for wall_clock_error in (1e6, -1e6, 3600, 0):
+        cluster.wall_clock_error = wall_clock_error
+        (leader,) = cluster.list_leaders()
+        await cluster.crash_nodes(leader)
+        cluster.start_node(leader)
+        await check_clocks(cluster, 20)
+    assert {node.service_clock.timeline for node in cluster.nodes.values()} == {timeline}
+    assert cluster.get_clock().get_time() == pytest.approx(cluster.get_unix_time(), abs=0.1, rel=0)
+
+
+@run_on_cluster
+async def test_nodes_that_share_a_clock_have_no_error(cluster):
+    await cluster.start_nodes(clock=SkewedClock(5, 1), clock_domain="boot")
+    await asyncio.sleep(2)
+    assert len({node.service_clock.get_time_and_error() for node in cluster.nodes.values()}) == 1
+    assert cluster.get_clock().get_time_and_error()[1] == 0
+
+
+@run_on_cluster
+async def test_cloned_machines_with_equal_clock_domains_still_measure_their_offsets(cluster):
+    await cluster.start_nodes(clock_domain="boot")
+    await check_clocks(cluster, 5)
+
+
+@pytest.mark.parametrize("wall_clock_error", [0, -1e6])
+@run_on_cluster
+async def test_loss_of_all_nodes_keeps_time_monotonic_and_cancels_rounds(cluster, wall_clock_error):
+    await cluster.start_fleet()
+    (experiment,) = await cluster.save_round("a", delay=30)
+    before = cluster.get_clock().get_time()
+    await cluster.crash_nodes()
+    cluster.wall_clock_error = wall_clock_error
+    await asyncio.sleep(10)
+    await cluster.start_nodes()
+    assert before + (0 if wall_clock_error else 10) < cluster.get_clock().get_time() < before + 20
+    agent = await cluster.connect_agent(0, "a", round_ids=(1,))
+    assert CancelRound(1) in agent.received
+    assert await agent.acquire_lease(experiment) == LeaseDenied(experiment.id, False)

@@ -1,0 +1,103 @@
+"""The handshake, delivery despite lost messages, and presence."""
+
+import asyncio
+import math
+
+import pytest
+
+from tests.coordinator.scripted_cluster import ScriptedAgent, run_on_cluster
+from vantra.protocol.messages import (
+    AcquireLease,
+    Assignment,
+    Availability,
+    CancelRound,
+    Hello,
+    LeaseDenied,
+    Rejected,
+)
+
+
+@pytest.mark.parametrize(
+    ("authorized_loop", "hello", "expected_text"),
+    [
+        ("a", Hello("b", "first"), "credential of loop 'a'"),
+        (None, Hello("unknown", "first"), "loop='unknown' is not in the fleet"),
+        (None, Hello("a/../b", "first"), "not a valid loop id"),
+        ("a", Hello("a", "first", protocol_version=99), "got 99"),
+        ("a", Hello("a", ""), "incarnation"),
+        ("a", Hello("a", "first", round_ids=tuple(range(100))), "round_ids"),
+    ],
+)
+@run_on_cluster
+async def test_invalid_hello_is_rejected(cluster, authorized_loop, hello, expected_text):
+    await cluster.start_fleet()
+    agent = ScriptedAgent(cluster.nodes[0], authorized_loop)
+    agent.send_message(hello)
+    (reply,) = agent.received
+    assert expected_text in reply.reason
+    assert agent.is_closed and cluster.nodes[0].presence.online_count == 0
+
+
+@pytest.mark.parametrize("message", [Hello("b", "first"), Availability(math.nan)])
+@run_on_cluster
+async def test_invalid_message_ends_the_session(cluster, message):
+    await cluster.start_fleet()
+    agent = await cluster.connect_agent(0, "a")
+    agent.send_message(message)
+    assert agent.list_messages(Rejected) and agent.is_closed
+
+
+@pytest.mark.parametrize("experiment_id", ["", "0-a", "1-0/x", "9" * 5000 + "-1"], ids=lambda text: text[:8])
+@run_on_cluster
+async def test_malformed_experiment_id_is_denied(cluster, experiment_id):
+    await cluster.start_fleet()
+    agent = await cluster.connect_agent(0, "a")
+    assert await agent.send_request(AcquireLease(experiment_id)) == LeaseDenied(experiment_id, False)
+
+
+@run_on_cluster
+async def test_assignment_is_repeated_until_acknowledged_and_after_reconnection(cluster):
+    await cluster.start_fleet()
+    agent = await cluster.connect_agent(0, "a")
+    agent.is_acknowledging = False
+    experiments = await cluster.save_round("a")
+    agent.is_acknowledging = True
+    await asyncio.sleep(60)
+    assert [message.experiments for message in agent.list_messages(Assignment)] == [experiments] * 2
+    assert (await cluster.connect_agent(1, "a")).list_messages(Assignment)[0].experiments == experiments
+
+
+@run_on_cluster
+async def test_reconnecting_agent_learns_which_rounds_ended(cluster):
+    await cluster.start_fleet()
+    await cluster.save_round("a")
+    await cluster.cancel_round()
+    cluster.links[0].watch_delays["round/"] = 5
+    await cluster.save_round("a")
+    agent = await cluster.connect_agent(0, "a", round_ids=(1, 2, 77))
+    await asyncio.sleep(20)
+    assert {message.round_id for message in agent.list_messages(CancelRound)} == {1, 77}
+
+
+@run_on_cluster
+async def test_presence_follows_an_agent_and_ends_with_its_node(cluster):
+    await cluster.start_fleet()
+    presence = cluster.nodes[2].presence
+    old, new = await cluster.connect_agent(0, "a"), await cluster.connect_agent(1, "a")
+    new.send_message(Availability(900))
+    old.connection.close()
+    await asyncio.sleep(1)
+    assert presence.is_online("a")
+    assert round(presence.get_available_at("a") - cluster.get_clock().get_time()) == 899
+    await cluster.crash_nodes(1)
+    await asyncio.sleep(7)
+    assert not presence.is_online("a")
+
+
+@run_on_cluster
+async def test_watchdog_gets_no_assignment_and_is_not_presence(cluster):
+    await cluster.start_fleet()
+    watchdog = await cluster.connect_agent(0, "a", "watchdog", is_watchdog=True)
+    (experiment,) = await cluster.save_round("a")
+    assert not watchdog.list_messages(Assignment) and not cluster.nodes[0].presence.is_online("a")
+    assert await watchdog.acquire_lease(experiment) is None
