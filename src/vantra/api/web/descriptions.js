@@ -27,6 +27,7 @@ const UNDECIDED_REASONS = {
   stuck_sensor: "The receiver's sensor appears to be stuck.",
   missing_readings: "Too many of the receiver's readings were missing.",
   inconclusive: "The evidence remained inconclusive within the effort limit.",
+  sweep_cancelled: "The sweep was cancelled.",
 };
 
 export const describeReason = (reason) => UNDECIDED_REASONS[reason] ?? `${formatEnumValue(reason)}.`;

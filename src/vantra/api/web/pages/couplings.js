@@ -112,7 +112,7 @@ export async function renderCouplingsPage(parameters, signal) {
   return [
     createPageHeading(
       harmful ? "Harmful couplings" : "All couplings",
-      "Which loop moves which channel, worst first.",
+      "Ranked by the change relative to the channel's level.",
       createFilters(parameters, sweeps),
     ),
     archivedSweep ? createCoverageNotice(archivedSweep) : createLiveNotices(initialSweep, signal),

@@ -65,7 +65,7 @@ export async function renderLoopPage({ id, sweep }) {
       ? createCouplingSelection(verdicts, offset)
       : createEmptyMessage("The map has no coupling of this loop.");
   const [{ loop, incoming, outgoing }, couplings] = await Promise.all([
-    getJson("loop/pairs", { id, sweep }),
+    getJson("loop", { id, sweep }),
     loadPaginatedList("couplings", { loop: id, sweep }, renderCouplings),
   ]);
   const details = [

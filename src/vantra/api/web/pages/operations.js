@@ -75,6 +75,7 @@ function createSweepCard(status) {
     nextScheduledAt === null
       ? "No sweep is scheduled."
       : `Next scheduled sweep: ${formatTime(nextScheduledAt)}.`;
+  const presence = `${formatCount(status.online_loop_count)} of ${formatPlural(status.loop_count, "loop")} online.`;
   const buttons = (ACTIONS_BY_STATE[sweep?.state] ?? ["start"]).map(createSweepButton);
   return createCard(
     sweep ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${sweep.state}` : "No sweep yet",
@@ -83,14 +84,14 @@ function createSweepCard(status) {
       : createElement(
           "p",
           {},
-          `The fleet has ${formatPlural(status.loop_count, "loop")}. Nothing moves until a sweep starts.`,
+          "Nothing moves until a sweep starts.",
         ),
     blackoutUntil !== null &&
       createNotice("info", `A blackout window prevents holds and pushes until ${formatTime(blackoutUntil)}.`),
     createElement(
       "div.heading",
       {},
-      createElement("p.muted", {}, schedule),
+      createElement("p.muted", {}, `${presence} ${schedule}`),
       createElement("div.controls", {}, buttons),
     ),
   );
