@@ -70,6 +70,7 @@ class Election(Observable[[]]):
         self._state = Mirror(store, STATE_PREFIX, bytes, self._apply_state)
         self._sequence = 0
         self._answered_at = -math.inf
+        self._failure_count = 0
         self._silent_heartbeat_count = 0
         self._leadership_changed = asyncio.Event()
         self._node_joined = asyncio.Event()
@@ -125,7 +126,7 @@ class Election(Observable[[]]):
             elif await self._commit([], [self.build_heartbeat()]):
                 self._silent_heartbeat_count += 1
             timing = self._timing
-            await asyncio.sleep(timing.heartbeat_seconds if self.has_quorum else timing.retry_seconds)
+            await asyncio.sleep(timing.retry_seconds if self._failure_count else timing.heartbeat_seconds)
 
     async def _claim_leadership(self) -> None:
         record = self._clock.build_takeover_record(self.record, self.node, self._rng.randrange(1, 2**48))
@@ -159,17 +160,24 @@ class Election(Observable[[]]):
         ]
 
     async def _commit(self, compares: list[Compare], operations: list[Put | Delete]) -> bool:
-        revision, has_quorum, is_store_full = None, True, False
+        timing, event_loop = self._timing, asyncio.get_running_loop()
+        revision, is_answered, is_store_full, timeout_seconds = None, True, False, None
+        if self._failure_count and self.has_quorum:
+            remaining_seconds = self._answered_at + timing.quorum_timeout_seconds - event_loop.time()
+            timeout_seconds = max(remaining_seconds + timing.retry_seconds, 4 * timing.retry_seconds)
         try:
-            revision = await self._store.commit(compares, operations)
+            async with asyncio.timeout(timeout_seconds):
+                revision = await self._store.commit(compares, operations)
         except StoreFullError:
             is_store_full = True
-        except StoreError:
-            has_quorum = False
-        now = asyncio.get_running_loop().time()
-        if has_quorum:
-            self._answered_at = now
-        has_quorum = now - self._answered_at < self._timing.quorum_timeout_seconds
+        except (StoreError, TimeoutError):
+            is_answered = False
+        self._failure_count = 0 if is_answered else self._failure_count + 1
+        if is_answered:
+            self._answered_at = event_loop.time()
+        # One failure proves nothing: a pause of this process also makes a request time out.
+        is_recent = event_loop.time() - self._answered_at < timing.quorum_timeout_seconds
+        has_quorum = is_recent or (self.has_quorum and self._failure_count < 2)
         if (has_quorum, is_store_full) != (self.has_quorum, self.is_store_full):
             self.has_quorum, self.is_store_full = has_quorum, is_store_full
             level = logging.INFO if has_quorum and not is_store_full else logging.WARNING

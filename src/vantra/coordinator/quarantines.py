@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from vantra.coordinator.audit import AuditLog
-from vantra.coordinator.election import EPOCH_KEY
+from vantra.coordinator.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.coordinator.lease_repository import (
     INCIDENT_PREFIX,
     INCIDENT_VERSION_KEY,
@@ -19,7 +19,7 @@ from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.tasks import Observable
 from vantra.fleet.topology import Topology
 from vantra.leasing import rules
-from vantra.leasing.tokens import Epoch, raise_token_offset
+from vantra.leasing.tokens import raise_token_offset
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.store.interface import Compare, Put, Store, StoreUnavailableError
 from vantra.store.mirror import Mirror
@@ -121,9 +121,9 @@ class Quarantines(Observable[[str]]):
         while highest_token > epoch_id:
             page = await self._store.get_range(EPOCH_KEY)
             entry = page.entries[0]
-            epoch = msgspec.msgpack.decode(entry.value, type=Epoch)
+            epoch = EPOCH_CODEC.decode(entry.value)
             raised_epoch = raise_token_offset(epoch, highest_token, page.revision)
-            put = Put(EPOCH_KEY, msgspec.msgpack.encode(raised_epoch))
+            put = Put(EPOCH_KEY, EPOCH_CODEC.encode(raised_epoch))
             if raised_epoch == epoch or await self._store.commit([Compare(EPOCH_KEY, entry.revision)], [put]):
                 break
         await self._close_lease(record)
