@@ -15,6 +15,7 @@ from vantra.api.openapi import build_openapi_document
 from vantra.api.routes import credentials, export, fleet, maps, monitoring, safety, sweeps
 from vantra.api.routing import PUBLIC, RequestContext, Route, RouteTable, Services, decode_arguments
 from vantra.api.static_files import add_static_routes
+from vantra.protocol.sweeps import ConflictError
 from vantra.store.interface import CompactedError, StoreError, StoreFullError
 
 logger = logging.getLogger(__name__)
@@ -128,6 +129,8 @@ def _convert_error(error: Exception) -> ApiError:
             return error
         case web.HTTPException():
             return ApiError(error.status, "invalid_request", error.text or error.reason)
+        case ConflictError():
+            return ApiError(409, "conflict", str(error))
         case CompactedError():
             return ApiError(410, "snapshot_expired", "the snapshot has expired; restart from the first page")
         case StoreFullError():

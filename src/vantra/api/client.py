@@ -128,6 +128,7 @@ class ApiClient:
             data=None if data is None else io.BytesIO(data),
             headers=self._headers,
             allow_redirects=False,
+            middlewares=() if method == "GET" else (_prevent_resend,),
         )
         if response.status == 200:
             return response
@@ -183,6 +184,18 @@ class ApiClient:
                 await reply.read()
                 return url if reply.status == 200 else None
         return None
+
+
+async def _prevent_resend(
+    request: aiohttp.ClientRequest, send: aiohttp.ClientHandlerType
+) -> aiohttp.ClientResponse:
+    """aiohttp repeats a PUT after these errors, although the node may have applied it."""
+    try:
+        return await send(request)
+    except aiohttp.ClientConnectorError:
+        raise
+    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+        raise aiohttp.ClientConnectionError(str(error)) from error
 
 
 def _combine_failures(failures: list[ApiError]) -> ApiError:

@@ -24,6 +24,8 @@ def build_openapi_document(routes: Sequence[Route]) -> Schema:
     used_types = (used_type for route in routes for used_type in (route.input_type, route.output_type))
     types = [ErrorBody, *dict.fromkeys(t for t in used_types if t not in (None, web.StreamResponse))]
     references, components = msgspec.json.schema_components(types, ref_template="#/components/schemas/{name}")
+    # A missing reading is NaN, which is encoded as null.
+    components["EvidenceTrace"]["properties"]["readings"]["items"] = {"type": ["number", "null"]}
     schemas = dict(zip(types, references, strict=True))
     paths: dict[str, Schema] = {}
     for route in routes:

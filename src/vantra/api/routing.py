@@ -146,8 +146,10 @@ async def decode_arguments(route: Route, request: web.Request) -> tuple[Any, ...
         raise ApiError(400, "invalid_request", f"invalid query {query!r}: {error}") from None
     if route.method != "GET" and not route.request_media_types:
         body = await read_body(request, route.max_body_bytes)
+        if not body and route.method == "POST":  # An empty PUT would reset every setting.
+            body = b"{}"
         try:
-            decoded = msgspec.json.decode(body or b"{}", type=route.input_type or _NoInput)
+            decoded = msgspec.json.decode(body, type=route.input_type or _NoInput)
         except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
             raise ApiError(400, "invalid_request", f"invalid JSON body: {error}") from None
     return (decoded,) if route.input_type else ()

@@ -1,11 +1,12 @@
 """Types that several routes share."""
 
-from typing import Annotated
+from typing import Annotated, Generic, TypeVar
 
 import msgspec
 
 MAX_PAGE_SIZE = 1000
 
+Item = TypeVar("Item")
 Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
 Reason = Annotated[str, msgspec.Meta(max_length=1000, description="Free text for the audit log.")]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE, description="The most items in a page.")]
@@ -20,6 +21,14 @@ class Input(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class PageQuery(Input, frozen=True, kw_only=True):
     limit: PageSize = 100
     cursor: Cursor | None = None
+
+
+class ListPage(msgspec.Struct, Generic[Item], frozen=True):
+    """A page of current data; unlike a `ResultPage`, it does not belong to a snapshot."""
+
+    items: list[Item]
+    total_count: int | None
+    next_cursor: str | None
 
 
 class Acknowledgment(msgspec.Struct, frozen=True):

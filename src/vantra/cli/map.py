@@ -120,10 +120,10 @@ async def _find_previous_sweep(session: Session, sweep_id: int | None) -> int:
     return max(earlier_ids)
 
 
-async def show_history(session: Session, sender: str, receiver: str) -> None:
-    """Show a pair's status in each retained map."""
-    entries = await session.client.get("/v1/history", sender=sender, receiver=receiver)
-    session.print_result(entries, map_output.print_history)
+async def show_history(session: Session, sender: str, receiver: str, limit: LimitOption = 10) -> None:
+    """Show a pair's status in the retained maps, newest first."""
+    page = await session.fetch_pages("/v1/history", limit, sender=sender, receiver=receiver)
+    session.print_result(page, map_output.print_history)
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -135,7 +135,7 @@ def print_changes(page: Document) -> None:
     _print_page_footer(page)
 
 
-def print_history(entries: list[Document]) -> None:
+def print_history(page: Document) -> None:
     rows = (
         (
             entry["sweep_id"],
@@ -144,9 +144,10 @@ def print_history(entries: list[Document]) -> None:
             entry["pair"]["reason"],
             _format_channel_change(entry["pair"]["verdict"]),
         )
-        for entry in entries
+        for entry in page["items"]
     )
     print_table(("sweep", "finished", "status", "reason", "change"), rows, "No finished sweep has this pair.")
+    _print_page_footer(page)
 
 
 def _print_coupling_table(verdicts: list[Document], empty_message: str) -> None:
@@ -173,7 +174,7 @@ def _print_pair_table(pairs: list[Document]) -> None:
 def _print_page_footer(page: Document) -> None:
     if page["next_cursor"]:
         total = f" of {page['total_count']}" if page["total_count"] else ""
-        print(f"\n{len(page['items'])}{total} rows at revision {page['revision']}; --limit 0 shows all.")
+        print(f"\nThe first {len(page['items'])}{total} rows; --limit 0 shows all.")
 
 
 def _print_trace(trace: Document) -> None:

@@ -62,11 +62,11 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         }
     )
     await response.prepare(context.request)
-    await _write_chunks(context.request, response, chunks)
+    await write_chunks(context.request, response, chunks)
     return response
 
 
-async def _write_chunks(
+async def write_chunks(
     request: web.Request, response: web.StreamResponse, chunks: AsyncIterator[bytes]
 ) -> None:
     """Withhold the end of each chunk, so that output stops inside a record even if the process dies."""

@@ -1,12 +1,13 @@
 """Linearizable reads of the map. `sweep` selects a finished sweep's map instead of the live map."""
 
+import time
 from contextlib import suppress
 from typing import Annotated
 
 import msgspec
 
 from vantra.api.routing import READERS, RequestContext, RouteTable
-from vantra.api.schemas import Identifier, Input, PageQuery, PageSize, SweepId
+from vantra.api.schemas import Identifier, Input, ListPage, PageQuery, PageSize, SweepId
 from vantra.protocol.views import (
     ChangeKind,
     CouplingFilter,
@@ -26,6 +27,9 @@ from vantra.protocol.views import (
 )
 
 routes = RouteTable()
+
+# Each entry loads one archived map, so on a large fleet a page ends after this long.
+_HISTORY_PAGE_SECONDS = 2.0
 
 
 class CouplingsQuery(PageQuery, frozen=True):
@@ -57,9 +61,13 @@ class ItemQuery(Input, frozen=True):
 class HistoryQuery(Input, frozen=True):
     sender: Identifier
     receiver: Identifier
+    limit: PageSize = 100
+    cursor: SweepId | None = None
 
 
-class PairQuery(HistoryQuery, frozen=True):
+class PairQuery(Input, frozen=True):
+    sender: Identifier
+    receiver: Identifier
     sweep: SweepId | None = None
 
 
@@ -107,18 +115,21 @@ async def get_pair(context: RequestContext, query: PairQuery) -> PairView:
 
 
 @routes.register_route("GET", "/v1/history", READERS)
-async def get_pair_history(context: RequestContext, query: HistoryQuery) -> list[PairHistoryEntry]:
-    """Get a pair's status in each retained map that has both loops, newest first."""
-    coordinator = context.coordinator
-    entries = []
-    for sweep in sorted(await coordinator.sweeps.list_sweeps(), key=lambda sweep: -sweep.id):
-        if sweep.finished_at is not None:
-            with suppress(LookupError):
-                pair = await coordinator.maps.get_pair(query.sender, query.receiver, sweep_id=sweep.id)
-                entries.append(PairHistoryEntry(sweep.id, sweep.finished_at, pair))
-    if not entries:
-        await coordinator.maps.get_pair(query.sender, query.receiver)  # Raises for an unknown loop.
-    return entries
+async def get_pair_history(context: RequestContext, query: HistoryQuery) -> ListPage[PairHistoryEntry]:
+    """List a pair's status in each retained map that has both loops, newest first."""
+    maps, deadline = context.coordinator.maps, time.monotonic() + _HISTORY_PAGE_SECONDS
+    entries: list[PairHistoryEntry] = []
+    for sweep in await context.coordinator.sweeps.list_sweeps():
+        if sweep.finished_at is None or (query.cursor and sweep.id >= query.cursor):
+            continue
+        if len(entries) == query.limit or (entries and time.monotonic() > deadline):
+            return ListPage(entries, None, str(entries[-1].sweep_id))
+        with suppress(LookupError):
+            pair = await maps.get_pair(query.sender, query.receiver, sweep_id=sweep.id)
+            entries.append(PairHistoryEntry(sweep.id, sweep.finished_at, pair))
+    if not (entries or query.cursor):
+        await maps.get_pair(query.sender, query.receiver)  # Raises for an unknown loop.
+    return ListPage(entries, None, None)
 
 
 @routes.register_route("GET", "/v1/changes", READERS)

@@ -10,7 +10,7 @@ from prometheus_client.core import GaugeMetricFamily, Metric
 
 from vantra.api.errors import ApiError
 from vantra.api.routing import PUBLIC, READERS, RequestContext, RouteTable
-from vantra.api.schemas import PageQuery
+from vantra.api.schemas import ListPage, PageQuery
 from vantra.coordinator.node import Coordinator
 from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import SweepState, SweepStatus
@@ -32,12 +32,6 @@ class Status(SweepStatus, frozen=True):
     stop_count: int
 
 
-class HoldPage(msgspec.Struct, frozen=True):
-    items: list[HeldLoop]
-    total_count: int
-    next_cursor: str | None
-
-
 class Health(msgspec.Struct, frozen=True):
     worker: str
     is_ready: bool
@@ -57,12 +51,12 @@ async def get_status(context: RequestContext) -> Status:
 
 
 @routes.register_route("GET", "/v1/holds", READERS)
-async def list_holds(context: RequestContext, query: PageQuery) -> HoldPage:
+async def list_holds(context: RequestContext, query: PageQuery) -> ListPage[HeldLoop]:
     """List the loops that the current rounds hold now, by id."""
     holds = sorted(context.coordinator.sweeps.list_held_loops(), key=lambda hold: hold.loop)
     remaining = [hold for hold in holds if hold.loop > (query.cursor or "")]
     items = remaining[: query.limit]
-    return HoldPage(items, len(holds), items[-1].loop if len(remaining) > query.limit else None)
+    return ListPage(items, len(holds), items[-1].loop if len(remaining) > query.limit else None)
 
 
 @routes.register_route("GET", "/v1/loops/offline", READERS)
@@ -120,6 +114,7 @@ def _collect_status_metrics(status: Status) -> Iterator[Metric]:
     yield GaugeMetricFamily("vantra_loops", "Loops in the fleet.", status.loop_count)
     yield GaugeMetricFamily("vantra_online_loops", "Loops with a connected agent.", status.online_loop_count)
     yield GaugeMetricFamily("vantra_held_loops", "Loops that the rounds hold now.", status.held_loop_count)
+    yield GaugeMetricFamily("vantra_blackout", "1 during a blackout.", status.blackout_until is not None)
     if (sweep := status.sweep) is None:
         return
     progress = sweep.progress

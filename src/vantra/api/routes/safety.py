@@ -8,7 +8,7 @@ import msgspec
 
 from vantra.api.credentials import Role
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
-from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, PageQuery, Reason
+from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, ListPage, PageQuery, Reason
 from vantra.api.stop_forwarder import FORWARD_PATH
 from vantra.coordinator.audit import AuditRecord
 from vantra.coordinator.quarantines import Quarantine
@@ -41,11 +41,6 @@ class StopRelease(Input, frozen=True):
 class QuarantineRelease(Input, frozen=True):
     loop: Identifier
     reason: Reason
-
-
-class AuditPage(msgspec.Struct, frozen=True):
-    items: list[AuditRecord]
-    next_cursor: str | None
 
 
 @routes.register_route("POST", "/v1/stops", OPERATORS, requires_ready=False)
@@ -106,8 +101,8 @@ async def release_quarantine(context: RequestContext, body: QuarantineRelease) -
 
 
 @routes.register_route("GET", "/v1/audit", READERS)
-async def list_audit_records(context: RequestContext, query: PageQuery) -> AuditPage:
+async def list_audit_records(context: RequestContext, query: PageQuery) -> ListPage[AuditRecord]:
     """List operators' actions, newest first."""
     records = await context.coordinator.audit.list_records(query.limit + 1, query.cursor or "")
     items = records[: query.limit]
-    return AuditPage(items, items[-1].id if len(records) > query.limit else None)
+    return ListPage(items, None, items[-1].id if len(records) > query.limit else None)

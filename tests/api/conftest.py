@@ -1,0 +1,35 @@
+import aiohttp
+import pytest
+
+from tests.api.harness import PartitionableStore, create_headers, serve_api
+from tests.api.sample_map import EFFECTS, FLEET, save_verdicts
+from vantra.api.credentials import Role
+from vantra.store.memory import MemoryStore
+
+
+@pytest.fixture(autouse=True)
+def clear_connection_variables(monkeypatch):
+    """Keep the tests away from a cluster that the developer's shell is configured for."""
+    for name in ("ENDPOINTS", "CREDENTIAL", "CREDENTIAL_FILE", "CA_FILE"):
+        monkeypatch.delenv(f"VANTRA_{name}", raising=False)
+
+
+@pytest.fixture
+def store():
+    return MemoryStore()
+
+
+@pytest.fixture
+async def server(tmp_path, store):
+    """A worker with the sample map. `server.services.store` can be partitioned."""
+    async with serve_api(tmp_path / "node-0", PartitionableStore(store)) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        yield server
+
+
+@pytest.fixture
+async def http(server):
+    """A plain HTTP session with an operator credential."""
+    async with aiohttp.ClientSession(server.url, headers=create_headers(Role.OPERATOR)) as session:
+        yield session

@@ -1,0 +1,128 @@
+"""The operator commands, as processes against a real worker."""
+
+import asyncio
+import json
+import os
+import subprocess
+import sys
+
+import pytest
+import yaml
+
+from tests.api.harness import create_credential
+from tests.api.sample_map import FLEET, MARKUP_OWNER, TOKEN, archive_map, build_loop, save_verdicts
+from vantra.api.credentials import Role
+
+
+@pytest.fixture
+def run_command(server, tmp_path):
+    """Return a function that runs `vantra` and returns stdout, or stderr for the exit codes 1 and 2."""
+
+    async def run_command(*arguments, expected_code=0, **variables):
+        defaults = {"VANTRA_ENDPOINTS": server.url, "VANTRA_CREDENTIAL": create_credential(Role.OPERATOR)}
+        result = await asyncio.to_thread(
+            subprocess.run,
+            [sys.executable, "-m", "vantra", *arguments],
+            env=os.environ | defaults | variables,
+            cwd=tmp_path,
+            stdin=subprocess.DEVNULL,
+            capture_output=True,
+            text=True,
+        )
+        assert result.returncode == expected_code, result.stderr
+        assert "Traceback" not in result.stderr
+        return result.stderr if expected_code in (1, 2) else result.stdout
+
+    return run_command
+
+
+def test_start_imports_no_heavy_library():
+    code = "import sys, vantra.cli.main as cli; cli.create_app(); print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert {"numpy", "scipy", "numba", "aiohttp", "cryptography"} & set(modules) == set()
+
+
+async def test_map_as_table_and_json(run_command):
+    lines = (await run_command("map", "--limit", "2")).splitlines()
+    assert " ".join(lines[1].split()).startswith("a setpoint=22 b temperature +2 °C (+10.0%) harmful")
+    assert "2 of 3" in lines[-1]
+    page = json.loads(await run_command("map", "--harmful", "--json"))
+    assert [item["receiver"] for item in page["items"]] == ["b", "c"]
+
+
+async def test_map_views(server, run_command):
+    await archive_map(server)
+    await save_verdicts(server, {("a", "b"): 2.0})
+    expected_texts = {
+        "pair a b": str(TOKEN),
+        "pair b a": "0.2 °C or more",
+        "pair a isolated": "no_shared_resource",
+        "pairs --status uncoupled": "uncoupled",
+        "loop c": MARKUP_OWNER,
+        "resource chw": "H-.",
+        "search iso": "isolated",
+        "changes --since 1": "resolved",
+        "history a b": "temperature +2 °C",
+        "status": "4 (0 online, 0 held)",
+        "sweep list": "cancelled",
+        "fleet loops --offline": "isolated",
+    }
+    for command, expected_text in expected_texts.items():
+        assert expected_text in await run_command(*command.split()), command
+
+
+async def test_errors_name_their_cause(run_command):
+    assert "VANTRA_ENDPOINTS" in await run_command("map", expected_code=1, VANTRA_ENDPOINTS="")
+    assert "VANTRA_CREDENTIAL" in await run_command("map", expected_code=1, VANTRA_CREDENTIAL="")
+    assert "absent" in await run_command("loop", "absent", expected_code=1)
+    assert "plan.json" in await run_command("sweep", "start", "--plan", "plan.json", expected_code=1)
+
+
+async def test_fleet_apply_shows_the_difference_and_guards_removals(server, run_command, tmp_path):
+    fleet = FLEET | {"loops": [*FLEET["loops"][1:], build_loop("d")]}
+    (tmp_path / "fleet.yaml").write_text(yaml.safe_dump(fleet))
+    assert "- loop a\n+ loop d\n" in await run_command("fleet", "apply", "fleet.yaml", "--dry-run")
+    assert "--yes" in await run_command("fleet", "apply", "fleet.yaml", expected_code=1)
+    assert server.coordinator.fleets.version == 1
+    assert "Saved fleet version 2" in await run_command("fleet", "apply", "fleet.yaml", "--yes")
+    (tmp_path / "copy.json").write_text(await run_command("fleet", "show"))
+    assert "No difference" in await run_command("fleet", "apply", "copy.json")
+
+
+async def test_schedule_options_keep_other_settings(run_command, tmp_path):
+    (tmp_path / "schedule.yaml").write_text("blackouts: [{start: 08:00, end: 18:00}]\nexcluded_loops: [a]")
+    await run_command("schedule", "apply", "schedule.yaml")
+    output = await run_command(
+        "schedule", "set", "--weekday", "Saturday", "--time", "22:00", "--exclude", "b"
+    )
+    assert "saturday 22:00" in output
+    policy = json.loads(await run_command("schedule", "disable", "--json"))
+    assert (policy["schedule"], policy["excluded_loops"]) == (None, ["a", "b"])
+    assert policy["blackouts"] == [{"start": "08:00", "end": "18:00", "weekdays": []}]
+
+
+async def test_stop_reports_unconfirmed_loops_and_missing_quorum(server, run_command):
+    arguments = ("stop", "--resource", "feed", "--reason", "leak\x1b[2J", "--wait", "0", "--json")
+    result = json.loads(await run_command(*arguments, expected_code=4))
+    assert result["unconfirmed_loops"] == ["isolated"]
+    assert r"leak\x1b[2J" in await run_command("stops", "list")
+    await run_command("stops", "release", result["stop"]["id"])
+    assert "clear_stop" in await run_command("audit")
+    server.services.store.is_connected.clear()
+    assert "PARTIAL" in await run_command("stop", expected_code=3)
+
+
+async def test_failed_export_keeps_the_existing_file(server, run_command, tmp_path):
+    await run_command("export", "--output", "map.csv")
+    content = (tmp_path / "map.csv").read_bytes()
+    assert content.startswith(b"sender,receiver,channel,coupled,")
+    server.services.store.is_connected.clear()
+    assert "no quorum" in await run_command("export", "--output", "map.csv", expected_code=1)
+    assert [path.read_bytes() for path in tmp_path.glob("*map.csv*")] == [content]
+
+
+async def test_issued_credentials_work_with_their_role(run_command):
+    reader = await run_command("credentials", "issue", "reader", "dashboard")
+    assert "role operator" in await run_command("sweep", "start", expected_code=1, VANTRA_CREDENTIAL=reader)
+    issued = json.loads(await run_command("credentials", "issue", "loop", "--all-loops", "--json"))
+    assert [item["subject"] for item in issued] == ["a", "b", "c", "isolated"]

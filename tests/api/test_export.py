@@ -1,0 +1,94 @@
+"""Exports, read back with independent parsers."""
+
+import asyncio
+import csv
+import io
+import json
+from contextlib import closing
+from http.client import HTTPConnection, IncompleteRead
+from xml.etree.ElementTree import ParseError
+
+import networkx
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from tests.api.sample_map import EFFECTS, FORMULA_CHANNEL, MARKUP_OWNER, TOKEN, archive_map, save_verdicts
+from vantra.api.client import ApiClient
+from vantra.api.errors import ApiError
+from vantra.api.routes.export import INCOMPLETE_MARKER, write_chunks
+
+PARSERS = {
+    "csv": lambda data: list(csv.DictReader(io.StringIO(data.decode(), newline=""), strict=True)),
+    "jsonl": lambda data: [json.loads(line) for line in data.splitlines()],
+    "graphml": lambda data: networkx.read_graphml(io.BytesIO(data)),
+}
+
+
+async def download_export(server, **query):
+    return b"".join([chunk async for chunk in server.operator.stream_body("/v1/export", **query)])
+
+
+async def parse_export(server, export_format, **query):
+    return PARSERS[export_format](await download_export(server, format=export_format, **query))
+
+
+@pytest.mark.parametrize(("coupled_only", "path"), [(False, "/v1/verdicts"), (True, "/v1/couplings")])
+async def test_csv_and_json_lines_have_the_values_of_the_api(server, coupled_only, path):
+    expected_rows = (await server.operator.get(path))["items"]
+    assert await parse_export(server, "jsonl", coupled_only=coupled_only) == expected_rows
+    csv_rows = await parse_export(server, "csv", coupled_only=coupled_only)
+    assert "'" + FORMULA_CHANNEL in [row["channel"] for row in csv_rows]
+    for row, expected in zip(csv_rows, expected_rows, strict=True):
+        assert expected == {
+            name: cell.removeprefix("'") if isinstance(expected[name], str) else json.loads(cell or "null")
+            for name, cell in row.items()
+        }
+
+
+async def test_graphml_has_all_loops_and_only_couplings(server):
+    graph = await parse_export(server, "graphml")
+    assert graph.is_directed()
+    assert set(graph) == {"a", "b", "c", "isolated"}
+    assert networkx.get_edge_attributes(graph, "effect") == EFFECTS
+    assert graph.nodes["c"]["owner"] == MARKUP_OWNER
+    edge = graph.edges["a", "c"]
+    assert (edge["channel"], edge["harmful"], edge["token"]) == (FORMULA_CHANNEL, True, TOKEN)
+
+
+async def test_export_of_an_earlier_sweep_and_of_a_map_without_couplings(server):
+    sweep_id = await archive_map(server)
+    await save_verdicts(server, {})
+    assert len(await parse_export(server, "csv", sweep=sweep_id)) == len(EFFECTS)
+    assert await parse_export(server, "csv", coupled_only=True) == []
+    assert await parse_export(server, "jsonl", coupled_only=True) == []
+
+
+@pytest.mark.parametrize("export_format", PARSERS)
+async def test_failure_between_records_never_leaves_a_valid_file(server, export_format):
+    lines = (await download_export(server, format=export_format)).splitlines(keepends=True)
+
+    async def generate_chunks():
+        yield b"".join(lines[:-1])
+        raise OSError("the store failed")
+
+    async def handle_request(request):
+        response = web.StreamResponse()
+        await response.prepare(request)
+        await write_chunks(request, response, generate_chunks())
+        return response
+
+    async with RawTestServer(handle_request) as failing:
+        url = str(failing.make_url(""))
+        async with ApiClient([url], "credential") as client:
+            with pytest.raises(ApiError):
+                async for _ in client.stream_body("/"):
+                    pass
+        connection = HTTPConnection(failing.host, failing.port)
+        connection.request("GET", "/")
+        with closing(connection), pytest.raises(IncompleteRead) as error:
+            await asyncio.to_thread(lambda: connection.getresponse().read())
+    # Without the marker, this is what a client has received when the node is killed.
+    for data in (error.value.partial, error.value.partial.removesuffix(INCOMPLETE_MARKER)):
+        with pytest.raises((csv.Error, json.JSONDecodeError, ParseError)):
+            PARSERS[export_format](data)

@@ -1,0 +1,111 @@
+"""Nodes without quorum, emergency stops and the client's choice of node."""
+
+import asyncio
+
+import aiohttp
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from tests.api.harness import PartitionableStore, create_credential, create_headers, serve_api, wait_until
+from tests.api.sample_map import EFFECTS
+from vantra.api.client import ApiClient
+from vantra.api.credentials import Role
+from vantra.api.errors import ApiError
+from vantra.cluster.process import reserve_port
+from vantra.protocol.messages import AGENT_PATH, Hello, StopState, decode_coordinator_message, encode_message
+
+
+def create_partitioned_store(store):
+    partitioned = PartitionableStore(store)
+    partitioned.is_connected.clear()
+    return partitioned
+
+
+def format_url(bound_socket):
+    return f"http://127.0.0.1:{bound_socket.getsockname()[1]}"
+
+
+async def test_node_without_quorum_refuses_reads_at_once(server, http):
+    server.services.store.is_connected.clear()
+    paths = ["couplings", "verdicts", "loop/couplings?id=a", "pair?sender=a&receiver=b", "export", "status"]
+    for path in ["/readyz", *(f"/v1/{path}" for path in paths)]:
+        async with http.get(path) as response:
+            assert response.status == 503, path
+    async with http.get("/healthz") as response:
+        assert response.status == 200
+
+
+async def test_stop_without_quorum_reaches_peers_and_later_the_store(server, store, tmp_path):
+    server.services.store.is_connected.clear()
+    with reserve_port() as closed_port:
+        peer_urls = (server.url, format_url(closed_port))
+        async with serve_api(
+            tmp_path,
+            create_partitioned_store(store),
+            wait_for_ready=False,
+            node_name="b",
+            peer_urls=peer_urls,
+        ) as other:
+            result = await other.operator.post("/v1/stops", {"resources": ["chw"], "reason": "leak"})
+    assert (result["is_partial"], result["unreached_nodes"]) == (True, [peer_urls[1]])
+    [status] = await server.operator.get("/v1/stops")
+    assert (status["stop"]["id"], status["stop"]["actor"]) == (result["stop"]["id"], "operator")
+    assert status["unconfirmed_loops"] == ["a", "b", "c"]
+
+    async def is_saved():
+        return [status["is_partial"] for status in await server.operator.get("/v1/stops")] == [False]
+
+    server.services.store.is_connected.set()
+    await wait_until(is_saved)
+
+
+async def test_partial_stop_survives_a_restart_and_reaches_agents(store, tmp_path):
+    partitioned = create_partitioned_store(store)
+    async with serve_api(tmp_path, partitioned, wait_for_ready=False) as server:
+        await server.operator.post("/v1/stops", {"id": "leak"})
+    async with (
+        serve_api(tmp_path, partitioned, wait_for_ready=False) as server,
+        aiohttp.ClientSession(headers=create_headers(Role.LOOP, "a")) as session,
+        session.ws_connect(server.url + AGENT_PATH) as socket,
+    ):
+        await socket.send_bytes(encode_message(Hello("a", "incarnation")))
+        assert decode_coordinator_message(await socket.receive_bytes()) == StopState(("leak",))
+
+
+async def test_client_skips_dead_frozen_and_partitioned_nodes(server, store, tmp_path):
+    with reserve_port() as dead, reserve_port() as frozen:
+        frozen.listen()
+        async with serve_api(tmp_path, create_partitioned_store(store), wait_for_ready=False) as partitioned:
+            endpoints = [format_url(dead), format_url(frozen), partitioned.url, server.url]
+            async with ApiClient(endpoints, create_credential(Role.OPERATOR)) as client:
+                assert (await client.post("/v1/sweeps"))["id"] == 1
+
+
+async def test_reader_moves_on_when_its_node_loses_quorum(server, store, tmp_path):
+    async with (
+        serve_api(tmp_path, store, node_name="other") as other,
+        ApiClient([server.url, other.url], create_credential(Role.READER)) as client,
+    ):
+        await client.get("/v1/status")
+        server.services.store.is_connected.clear()
+        pages = await asyncio.gather(*(client.get("/v1/couplings") for _ in range(5)))
+    assert [page["total_count"] for page in pages] == [len(EFFECTS)] * 5
+
+
+@pytest.mark.parametrize("method", ["POST", "PUT"])
+async def test_change_of_unknown_outcome_is_sent_once(method):
+    delivered_paths = []
+
+    async def drop_changes(request):
+        if request.method == method:
+            delivered_paths.append(request.path)
+            request.transport.close()
+        return web.json_response({})
+
+    async with RawTestServer(drop_changes) as first, RawTestServer(drop_changes) as second:
+        endpoints = [str(node.make_url("")) for node in (first, second)]
+        async with ApiClient(endpoints, "credential") as client:
+            with pytest.raises(ApiError) as error:
+                await client.send_request(method, "/change", body={})
+    assert (error.value.code, delivered_paths) == ("unknown_outcome", ["/change"])
