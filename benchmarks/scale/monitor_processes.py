@@ -1,0 +1,54 @@
+"""Print the CPU and memory use of a process's descendants as JSON lines, grouped by role."""
+
+import argparse
+import json
+import time
+from collections import defaultdict
+from contextlib import suppress
+
+import psutil
+
+ROLES = {"api.server": "worker", "plant_server": "plant", "tuner_host": "tuners", "--data-dir=": "etcd"}
+
+
+def sample_processes(root: psutil.Process) -> dict[int, tuple[str, float, int]]:
+    """Return the role, CPU seconds and resident bytes of each process, by process id."""
+    samples = {}
+    for process in (root, *root.children(recursive=True)):
+        with suppress(psutil.Error):
+            command = " ".join(process.cmdline())
+            role = next((role for marker, role in ROLES.items() if marker in command), "other")
+            samples[process.pid] = (role, sum(process.cpu_times()[:2]), process.memory_info().rss)
+    return samples
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument(
+        "process_id", type=int, help="Of `vantra node`, `vantra load start` or `vantra demo`."
+    )
+    parser.add_argument("--interval-seconds", type=float, default=2.0)
+    arguments = parser.parse_args()
+    root = psutil.Process(arguments.process_id)
+    previous, previous_time = sample_processes(root), time.monotonic()
+    with suppress(psutil.NoSuchProcess):
+        while root.status() != psutil.STATUS_ZOMBIE:
+            time.sleep(arguments.interval_seconds)
+            current, now = sample_processes(root), time.monotonic()
+            cores, megabytes = defaultdict(list), defaultdict(int)
+            for process_id, (role, cpu_seconds, resident_bytes) in current.items():
+                _, previous_seconds, _ = previous.get(process_id, current[process_id])
+                cores[role].append((cpu_seconds - previous_seconds) / (now - previous_time))
+                megabytes[role] += resident_bytes // 10**6
+            row = {
+                "time": round(time.time(), 1),
+                "cores": {role: round(sum(values), 2) for role, values in cores.items()},
+                "busiest_process": {role: round(max(values), 2) for role, values in cores.items()},
+                "megabytes": megabytes,
+            }
+            print(json.dumps(row), flush=True)
+            previous, previous_time = current, now
+
+
+if __name__ == "__main__":
+    main()
