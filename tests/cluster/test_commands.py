@@ -24,7 +24,7 @@ def run_init(*arguments):
 
 
 def test_init_writes_private_files_and_credentials(tmp_path):
-    loop = {"id": "a/b", "kind": "k", "resources": ["r"], "channels": [{"id": "c"}]}
+    loop = {"id": "loop-1", "kind": "k", "resources": ["r"], "channels": [{"id": "c"}]}
     fleet_path = tmp_path / "fleet.json"
     fleet_path.write_text(json.dumps({"resources": [{"id": "r", "kind": "k"}], "loops": [loop]}))
     directory = tmp_path / "cluster"
@@ -38,8 +38,8 @@ def test_init_writes_private_files_and_credentials(tmp_path):
     for role in (Role.READER, Role.OPERATOR):
         credential = (directory / f"client/{role}.credential").read_text().strip()
         assert verify_credential(config.read_signing_key(), credential).role is role
-    credential = json.loads((directory / "client/loop-credentials.json").read_text())["a/b"]
-    assert verify_credential(config.read_signing_key(), credential).subject == "a/b"
+    credential = json.loads((directory / "client/loop-credentials.json").read_text())["loop-1"]
+    assert verify_credential(config.read_signing_key(), credential).subject == "loop-1"
 
     with pytest.raises(CommandError, match="is not empty"):
         run_init(directory)

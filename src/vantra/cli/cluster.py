@@ -30,6 +30,10 @@ def run_init(
         list[str] | None,
         typer.Option("--host", help="HOST or HOST:PORT, once per node.", show_default="3 nodes on loopback"),
     ] = None,
+    aliases: Annotated[
+        list[str] | None,
+        typer.Option("--alias", help="Another name in every certificate, such as a load balancer's."),
+    ] = None,
     port: Annotated[int, typer.Option(help="The API port. A node also uses the next 3 ports.")] = 7400,
     fleet: Annotated[
         Path | None, typer.Option(help="Issue a credential for each loop of this fleet.")
@@ -70,7 +74,9 @@ def run_init(
             external_etcd=external_etcd,
         )
         loop_ids = [loop.id for loop in load_fleet(fleet).loops] if fleet else []
-        initialize_cluster(directory, cluster, loop_ids=loop_ids, authority_directory=authority)
+        initialize_cluster(
+            directory, cluster, loop_ids=loop_ids, authority_directory=authority, host_aliases=aliases or ()
+        )
     print("Copy each node's directory to its host, and start all of them:")
     for node in cluster.nodes:
         print(f"  vantra node {shlex.quote(str(directory / node.name))}  # {cluster.format_api_url(node)}")

@@ -1,6 +1,7 @@
 """The cluster's certificate authority and its node certificates."""
 
 import ipaddress
+from collections.abc import Sequence
 from datetime import UTC, datetime, timedelta
 
 import msgspec
@@ -41,20 +42,20 @@ def create_authority(cluster_id: str) -> KeyPair:
     return _sign_certificate(builder, key, key, AUTHORITY_LIFETIME)
 
 
-def issue_node_certificate(authority: KeyPair, node_name: str, host: str) -> KeyPair:
-    """Return a server and client certificate for `host` and for loopback."""
+def issue_node_certificate(authority: KeyPair, node_name: str, hosts: Sequence[str]) -> KeyPair:
+    """Return a server and client certificate for `hosts` and for loopback."""
     issuer = x509.load_pem_x509_certificate(authority.certificate_pem)
     issuer_key = serialization.load_pem_private_key(authority.key_pem, password=None)
     if not isinstance(issuer_key, ec.EllipticCurvePrivateKey):
         raise ValueError(f"the authority's key must be an EC key, got {type(issuer_key).__name__}")
     # No common name: with etcd's user authentication on, its gateway rejects certificates that have one.
     name = x509.Name([x509.NameAttribute(NameOID.ORGANIZATIONAL_UNIT_NAME, node_name)])
-    hosts = dict.fromkeys([host, "localhost", "127.0.0.1", "::1"])
+    all_hosts = dict.fromkeys([*hosts, "localhost", "127.0.0.1", "::1"])
     usages = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = (
         x509.CertificateBuilder(issuer_name=issuer.subject, subject_name=name)
         .add_extension(x509.BasicConstraints(ca=False, path_length=None), critical=True)
-        .add_extension(x509.SubjectAlternativeName(map(_convert_host, hosts)), critical=False)
+        .add_extension(x509.SubjectAlternativeName(map(_convert_host, all_hosts)), critical=False)
         .add_extension(x509.ExtendedKeyUsage(usages), critical=False)
     )
     return _sign_certificate(builder, ec.generate_private_key(ec.SECP256R1()), issuer_key, NODE_LIFETIME)

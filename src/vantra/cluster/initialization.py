@@ -69,8 +69,12 @@ def initialize_cluster(
     *,
     loop_ids: Sequence[str] = (),
     authority_directory: Path | None = None,
+    host_aliases: Sequence[str] = (),
 ) -> list[NodeConfig]:
-    """Fill the empty `directory`. `authority_directory` supplies an earlier cluster's keys."""
+    """Fill the empty `directory`.
+
+    `authority_directory` supplies an earlier cluster's keys. Every certificate also covers `host_aliases`.
+    """
     directory = directory.resolve()
     if directory.exists() and any(directory.iterdir()):
         raise ClusterError(f"directory {directory} is not empty; its keys and data are never overwritten")
@@ -93,7 +97,8 @@ def initialize_cluster(
             copied = ExternalEtcd(external.endpoints, TlsFiles(*_EXTERNAL_TLS_FILES))
             cluster = msgspec.structs.replace(cluster, external_etcd=copied)
     for node in cluster.nodes:
-        contents[node.name] = common_files | _render_node_files(node, cluster, authority)
+        key_pair = issue_node_certificate(authority, node.name, [node.host, *host_aliases])
+        contents[node.name] = common_files | _render_node_files(node, cluster, key_pair)
 
     directory.mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(dir=directory) as staging_directory:
@@ -107,13 +112,12 @@ def initialize_cluster(
     return [load_node_config(directory / node.name) for node in cluster.nodes]
 
 
-def _render_node_files(node: NodeAddress, cluster: ClusterConfig, authority: KeyPair) -> dict[str, bytes]:
+def _render_node_files(node: NodeAddress, cluster: ClusterConfig, key_pair: KeyPair) -> dict[str, bytes]:
     if is_loopback_host(node.host):
         listen_host = "127.0.0.1" if node.host == "localhost" else str(ipaddress.ip_address(node.host))
     else:
         listen_host = "::" if ":" in node.host else "0.0.0.0"
     settings = msgspec.json.encode(NodeSettings(name=node.name, listen_host=listen_host, cluster=cluster))
-    key_pair = issue_node_certificate(authority, node.name, node.host)
     return {
         CONFIG_FILE: msgspec.json.format(settings) + b"\n",
         CERTIFICATE_FILE: key_pair.certificate_pem,

@@ -154,7 +154,7 @@ class LocalCluster:
         executable = await asyncio.to_thread(locate_etcd)
         nodes = allocate_addresses(self._node_count, self._resources)
         cluster = ClusterConfig(id=secrets.token_hex(8), nodes=nodes, speed=self._speed)
-        self.configs = initialize_cluster(self.directory, cluster)
+        self.configs = initialize_cluster(self.directory, cluster, host_aliases=[PROXIED_HOST])
         self.signing_key = self.configs[0].read_signing_key()
         self.operator_credential = self.issue_credential(Role.OPERATOR, "operator")
         self.endpoints = [self._route_api_url(CLIENT_NAME, node) for node in nodes]
