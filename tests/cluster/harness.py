@@ -102,13 +102,14 @@ class NodeCluster:
             self.acknowledged[key] = await wait_until(lambda key=key: self.store.commit([], [Put(key, b"")]))
 
     async def check_acknowledged_keys(self, *indices):
+        acknowledged = dict(self.acknowledged)
         for index in indices:
             store = self.open_store(self.configs[index].etcd_endpoints[:1])
             page = await wait_until(lambda store=store: store.get_range("test/"))
             await store.close()
             revisions = {entry.key: entry.revision for entry in page.entries}
             # A repeated write with an unknown outcome can commit after its acknowledged repetition.
-            lost = [key for key, revision in self.acknowledged.items() if revisions.get(key, 0) < revision]
+            lost = [key for key, revision in acknowledged.items() if revisions.get(key, 0) < revision]
             assert not lost
 
 
