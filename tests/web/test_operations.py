@@ -9,6 +9,8 @@ from tests.web.browser import start_session
 from tests.web.seeded_map import apply_loops, build_loop
 from vantra.api.credentials import Role
 from vantra.coordinator.restore import start_new_epoch
+from vantra.protocol.rounds import Hold, RoundPlan
+from vantra.store.rounds import RoundRepository
 
 
 async def confirm_action(page, label):
@@ -108,3 +110,17 @@ async def test_quarantine_release_requires_a_reason_and_is_audited(tmp_path, sto
         await dialog.get_by_role("button", name="Release quarantine").click()
         await expect(quarantines).to_contain_text("No resource is quarantined.")
         assert "verified on site" in str(await server.operator.get("/v1/audit"))
+
+
+async def test_held_loops_appear_without_a_reload_or_loss_of_focus(server, store, page):
+    await start_session(page, server)
+    await page.get_by_role("link", name="Operations").click()
+    await server.operator.post("/v1/sweeps")
+    pause_button = page.get_by_role("button", name="Pause sweep")
+    await pause_button.focus()
+    now = server.coordinator.service_clock.get_time()
+    plan = RoundPlan(1000, 2, now, now + 1200, (Hold("fan", now, now + 1200),), ())
+    assert await RoundRepository(store).save_round(plan, server.coordinator.fleets.version)
+    await expect(page.get_by_role("region", name="Held loops").get_by_role("link")).to_have_text(["fan"])
+    await expect(page.locator(".statistics")).to_contain_text("1 of 5")
+    await expect(pause_button).to_be_focused()

@@ -28,6 +28,9 @@ const UNDECIDED_REASONS = {
   missing_readings: "Too many of the receiver's readings were missing.",
   inconclusive: "The evidence remained inconclusive within the effort limit.",
   sweep_cancelled: "The sweep was cancelled.",
+  emergency_stop: "An emergency stop was in force.",
+  plan_limit: "A loop reached a bound of the sweep plan.",
+  blackout: "The blackout windows left no time for the experiments.",
 };
 
 export const describeReason = (reason) => UNDECIDED_REASONS[reason] ?? `${formatEnumValue(reason)}.`;

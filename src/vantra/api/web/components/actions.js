@@ -10,7 +10,11 @@ import { createButton, createErrorMessage, createForm, createInputField, createN
 
 const SWEEP_ACTIONS = {
   start: ["Start sweep", "sweeps", "Loops will hold and push their parameters to the configured extremes."],
-  pause: ["Pause sweep", "sweeps/pause", "Current holds and pushes end. The evidence is kept until the sweep is resumed."],
+  pause: [
+    "Pause sweep",
+    "sweeps/pause",
+    "Current holds and pushes end. The evidence is kept until the sweep is resumed.",
+  ],
   resume: ["Resume sweep", "sweeps/resume", "Holds and pushes start again."],
   cancel: [
     "Cancel sweep",

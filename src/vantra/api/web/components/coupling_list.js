@@ -3,6 +3,7 @@
 import { classifyCoupling, describeAge, describeCoupling, listCaveats } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { formatChange } from "../format.js";
+import { buildUrl } from "../routes.js";
 import {
   createBadge,
   createCard,
@@ -12,7 +13,6 @@ import {
   joinNodes,
 } from "./elements.js";
 import { createGraph } from "./graph.js";
-import { buildUrl } from "../routes.js";
 
 export function createVerdictBadges(verdict) {
   const { label, severity } = classifyCoupling(verdict);

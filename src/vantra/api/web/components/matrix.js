@@ -56,13 +56,11 @@ function drawOverview(rows) {
   });
   const context = canvas.getContext("2d");
   const style = getComputedStyle(document.documentElement);
-  // Couplings are drawn last and enlarged, so that they remain visible when the canvas is scaled down.
-  for (const [code, { className }] of Object.entries(CELL_TYPES).reverse()) {
+  for (const [code, { className }] of Object.entries(CELL_TYPES)) {
     context.fillStyle = style.getPropertyValue(`--${className}`);
-    const padding = "HC".includes(code) ? Math.floor(rows.length / 250) : 0;
     rows.forEach((row, rowIndex) => {
       for (const run of row.matchAll(new RegExp(`${code}+`, "g"))) {
-        context.fillRect(run.index, rowIndex, run[0].length + padding, 1 + padding);
+        context.fillRect(run.index, rowIndex, run[0].length, 1);
       }
     });
   }

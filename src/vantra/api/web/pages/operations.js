@@ -79,13 +79,7 @@ function createSweepCard(status) {
   const buttons = (ACTIONS_BY_STATE[sweep?.state] ?? ["start"]).map(createSweepButton);
   return createCard(
     sweep ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${sweep.state}` : "No sweep yet",
-    sweep
-      ? createProgress(status)
-      : createElement(
-          "p",
-          {},
-          "Nothing moves until a sweep starts.",
-        ),
+    sweep ? createProgress(status) : createElement("p", {}, "Nothing moves until a sweep starts."),
     blackoutUntil !== null &&
       createNotice("info", `A blackout window prevents holds and pushes until ${formatTime(blackoutUntil)}.`),
     createElement(

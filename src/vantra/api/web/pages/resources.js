@@ -18,6 +18,8 @@ import { loadPaginatedList } from "../components/pagination.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCount, formatPlural } from "../format.js";
 
+const NUMERIC_COLLATOR = new Intl.Collator("en-US", { numeric: true });
+
 export function createResourceTable(resources) {
   if (resources.length === 0) return createEmptyMessage("No resources.");
   const rows = resources.map(({ id, kind, member_count: memberCount }) => [
@@ -41,7 +43,9 @@ export async function renderResourcesPage() {
 
 function createFilteredMatrix({ senders, receivers, rows }, { sender = "", receiver = "" }) {
   const findIndexes = (ids, text) =>
-    [...ids.keys()].filter((index) => ids[index].toLowerCase().includes(text.toLowerCase()));
+    [...ids.keys()]
+      .filter((index) => ids[index].toLowerCase().includes(text.toLowerCase()))
+      .sort((first, second) => NUMERIC_COLLATOR.compare(ids[first], ids[second]));
   const [columnIndexes, rowIndexes] = [findIndexes(senders, sender), findIndexes(receivers, receiver)];
   if (columnIndexes.length === 0 || rowIndexes.length === 0) return createEmptyMessage("No pairs.");
   return createMatrix({
