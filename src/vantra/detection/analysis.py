@@ -50,6 +50,8 @@ class _HoldAnalyzer:
         self.pushes, self.voids = phases.list_pushes(observation, context)
         # These are fixed before this hold's readings are used, so they are independent of its draws.
         self.suspects = ledger.select_suspects()
+        models = ledger.evidence.channels if self.hold.confirmations else []
+        self.noise_shapes = [int(noise.compute_shape_weights(model.noise).argmax()) for model in models]
         self.neighbor_effects = ledger.compute_neighbor_effects()
         self.is_unscreened = ledger.mark_senders(np.isinf(ledger.tests["error"]))
         self.is_required = ledger.mark_senders(~ledger.tests["is_cleared"])
@@ -178,10 +180,10 @@ class _HoldAnalyzer:
                 evidence, pair, channel, probe, sign, ledger.settings.false_alarm_rate
             )
         attempt.tokens.append(push.token)
-        sums, weights = cfar.compute_cell_sums(design, push, train, get_coupling_lag(model))
+        steps = cfar.measure_steps(design, push, get_coupling_lag(model), self.noise_shapes[channel])
         rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
         schedule = recover_schedule(train, push.experiment.pulses)
-        edges = cfar.evaluate_edges(schedule, sums, weights, attempt.sign, attempt.level, rng)
+        edges = cfar.evaluate_edges(schedule, steps, attempt.sign, attempt.level, rng)
         if edges.is_detection:
             budget.refund_attempt(evidence, attempt)
             self.decisions.add_verdict(index, attempt.tokens, edges)
@@ -235,4 +237,3 @@ def compile_detector() -> None:
     values = np.arange(1.0, 9.0)
     fit_regression(values, values, values[None], np.ones(1), values)
     score_lags(values, values, np.empty((0, 2)), values, values)
-    cfar.compute_edges(np.ones((1, 6), bool), values, values)

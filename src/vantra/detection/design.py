@@ -52,7 +52,7 @@ def find_ambiguous_readings(
     """Mark guard cells: readings whose position relative to an edge is too uncertain to model."""
     if not pushes:
         return np.zeros(len(times), bool)
-    edges = np.concatenate([push.bounds for push in pushes]).reshape(-1, 2) + lag.delay
+    edges = np.concatenate([push.possible_edges for push in pushes]) + lag.delay
     earliest, latest = edges[:, :1] - time_errors, edges[:, 1:] + time_errors
     is_ambiguous = (times >= earliest) & (times <= latest) & (latest - earliest >= lag.time_constant / 2)
     return np.asarray(is_ambiguous.any(axis=0))

@@ -7,10 +7,14 @@ from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
 # Quality is the transient's norm over the residual's standard deviation.
-MIN_QUALITY = 15.0
+MIN_QUALITY = 8.0
+# Without an own pulse, a time constant far above the declared lag needs this quality.
+MIN_SURPRISE_QUALITY = 25.0
+# Near-differencing keeps drift and level shifts from resembling a slow transient.
+PREWHITENING = 0.9
 # The start of a hold shows the delay only to within a trial, so it never ends the estimation.
-MAX_SETTLING_QUALITY = 150.0
-FINAL_QUALITY = 300.0
+MAX_SETTLING_QUALITY = 40.0
+FINAL_QUALITY = 100.0
 # Log-likelihood that excluding one more reading at the start of the hold must gain.
 EXCLUSION_PENALTY = 8.0
 
@@ -42,7 +46,7 @@ def score_lags(
     rows = np.empty((row_count, sample_count))
     for delay in delays:
         first = 0
-        while first < sample_count and times[first] < delay:
+        while first < sample_count and times[first] < min(delay, pulses[0, 0] if len(pulses) else delay):
             first += 1
         freedom = sample_count - first - row_count
         if freedom < 3:
@@ -56,6 +60,10 @@ def score_lags(
                     rise = min(max(time - delay - pulses[pulse, 0], 0.0) / time_constant, 40.0)
                     fall = min(max(time - delay - pulses[pulse, 1], 0.0) / time_constant, 40.0)
                     rows[3 + pulse, sample] = 0.0 if rise == fall else np.exp(-fall) - np.exp(-rise)
+            for row in range(row_count):
+                for sample in range(sample_count - 1, first, -1):
+                    rows[row, sample] -= PREWHITENING * rows[row, sample - 1]
+                rows[row, first] *= 1 - PREWHITENING
             explained = norm = 0.0
             for row in range(row_count):  # Modified Gram-Schmidt; the last row becomes the residual.
                 norm = 1e-30
@@ -98,9 +106,10 @@ def update_lag(
         time_constants = time_constant * ratio**offsets
         delays = np.maximum(delay + delay_step * offsets, 0.0) if len(own_pulses) else delays[delays <= delay]
         ratio, delay_step = ratio**0.5, delay_step * 0.6
-    if quality > max(MIN_QUALITY, model.lag_quality):
-        is_instant = delay + 8 * time_constant < trial_seconds
-        model.measured_lag = (
-            Lag(0.0, delay * (delay > trial_seconds / 2)) if is_instant else Lag(time_constant, delay)
-        )
+    is_instant = 8 * time_constant < trial_seconds
+    is_surprise = time_constant > 3 * model.configuration.lag_seconds and quality < MIN_SURPRISE_QUALITY
+    if quality > max(MIN_QUALITY, model.lag_quality) and (len(own_pulses) or not (is_instant or is_surprise)):
+        model.measured_lag = Lag(time_constant, delay)
+        if is_instant:
+            model.measured_lag = Lag(0.0, trial_seconds * round(delay / trial_seconds + 0.01))
         model.lag_quality = min(quality, limit)

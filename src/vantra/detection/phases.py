@@ -34,13 +34,25 @@ class Push(msgspec.Struct, frozen=True):
 class CompletedPush(Push, frozen=True):
     experiment: Experiment
     token: int
-    bounds: FloatArray  # One `AppliedPulse` per row.
-    edges: FloatArray  # One (start, end) per row: the midpoints of the bounds.
+    edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
+    # The (earliest, latest) time of each edge. A train has one per cell boundary, whatever was drawn.
+    possible_edges: FloatArray
 
 
 def is_lease_usable(lease: Lease, experiment: Experiment) -> bool:
     """Return whether the experiment is recorded as completed under a current token (P2)."""
     return lease.state is LeaseState.COMPLETED and len(lease.pulses) == len(experiment.pulses)
+
+
+def _compute_edges(lease: Lease, experiment: Experiment) -> tuple[FloatArray, FloatArray]:
+    """Return `CompletedPush.edges` and `CompletedPush.possible_edges`."""
+    bounds = np.array([msgspec.structs.astuple(pulse) for pulse in lease.pulses], float).reshape(-1, 2)
+    edges = (bounds[:, 0] + bounds[:, 1]).reshape(-1, 2) / 2
+    if train := experiment.train:
+        offsets = bounds - [[time] for pulse in experiment.pulses for time in (pulse.start, pulse.end)]
+        boundaries = train.start + train.cell_seconds * np.arange(train.cell_count + 1)
+        bounds = boundaries[:, None] + [offsets.min(), offsets.max()]
+    return edges, bounds
 
 
 def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Push], dict[str, VoidReason]]:
@@ -58,11 +70,8 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
             del leases[experiment.id]
             start, end = lease.pulses[0].rise_earliest, lease.pulses[-1].fall_latest
             if end > observation.start:
-                bounds = np.array([msgspec.structs.astuple(pulse) for pulse in lease.pulses])
-                edges = (bounds[:, ::2] + bounds[:, 1::2]) / 2
-                pushes.append(
-                    CompletedPush(sender, resources, start, end, experiment, lease.token, bounds, edges)
-                )
+                edges = _compute_edges(lease, experiment)
+                pushes.append(CompletedPush(sender, resources, start, end, experiment, lease.token, *edges))
             continue
         if lease is None:
             pushes.append(Push(sender, resources, experiment.start, math.inf))

@@ -15,6 +15,7 @@ from vantra.detection.evidence import (
     decode_evidence,
     encode_evidence,
 )
+from vantra.detection.lag_estimation import MAX_SETTLING_QUALITY
 from vantra.detection.ledger import Ledger
 from vantra.detection.noise import carry_over_noise
 from vantra.detection.requests import build_payload
@@ -50,8 +51,8 @@ def _carry_over_channel(channel: Channel, model: ChannelModel | None, is_new_swe
         return ChannelModel(channel)
     if not is_new_sweep:
         return replace(model, configuration=channel)
-    # The old lag plans the first round, and any clear transient then replaces it.
-    quality = min(model.lag_quality, 30.0)
+    # The old lag applies until the loop's first own pulse measures it again.
+    quality = min(model.lag_quality, MAX_SETTLING_QUALITY)
     return ChannelModel(channel, carry_over_noise(model.noise), model.measured_lag, quality, model.quantum)
 
 

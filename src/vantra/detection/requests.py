@@ -19,7 +19,7 @@ from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
 
 # Standard deviations by which an uncoupled test should pass its first look, and a later one.
-FIRST_LOOK_MARGIN = 1.7
+FIRST_LOOK_MARGIN = 2.3
 LATER_LOOK_MARGIN = 1.3
 # The same for a coupled pair's confirmation.
 CONFIRMATION_MARGIN = 1.3

@@ -1,7 +1,6 @@
 """The schedule distribution of a confirmation, shared by the planner and the detector.
 
-A train has an even number of equal cells. A uniformly random half of them are pushed, and one
-more neutral cell lies before the first and after the last.
+A train has an even number of equal cells. A uniformly random half of them are pushed.
 """
 
 import math

@@ -11,6 +11,7 @@ from vantra.planning.round_fleet import FleetArrays
 
 # A screening job's push time is this power mean of its requests: near the largest, but not ruled by one.
 SCREENING_MEAN_POWER = 4.0
+MAX_REQUEST_RATIO = 4.0  # To the geometric mean.
 # Neutral time between pulses, and a receiver's reference window on each side, relative to a pulse.
 GAP_FRACTION = 0.2
 REFERENCE_FRACTION = 0.7
@@ -103,7 +104,11 @@ def shape_jobs(fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs
     limits = reduce_groups(np.minimum, jobs[is_feasible], limits[is_feasible], sender_limits)
 
     power = SCREENING_MEAN_POWER
-    push_cells = (np.bincount(jobs, requests.cells**power) / np.bincount(jobs)) ** (1 / power)
+    counts = np.bincount(jobs)
+    outlier_limits = MAX_REQUEST_RATIO * np.exp(np.bincount(jobs, np.log(requests.cells)) / counts)
+    push_cells = (np.bincount(jobs, np.minimum(requests.cells, outlier_limits[jobs]) ** power) / counts) ** (
+        1 / power
+    )
     pulse_cells = demand.channels["pulse_seconds"][requests.channels] / fleet.cell_seconds
     repeats = round_up(push_cells / reduce_groups(np.maximum, jobs, 1.5 * pulse_cells, min_phases))
     repeats = repeats.clip(1, MAX_PULSES_PER_PROBE)
@@ -123,16 +128,18 @@ def shape_jobs(fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs
     )
     cell_widths = np.maximum(np.minimum(cell_widths + ramps, limits // (2 * MIN_CELL_COUNT + 2)), min_phases)
     cell_counts = np.maximum(2 * round_up(durations / (cell_widths - ramps) / 2), min_cell_counts)
-    cell_counts = np.minimum(cell_counts, 2 * np.minimum(pulse_limits, (limits + 1) // cell_widths // 2 - 1))
+    cell_counts = np.minimum(
+        cell_counts, 2 * np.minimum(pulse_limits, (limits - leads - min_phases) // cell_widths // 2)
+    )
     cell_counts = np.where(cell_counts >= MIN_CELL_COUNT, np.minimum(cell_counts, MAX_TRAIN_CELLS), 0)
 
     screening = (leads, widths, gaps, pulse_counts, zeros, leads + pulse_counts * (widths + gaps))
     train = (
-        cell_widths - 1,
+        leads,
         cell_widths,
-        cell_widths,
+        min_phases,
         cell_counts // 2,
         cell_counts,
-        (cell_counts + 2) * cell_widths - 1,
+        leads + cell_counts * cell_widths + min_phases,
     )
     return Jobs(senders, probe_masks, *np.where(min_cell_counts > 0, train, screening))

@@ -49,9 +49,15 @@ def _list_participants(
     is_feasible = _find_feasible_jobs(demand, jobs, request_jobs[is_served])
     is_served &= is_feasible[request_jobs]
 
-    references = np.rint(REFERENCE_FRACTION * jobs.width_cells).astype(np.int64)
-    befores = settling + 1 + (references - jobs.lead_cells - 1)[request_jobs].clip(0, spare // 2)
-    afters = lengths + (references - jobs.gap_cells)[request_jobs].clip(0, spare // 2)
+    widths = np.minimum(
+        jobs.width_cells[request_jobs],
+        1.5 * demand.channels["pulse_seconds"][requests.channels] / fleet.cell_seconds,
+    )
+    references = (
+        np.rint(REFERENCE_FRACTION * widths).astype(np.int64).clip(min=fleet.trial_cells[requests.receivers])
+    )
+    befores = settling + 1 + (references - jobs.lead_cells[request_jobs] - 1).clip(0, spare // 2)
+    afters = lengths + (references - jobs.gap_cells[request_jobs]).clip(0, spare // 2)
     served, feasible = np.flatnonzero(is_served), np.flatnonzero(is_feasible)
     owners, noisy = gather_rows(demand.noisy_neighbors, requests.channels[served])
     rows, neighbors = np.concatenate([required_rows, served[owners]]), np.concatenate([required, noisy])
