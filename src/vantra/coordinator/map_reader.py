@@ -166,11 +166,17 @@ class MapReader:
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
     ) -> ResultPage[views.PairSummary]:
-        """Return candidate pairs by receiver and sender."""
+        """Return candidate pairs by receiver and sender. OPEN and UNDECIDED ignore an older verdict."""
         start = parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(sweep_id, start.revision)
         topology, after = snapshot.fleet.topology, start.after or (0.0, "", "")
-        selected_codes = {code for code in range(256) if status in (None, decode_pair_code(code)[0])}
+        selected_codes = {
+            code
+            for code, (code_status, is_open, reason) in enumerate(map(decode_pair_code, range(256)))
+            if status in (None, code_status)
+            or (status is PairStatus.OPEN and is_open)
+            or (status is PairStatus.UNDECIDED and reason)
+        }
         receivers, items = list(topology.loops), list[views.PairSummary]()
         async for receiver, codes in snapshot.iterate_pair_codes(
             receivers[bisect_left(receivers, after[1]) :]

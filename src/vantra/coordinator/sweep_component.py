@@ -9,6 +9,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from vantra.clock import sleep_for
+from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_context import ClusterState, SweepContext, require_commit
 from vantra.coordinator.sweep_receivers import SweepReceivers
 from vantra.coordinator.sweep_rounds import SweepRounds
@@ -74,8 +75,10 @@ class ComponentRunner:
         while demands := self.receivers.select_open_demands(topology):
             open_count = sum(demand.open_count for demand in demands.values())
             if open_count != self.effort.open_count:
-                self.effort, self._open_pairs = ComponentEffort(open_count), None
-            window, has_full_window = await self._wait_for_window()
+                self._open_pairs = None
+                await self._save_effort(ComponentEffort(open_count))
+            window, has_full_window = self._find_window()
+            await clock.sleep_until(window[0] - self._compute_lead_seconds())
             await self._wait_for_agents()
             constraints = await self.services.run_blocking(
                 self.rules.compute_constraints, topology, self._read_conditions(), clock.get_time()
@@ -87,8 +90,13 @@ class ComponentRunner:
             else:
                 await self._handle_stall(demands, constraints, has_full_window)
 
-    async def _wait_for_window(self) -> tuple[tuple[float, float], bool]:
-        """Return the next interval without a blackout once it is near, and whether any hold fits in it."""
+    async def count_round(self, finished_round: ActiveRound) -> None:
+        if not finished_round.is_cancelled:
+            await self._save_effort(replace(self.effort, round_count=self.effort.round_count + 1))
+        await self.receivers.synchronize_demands()
+
+    def _find_window(self) -> tuple[tuple[float, float], bool]:
+        """Return the next interval without a blackout, and whether any hold fits in it."""
         calendar, clock, component = self.context.calendar, self.services.clock, self.component
         now, lead_seconds = clock.get_time(), self._compute_lead_seconds()
         if not self.context.control.policy.blackouts:
@@ -102,7 +110,6 @@ class ComponentRunner:
             earliest, component.max_hold_seconds + 4 * component.takeover_seconds
         )
         window = full_window or calendar.find_window(earliest) or (now, now)
-        await clock.sleep_until(window[0] - lead_seconds)
         return window, full_window is not None
 
     async def _wait_for_agents(self) -> None:
@@ -172,9 +179,7 @@ class ComponentRunner:
             len(plan.experiments),
             self.effort.open_count,
         )
-        await self._save_effort(replace(self.effort, round_count=self.effort.round_count + 1))
-        await self.rounds.finish_round(active_round)
-        await self.receivers.synchronize_demands()
+        await self.count_round(await self.rounds.finish_round(active_round))
 
     async def _handle_stall(
         self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, has_full_window: bool
@@ -198,13 +203,13 @@ class ComponentRunner:
         await wait_for_event(self.component.has_new_conditions, REPLAN_INTERVAL_SECONDS / clock.speed)
         await sleep_for(clock, self._compute_lead_seconds())  # Changes come in bursts.
         if timeout_seconds < math.inf:
-            # The bound keeps a pause of this process from counting as a wait for the fleet.
-            seconds = min(
-                clock.get_time() - started_at, REPLAN_INTERVAL_SECONDS + self._compute_lead_seconds()
-            )
-            await self._save_effort(
-                replace(self.effort, stalled_seconds=self.effort.stalled_seconds + seconds)
-            )
+            # A blackout counts toward the timeout, but a pause of this process does not.
+            now = clock.get_time()
+            seconds = min(now - started_at, REPLAN_INTERVAL_SECONDS + self._compute_lead_seconds())
+            (window_start, _), _ = self._find_window()
+            await clock.sleep_until(window_start - self._compute_lead_seconds())
+            seconds += self.effort.stalled_seconds + max(0.0, window_start - now)
+            await self._save_effort(replace(self.effort, stalled_seconds=seconds))
 
     async def _abandon_pairs(
         self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, default: UndecidedReason

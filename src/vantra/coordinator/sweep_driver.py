@@ -16,6 +16,7 @@ from vantra.clock import Clock
 from vantra.coordinator.election import Leadership
 from vantra.coordinator.fleet_change import FleetChange
 from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_component import Component, ComponentRunner
 from vantra.coordinator.sweep_context import (
     ClusterState,
@@ -92,13 +93,17 @@ class SweepDriver:
         await self._cancel_disallowed_rounds(context)
         sweep = control.active_sweep
         if head.reconciled_version != head.version:
-            await self._reconcile_fleet(context)
+            await run_until_first_returns(
+                self._wait_for_change(control_guard), self._reconcile_fleet(context)
+            )
         elif (
             sweep
             and sweep.state is not SweepState.CANCELLING
             and (control.pending_scope or not control.is_opened)
         ):
-            await self._open_pairs(context, sweep)
+            await run_until_first_returns(
+                self._wait_for_change(control_guard), self._open_pairs(context, sweep)
+            )
         else:
             await run_until_first_returns(
                 self._wait_for_change(control_guard),
@@ -129,14 +134,13 @@ class SweepDriver:
         excluded_loops = frozenset(context.control.policy.excluded_loops)
         for active_round in list(feed.rounds.values()):
             plan = active_round.index.plan
-            if not active_round.is_cancelled and (
+            if (
                 not (sweep and sweep.state is SweepState.RUNNING)
                 or not excluded_loops.isdisjoint(active_round.index.holds)
                 or (now < plan.end and context.calendar.has_blackout(max(now, plan.start), plan.end))
                 or (self._change and self._change.affects_round(active_round))
             ):
-                revision = require_commit(await feed.repository.cancel_round(plan.id, now, [self._fence]))
-                await feed.wait_for_revision(revision)
+                await self._rounds.cancel_round(active_round)
 
     async def _reconcile_fleet(self, context: SweepContext) -> None:
         fleets, head, control = self._services.fleets, context.head, context.control
@@ -202,9 +206,12 @@ class SweepDriver:
             limits = await services.run_blocking(select_valid_limits, context.fleet.topology, stored_limits)
         reconfiguring_loops = self._change.affected_loops if self._change else frozenset()
         rules = SweepRules(context.control.policy, self._rounds.ledger, limits, reconfiguring_loops)
+        for active_round in active_rounds:
+            if await services.run_blocking(rules.exceeds_budget, active_round.index.plan):
+                await self._rounds.cancel_round(active_round)
         efforts = await repository.load_efforts()
         async with asyncio.TaskGroup() as group:
-            finishers: dict[Component | None, list[asyncio.Task[None]]] = {}
+            finishers: dict[Component | None, list[asyncio.Task[ActiveRound]]] = {}
             for active_round in active_rounds:
                 task = group.create_task(self._rounds.finish_round(active_round))
                 for component in set(map(self._components_by_loop.get, active_round.index.holds)):
@@ -227,10 +234,11 @@ class SweepDriver:
             self._receivers.has_progress.set()
             await asyncio.Event().wait()
 
-    async def _run_component(self, runner: ComponentRunner, finishers: list[asyncio.Task[None]]) -> None:
-        if finishers:
-            await asyncio.gather(*finishers)
-            await self._receivers.synchronize_demands()
+    async def _run_component(
+        self, runner: ComponentRunner, finishers: list[asyncio.Task[ActiveRound]]
+    ) -> None:
+        for finisher in finishers:
+            await runner.count_round(await finisher)
         await runner.run()
         # A loop that missed a cancellation holds until its planned end, and every loop then ramps back.
         hold_ends = map(self._rounds.ledger.get_last_hold_end, runner.component.topology.loops)

@@ -84,8 +84,14 @@ class SweepRounds:
         await self._feed.wait_for_revision(revision)
         return require_commit(self._feed.rounds.get(plan.id))
 
-    async def finish_round(self, active_round: ActiveRound) -> None:
-        """Wait for the round's end and reports, and then replace it with its entry in the ledger."""
+    async def cancel_round(self, active_round: ActiveRound) -> None:
+        if not active_round.is_cancelled:
+            round_id, now = active_round.index.plan.id, self._services.clock.get_time()
+            revision = await self._repository.cancel_round(round_id, now, [self._fence])
+            await self._feed.wait_for_revision(require_commit(revision))
+
+    async def finish_round(self, active_round: ActiveRound) -> ActiveRound:
+        """Wait for the round's end and reports, replace it with its entry in the ledger, and return it."""
         plan = active_round.index.plan
         self._finishing_round_ids.add(plan.id)
         outcome = await self._wait_for_outcome(active_round)
@@ -93,6 +99,7 @@ class SweepRounds:
             summarize_loop_usage,
             active_round.index,
             active_round.cancelled_at,
+            {loop_id for loop_id in outcome.missing_loops if not self._cluster.presence.is_online(loop_id)},
             outcome.held_seconds,
             outcome.hold_aborts,
             outcome.experiment_voids,
@@ -106,6 +113,7 @@ class SweepRounds:
             usage = require_commit(await self._repository.load_usage(plan.id))
         self.ledger.add_round(usage)
         self._finishing_round_ids.discard(plan.id)
+        return active_round
 
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
         outcomes, clock, index = self._cluster.outcomes, self._services.clock, active_round.index
@@ -118,7 +126,7 @@ class SweepRounds:
             outcomes.wait_for_reports(index, deadline), self._wait_for_cancellation(active_round)
         )
         if active_round.cancelled_at is not None:
-            has_started = active_round.cancelled_at > index.plan.start
+            has_started = active_round.cancelled_at > index.plan.start - min_timeout
             await outcomes.wait_for_reports(index, clock.get_time() + (min_timeout if has_started else 0.0))
         previous_count = len(index.holds) + 1
         while True:

@@ -61,6 +61,7 @@ def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
 def summarize_loop_usage(
     index: RoundIndex,
     cancelled_at: float | None,
+    offline_loops: Collection[str],
     held_seconds: Mapping[str, float],
     hold_aborts: Mapping[str, VoidReason],
     experiment_voids: Mapping[str, VoidReason],
@@ -87,7 +88,8 @@ def summarize_loop_usage(
             failure = VoidReason.NOT_STARTED
             if cancelled_at is not None:
                 failure = VoidReason.CANCELLED
-                seconds = 0.0 if cancelled_at < hold.start - takeover else seconds
+                if cancelled_at < hold.start - takeover and loop_id not in offline_loops:
+                    seconds = 0.0
         elif failure is not None:
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
             end = min(end, hold.start + seconds + takeover)

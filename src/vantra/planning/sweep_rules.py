@@ -20,8 +20,9 @@ from vantra.planning.sweep_ledger import (
     SweepLedger,
     is_guardrail_reason,
 )
-from vantra.planning.sweep_scope import compute_loop_digest
+from vantra.planning.sweep_scope import compute_loop_digest, list_guarded_resources
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.sweeps import SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -110,13 +111,8 @@ class SweepRules:
         self, topology: Topology, conditions: FleetConditions, now: float
     ) -> RoundConstraints:
         """Return what is allowed in a round that starts at `now` or later."""
-        unmonitored_resources = frozenset(
-            resource
-            for loop in topology.loops.values()
-            if loop.id not in conditions.available_at
-            for channel in loop.channels
-            if channel.has_guardrail
-            for resource in loop.get_channel_resources(channel)
+        unmonitored_resources = list_guarded_resources(
+            loop for loop in topology.loops.values() if loop.id not in conditions.available_at
         )
         blocked = unmonitored_resources | conditions.stopped_resources | conditions.quarantined_resources
         result = RoundConstraints({}, blocked, {})
@@ -144,6 +140,18 @@ class SweepRules:
             if obstacles:
                 result.obstacles[loop.id] = obstacles
         return result
+
+    def exceeds_budget(self, plan: RoundPlan) -> bool:
+        """Return whether a weekly hold budget was lowered too far for `plan`, which is not in the ledger."""
+        for hold in plan.holds:
+            if (budget := self._get_weekly_budget(hold.loop)) is not None:
+                holds = self._ledger.list_holds(hold.loop, hold.start - WEEK_SECONDS)
+                if hold.end - hold.start + sum(seconds for _, seconds, _ in holds) > budget:
+                    return True
+        return False
+
+    def _get_weekly_budget(self, loop_id: str) -> float | None:
+        return self._policy.loop_hold_budget_seconds.get(loop_id, self._policy.weekly_hold_budget_seconds)
 
     def _list_obstacles(
         self,
@@ -183,8 +191,7 @@ class SweepRules:
             remaining = limit.max_hold_seconds - account.held_seconds
             if remaining < hold_cap:
                 obstacles.append(Obstacle(UndecidedReason.PLAN_LIMIT))
-        budget = self._policy.loop_hold_budget_seconds.get(loop.id, self._policy.weekly_hold_budget_seconds)
-        if budget is not None:
+        if (budget := self._get_weekly_budget(loop.id)) is not None:
             holds = self._ledger.list_holds(loop.id, now - WEEK_SECONDS)
             budget -= sum(seconds for _, seconds, _ in holds)
             if budget < min(hold_cap, remaining):

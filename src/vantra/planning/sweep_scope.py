@@ -2,7 +2,7 @@
 
 import hashlib
 from collections import defaultdict
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 import msgspec
 
@@ -32,6 +32,17 @@ def is_candidate_pair(topology: Topology, sender_id: str, receiver_id: str) -> b
     if not (sender and sender.parameters and sender_id != receiver_id and receiver_id in topology.loops):
         return False
     return not set(sender.resources).isdisjoint(topology.list_observed_resources(receiver_id))
+
+
+def list_guarded_resources(loops: Iterable[Loop]) -> frozenset[str]:
+    """Return the resources that reach a channel with a guardrail in one of `loops`."""
+    return frozenset(
+        resource
+        for loop in loops
+        for channel in loop.channels
+        if channel.has_guardrail
+        for resource in loop.get_channel_resources(channel)
+    )
 
 
 def validate_scope(topology: Topology, scope: PairScope) -> None:

@@ -1,0 +1,215 @@
+"""Queries on a stored map, through two nodes of which one has a lagging watch."""
+
+import asyncio
+import random
+
+import pytest
+from msgspec.structs import asdict
+
+from tests.coordinator.sweep_harness import build_fleet, build_loop
+from tests.coordinator.sweep_records import build_state, build_verdict
+from vantra.clock import MonotonicClock
+from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.fleet.model import Channel
+from vantra.protocol.sweeps import ConflictError, PairScope, Sweep, SweepPolicy, SweepState
+from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
+from vantra.protocol.views import CouplingFilter, PairStatus
+from vantra.store.history import HistoryRecord, build_history_put
+from vantra.store.interface import CompactedError
+from vantra.store.memory import MemoryStore
+
+FLEET = build_fleet(
+    [
+        build_loop("a", owner="Facilities"),
+        build_loop("b", channels=(Channel("draw", goal="minimize", unit="W"),)),
+        build_loop("c", channels=(Channel("draw", goal="maximize"),)),
+        build_loop("m", channels=(Channel("draw"),), parameters={}),
+        build_loop("z", "water"),
+    ]
+)
+
+
+class LaggingStore:
+    def __init__(self, store):
+        self._store = store
+
+    def __getattr__(self, name):
+        return getattr(self._store, name)
+
+    async def watch(self, prefix, after_revision):
+        async for changes in self._store.watch(prefix, after_revision):
+            for _ in range(20):
+                await asyncio.sleep(0)
+            yield changes
+
+
+@pytest.fixture
+async def nodes():
+    store, clock = MemoryStore(), ServiceClock(MonotonicClock(), lambda: 1e9, 0.0)
+    nodes = [SweepServices(store, clock), SweepServices(LaggingStore(store), clock)]
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(node.run()) for node in nodes]
+        await nodes[0].fleets.apply_fleet(FLEET)
+        await nodes[1].fleets.wait_until_loaded()
+        yield nodes
+        for task in tasks:
+            task.cancel()
+
+
+async def save_row(node, receiver, *verdicts, traces=(), **fields):
+    stored = await node.receivers.load_receiver(receiver)
+    assert await node.receivers.save_receiver(stored, build_state(receiver, verdicts, **fields), None, traces)
+
+
+async def save_random_map(node, rng, version):
+    verdicts = []
+    for receiver in "abcm":
+        effects = {sender: rng.choice([0.0, 3.0, -3.0, 8.0]) for sender in "abc" if sender != receiver}
+        row = [build_verdict(sender, receiver, effect, version=version) for sender, effect in effects.items()]
+        await save_row(node, receiver, *row)
+        verdicts += row
+    return verdicts
+
+
+async def archive_map(node, sweep_id):
+    await node.history.save_archive(sweep_id, await node.snapshots.encode_archive(), [])
+    sweep = Sweep(sweep_id, "full", SweepState.COMPLETED, 0.0, "", 1)
+    await node.store.commit([], [build_history_put(HistoryRecord(sweep, 1))])
+
+
+def list_names(items):
+    return [item.sender + item.receiver for item in items]
+
+
+async def test_couplings_are_ranked_filtered_and_described(nodes):
+    await save_row(nodes[0], "b", build_verdict("a", "b", 5.0, amplitude=0.5), build_verdict("c", "b", -9.0))
+    await save_row(nodes[0], "c", build_verdict("a", "c", -7.0), build_verdict("b", "c", 0.0))
+    await save_row(nodes[0], "m", build_verdict("b", "m", 2.0))
+    for selection, expected in [
+        (CouplingFilter(), ["cb", "ac", "ab", "bm"]),
+        (CouplingFilter(harmful=True), ["ac", "ab", "bm"]),
+        (CouplingFilter(harmful=False), ["cb"]),
+        (CouplingFilter(owner="Facilities"), ["ac", "ab"]),
+        (CouplingFilter(loop="c"), ["cb", "ac"]),
+        (CouplingFilter(sender="a", receiver="b", resource="feed"), ["ab"]),
+        (CouplingFilter(resource="water"), []),
+    ]:
+        page = await nodes[1].maps.list_couplings(selection)
+        assert (list_names(page.items), page.total_count) == (expected, len(expected))
+    couplings = await nodes[1].maps.get_loop_couplings("b")
+    assert (list_names(couplings.incoming), list_names(couplings.outgoing)) == (["cb", "ab"], ["bm"])
+    view = couplings.incoming[1]
+    assert (view.push_values, view.percent, view.unit, view.resources) == ({"cap": 1.5}, 5.0, "W", ("feed",))
+
+
+async def test_pages_from_alternating_nodes_form_one_snapshot_while_the_map_changes(nodes):
+    rng, versions = random.Random(1), iter(range(1, 10_000))
+    for _ in range(15):
+        for method in ("list_couplings", "list_verdicts"):
+            verdicts = await save_random_map(nodes[0], rng, next(versions))
+            expected = [x for x in verdicts if x.coupled or method == "list_verdicts"]
+            items, cursor = [], None
+            while cursor or not items:
+                page = await getattr(rng.choice(nodes).maps, method)(cursor=cursor, limit=2)
+                items, cursor = items + page.items, page.next_cursor
+                assert page.total_count in (None, len(expected))
+                await save_random_map(nodes[0], rng, next(versions))
+            assert sorted(list_names(items)) == sorted(list_names(expected))
+            assert {item.version for item in items} == {expected[0].version}
+
+
+async def test_cursor_of_a_compacted_snapshot_is_refused(nodes):
+    await save_random_map(nodes[0], random.Random(1), 1)
+    page = await nodes[0].maps.list_pairs(limit=1)
+    await save_random_map(nodes[0], random.Random(2), 2)
+    await nodes[0].store.compact(nodes[0].store.revision)
+    with pytest.raises(CompactedError):
+        await nodes[0].maps.list_pairs(cursor=page.next_cursor)
+
+
+async def test_export_has_every_field_of_every_verdict(nodes):
+    verdicts = await save_random_map(nodes[0], random.Random(1), 1)
+    rows = [asdict(row) async for batch in nodes[1].maps.export_verdicts() for row in batch]
+    assert rows == [asdict(verdict) | {"token": verdict.token} for verdict in verdicts]
+
+
+@pytest.mark.parametrize("sweep_id", [None, 1])
+async def test_every_pair_has_a_status_in_the_live_and_the_archived_map(nodes, sweep_id):
+    trace = EvidenceTrace("a", "b", "draw", 1, [1.0], [2.0], [(0.0, 1.0)])
+    undecided = {"c": UndecidedReason.STUCK_SENSOR}
+    await save_row(nodes[0], "b", build_verdict("a", "b"), traces=[trace], undecided=undecided)
+    await save_row(nodes[0], "c", build_verdict("a", "c", 0.0, amplitude=0.5), open_senders=["a", "b"])
+    await save_row(nodes[0], "m", build_verdict("a", "m", 0.0), build_verdict("b", "m"))
+    if sweep_id:
+        await archive_map(nodes[0], sweep_id)
+        await save_row(nodes[0], "m", build_verdict("a", "m", version=2))
+    maps = nodes[1].maps
+    assert (await maps.get_resource_matrix("feed", sweep_id=sweep_id)).rows == ["-NN", "H-X", "RO-", "UCN"]
+    assert (await maps.get_pair("a", "b", sweep_id=sweep_id)).trace == trace
+    for name, *expected in [
+        ("cb", PairStatus.UNDECIDED, False, UndecidedReason.STUCK_SENSOR),
+        ("ac", PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE, True, None),
+        ("az", PairStatus.NO_SHARED_RESOURCE, False, None),
+        ("ma", PairStatus.MONITOR_ONLY_SENDER, False, None),
+    ]:
+        pair = await maps.get_pair(*name, sweep_id=sweep_id)
+        assert [pair.status, pair.is_open, pair.reason] == expected
+    page = await maps.list_pairs(status=PairStatus.NOT_MEASURED, sweep_id=sweep_id)
+    assert list_names(page.items) == ["ba", "ca", "cm"]
+    pairs = await maps.get_loop_pairs("b", sweep_id=sweep_id)
+    assert [x.status for x in pairs.outgoing] == [
+        PairStatus.NOT_MEASURED,
+        PairStatus.OPEN,
+        PairStatus.COUPLED,
+    ]
+
+
+async def test_pair_cleared_at_a_reduced_amplitude_is_not_resolved(nodes):
+    await save_row(nodes[0], "m", *(build_verdict(sender, "m") for sender in "abc"))
+    await save_row(nodes[0], "b", build_verdict("a", "b", 0.0), build_verdict("c", "b"))
+    await archive_map(nodes[0], 1)
+    await save_row(
+        nodes[0],
+        "m",
+        build_verdict("a", "m", 0.0, version=2),
+        build_verdict("b", "m", 0.0, version=2, amplitude=0.5),
+        build_verdict("c", "m", 5.2, version=2),
+    )
+    await save_row(
+        nodes[0], "b", build_verdict("a", "b", 3.0, version=2), build_verdict("c", "b", 9.0, version=2)
+    )
+    first = await nodes[1].maps.list_changes(1, limit=2)
+    changes = first.items + (await nodes[0].maps.list_changes(1, cursor=first.next_cursor)).items
+    assert [(x.sender + x.receiver, x.kind) for x in changes] == [
+        ("cb", "changed"),
+        ("am", "resolved"),
+        ("ab", "new"),
+    ]
+    assert changes[2].before_status is PairStatus.UNCOUPLED
+
+
+async def test_search_treats_the_query_as_text(nodes):
+    assert [loop.id for loop in (await nodes[1].maps.search_fleet("FACIL")).loops] == ["a"]
+    assert [x.member_count for x in (await nodes[1].maps.search_fleet("fee")).resources] == [4]
+    assert (await nodes[1].maps.search_fleet(".*")).loop_count == 0
+
+
+async def test_invalid_requests_name_the_value_and_change_nothing(nodes):
+    maps, sweeps, revision = nodes[0].maps, nodes[0].sweeps, nodes[0].store.revision
+    for request, error_type, text in [
+        (maps.list_couplings(cursor="../x"), ValueError, "cursor is '../x'"),
+        (maps.list_pairs(limit=0), ValueError, "limit is 0"),
+        (maps.get_loop_couplings("x"), LookupError, "loop 'x'"),
+        (maps.get_resource_matrix("x"), LookupError, "resource 'x'"),
+        (maps.get_pair("a", "a"), ValueError, "both 'a'"),
+        (maps.list_changes(7), LookupError, "sweep 7"),
+        (sweeps.retest_pairs(PairScope(pairs=(("a", "z"),))), ValueError, "'a' -> 'z'"),
+        (sweeps.retest_pairs(PairScope(loops=("z",))), ValueError, "select no pair"),
+        (sweeps.set_policy(SweepPolicy(excluded_loops=("x",))), ValueError, "excluded_loops has 'x'"),
+        (sweeps.set_policy(SweepPolicy(weekly_hold_budget_seconds=-1.0)), ValueError, "is -1.0"),
+        (nodes[0].fleets.apply_fleet(FLEET, expected_version=0), ConflictError, "version 1"),
+    ]:
+        with pytest.raises(error_type, match=text):
+            await request
+    assert nodes[0].store.revision == revision

@@ -1,0 +1,153 @@
+"""Transient faults leave no pair without a verdict, and permanent ones still let the sweep end."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.fleet.model import Channel
+from vantra.protocol.records import VoidReason
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.protocol.views import PairStatus
+
+
+async def restart_coordinators(harness, outage_seconds):
+    for node in harness.nodes:
+        await harness.start_fault("crash", "coordinator", node.id)
+    await asyncio.sleep(outage_seconds)
+    for node in harness.nodes:
+        await harness.end_fault("crash", "coordinator", node.id)
+
+
+def test_sweep_resumes_after_an_outage_of_all_coordinators_longer_than_its_timeout():
+    harness = SweepHarness(node_count=3)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("a")
+        await restart_coordinators(harness, 1.1 * DAY)
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
+
+
+@pytest.mark.parametrize("kind", ["crash", "pause", "partition"])
+def test_loop_that_returns_within_a_day_gets_all_verdicts(kind):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("c")
+        await harness.start_fault(kind, "sender", "c")
+        await asyncio.sleep(20 * HOUR)
+        await harness.end_fault(kind, "sender", "c")
+        await harness.finish_sweep(sweep, timeout=8 * HOUR)
+        await harness.assert_complete_map()
+
+
+def test_wait_for_an_offline_loop_is_bounded_across_restarts_and_delays_no_other_component():
+    harness = SweepHarness(
+        [build_loop("a"), build_loop("b"), build_loop("c", "water"), build_loop("d", "water")]
+    )
+
+    @harness.run_script
+    async def run_test():
+        await harness.start_fault("partition", "receiver", "d")
+        sweep = await harness.start_sweep()
+        for _ in range(3):
+            await asyncio.sleep(7 * HOUR)
+            assert set(await harness.read_verdicts()) == {"ab", "ba"}
+            await restart_coordinators(harness, 10)
+        await harness.finish_sweep(sweep, timeout=7 * HOUR)
+        assert await harness.read_reasons() == dict.fromkeys(["cd", "dc"], UndecidedReason.LOOP_OFFLINE)
+
+
+def test_quarantine_without_proof_is_named_as_the_reason():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("c")
+        await harness.start_fault("crash", "sender", "c")
+        await harness.finish_sweep(sweep, timeout=1.5 * DAY)
+        assert (await harness.read_reasons())["ab"] is UndecidedReason.QUARANTINED
+
+
+def test_emergency_stop_that_stays_in_force_is_named_as_the_reason():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("stops.create_stop", ["feed"], "maintenance", "operator")
+        sweep = await harness.finish_sweep(timeout=1.5 * DAY)
+        assert sweep.progress.round_count == 0
+        assert list((await harness.read_reasons()).values()) == [UndecidedReason.EMERGENCY_STOP] * 6
+
+
+def test_owner_who_always_aborts_gets_a_bounded_number_of_retries():
+    harness = SweepHarness([build_loop("a"), build_loop("b")])
+
+    async def abort_holds():
+        while True:
+            await asyncio.sleep(15)
+            if harness.loops["b"].agent.is_held:
+                harness.loops["b"].agent.abort_experiment()
+
+    @harness.run_script
+    async def run_test():
+        harness.loops["b"].process.start_task(abort_holds())
+        sweep = await harness.finish_sweep(timeout=1.5 * DAY)
+        assert 5 <= sweep.progress.round_count <= 12
+        assert await harness.read_reasons() == dict.fromkeys(["ab", "ba"], UndecidedReason.OWNER_VETO)
+
+
+def test_guardrail_violation_halves_the_amplitude_and_the_verdicts_record_it():
+    guarded = build_loop("b", channels=(Channel("draw", max=130.0),))
+    harness = SweepHarness([build_loop("a"), guarded, build_loop("c")], gain=60.0)
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        verdict = (await harness.read_verdicts())["ab"]
+        assert (verdict.coupled, verdict.amplitude) == (True, 0.5)
+        pairs = await harness.read_pairs()
+        assert pairs["ac"].status is PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE
+        assert pairs["ca"].status is PairStatus.UNCOUPLED
+
+
+def test_sender_that_violates_a_guardrail_at_every_amplitude_stops_pushing():
+    harness = SweepHarness(
+        [build_loop("a"), build_loop("b", channels=(Channel("draw", max=130.0),))], gain=1e5
+    )
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.finish_sweep(timeout=DAY)
+        assert sweep.progress.voids[VoidReason.GUARDRAIL] == len(harness.list_intervals("a", ["push"])) == 5
+        assert await harness.read_reasons() == {"ab": UndecidedReason.GUARDRAIL}
+
+
+def test_sweep_ends_if_the_hold_cap_allows_no_round():
+    harness = SweepHarness(max_hold_seconds=60.0)
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep(timeout=2 * HOUR)
+        assert list((await harness.read_reasons()).values()) == [UndecidedReason.TOO_SLOW_FOR_CAP] * 6
+
+
+def test_full_store_suspends_the_sweep():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("a")
+        harness.store.is_full = True
+        await asyncio.sleep(1900)
+        await harness.assert_no_holds(1900)
+        harness.store.is_full = False
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()

@@ -1,0 +1,49 @@
+import math
+from datetime import datetime
+
+import pytest
+
+from vantra.planning.sweep_calendar import SweepCalendar
+from vantra.protocol.sweeps import Blackout, SweepPolicy, WeeklySchedule
+
+
+def parse_time(text):
+    return datetime.fromisoformat(f"2026-{text}Z").timestamp()
+
+
+def test_schedule_keeps_its_local_time_when_the_utc_offset_changes():
+    calendar = SweepCalendar(SweepPolicy(WeeklySchedule("sunday", "02:30"), "Europe/Berlin"))
+    # 02:30 does not exist on 29 March, and occurs twice on 25 October.
+    for after, expected in [
+        ("03-21T00:00", "03-22T01:30"),
+        ("03-22T01:30", "03-29T01:30"),
+        ("03-29T01:30", "04-05T00:30"),
+        ("10-25T00:30", "11-01T01:30"),
+    ]:
+        assert calendar.find_next_start(parse_time(after)) == parse_time(expected)
+
+
+def test_windows_avoid_overnight_and_dated_blackouts():
+    blackouts = (Blackout("22:00", "06:00", ("sunday",)), Blackout("2026-01-05T06:10", "2026-03-01T23:00"))
+    calendar, monday = SweepCalendar(SweepPolicy(blackouts=blackouts)), parse_time("01-05T01:00")
+    assert calendar.find_window(monday) == (parse_time("01-05T06:00"), parse_time("01-05T06:10"))
+    assert calendar.find_window(monday, 1800) == (parse_time("03-02T06:00"), parse_time("03-08T22:00"))
+    assert calendar.find_window(monday, 7 * 86400) is None
+    assert SweepCalendar(SweepPolicy()).find_window(monday) == (monday, math.inf)
+
+
+@pytest.mark.parametrize(
+    ("fields", "text"),
+    [
+        ({"timezone": "../Berlin"}, "timezone is '../Berlin'"),
+        ({"timezone": "Europe"}, "timezone is 'Europe'"),
+        ({"schedule": WeeklySchedule("monday", "24:00")}, "schedule.time is '24:00'"),
+        ({"blackouts": (Blackout("2026-01-02", "06:00"),)}, "blackouts[0].end is '06:00'"),
+        ({"blackouts": (Blackout("2026-01-02", "2026-01-01"),)}, "must be after start"),
+        ({"blackouts": (Blackout("2026-01-01", "2026-01-09", ("monday",)),)}, "weekdays is ['monday']"),
+    ],
+)
+def test_invalid_policy_names_the_field_and_value(fields, text):
+    with pytest.raises(ValueError) as error:
+        SweepCalendar(SweepPolicy(**fields))
+    assert text in str(error.value)
