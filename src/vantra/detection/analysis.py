@@ -1,5 +1,6 @@
 """Apply one hold's observation to its receiver's state."""
 
+import itertools
 import math
 import zlib
 
@@ -10,7 +11,7 @@ from vantra.detection import budget, cfar, noise, phases, screening, sensor
 from vantra.detection.decisions import Decisions
 from vantra.detection.design import Design
 from vantra.detection.evidence import encode_evidence
-from vantra.detection.exposure import Exposure
+from vantra.detection.exposure import Exposure, assess_exposure
 from vantra.detection.lag_estimation import get_coupling_lag, score_lags
 from vantra.detection.ledger import Ledger
 from vantra.detection.measurement import Estimate, measure_channel
@@ -24,8 +25,7 @@ from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverStat
 
 __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 
-# Holds without a newly screened sender, after which the unscreened ones count as background noise.
-MAX_STALLED_HOLDS = 4
+
 MAX_CARRIED_LEVEL = 0.4
 
 
@@ -83,26 +83,28 @@ class _HoldAnalyzer:
             pair.experiment_count += 1
             pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0
         ledger.update_min_effects()
+        self.decisions.reopen_pairs(
+            screening.revoke_clearances(ledger.evidence, ledger.tests, ledger.settings)
+        )
         screening.clear_tests(ledger.evidence, ledger.tests, ledger.min_effects, ledger.settings)
         self.decisions.close_cleared_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
 
     def _build_exposure(self, channel: int) -> Exposure:
-        ledger, model = self.ledger, self.ledger.evidence.channels[channel]
-        # The planner holds every available neighbor of an uncalibrated channel if it may, so one
-        # without a hold is offline or excluded, and is part of the background.
-        is_background = model.stalled_hold_count >= MAX_STALLED_HOLDS or (
-            ledger.settings.max_held_fraction == 1 and not noise.is_calibrated(model.noise)
+        ledger, effects = self.ledger, self.neighbor_effects[channel]
+        senders = np.flatnonzero(self.is_unscreened[channel] | (effects > 0))
+        holds = [
+            self.context.round_index.holds.get(ledger.evidence.pairs[sender].sender)
+            for sender in senders.tolist()
+        ]
+        return assess_exposure(
+            ledger.evidence.channels[channel],
+            holds,
+            effects[senders],
+            self.hold,
+            ledger.trial_seconds,
+            ledger.settings,
         )
-        effects, rows = self.neighbor_effects[channel], []
-        for sender in np.flatnonzero(self.is_unscreened[channel] | (effects > 0)).tolist():
-            hold = self.context.round_index.holds.get(ledger.evidence.pairs[sender].sender)
-            if hold:
-                rows.append((hold.start, hold.end, effects[sender] or math.nan))
-            elif effects[sender] or not is_background:
-                rows.append((math.inf, math.inf, effects[sender] or math.nan))
-        table = np.array(rows).reshape(-1, 3)
-        return Exposure(table[:, :2], table[:, 2])
 
     def _analyze_channel(self, channel: int) -> None:
         ledger, model = self.ledger, self.ledger.evidence.channels[channel]
@@ -223,7 +225,7 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
         version=state.version + 1,
         last_round_id=observation.round_id,
         verdicts=tuple(verdicts[sender] for sender in sorted(verdicts)),
-        open_senders=tuple(s for s in state.open_senders if ledger.is_open[ledger.sender_indexes[s]]),
+        open_senders=tuple(itertools.compress(ledger.sender_indexes, ledger.is_open.tolist())),
         undecided=state.undecided | decisions.undecided,
         evidence=encode_evidence(ledger.evidence, ledger.tests),
     )

@@ -58,6 +58,22 @@ class Decisions:
         ledger.is_open[sender] = False
         pair.tokens = []
 
+    def reopen_pairs(self, senders: list[int]) -> None:
+        """Resume work on pairs that this sweep cleared; each verdict stands until it is replaced."""
+        for sender in senders:
+            pair = self._ledger.evidence.pairs[sender]
+            verdict = next((v for v in self._state.verdicts if v.sender == pair.sender), None)
+            is_closed = not self._ledger.is_open[sender] and pair.sender not in self._state.undecided
+            is_replaced = any(v.sender == pair.sender for v in self.verdicts)
+            if (
+                is_closed
+                and verdict
+                and not (verdict.coupled or is_replaced)
+                and verdict.sweep_id == self._state.sweep_id
+            ):
+                self._ledger.is_open[sender] = True
+                pair.tokens = list(verdict.tokens)
+
     def close_cleared_pairs(self) -> None:
         """Give an uncoupled verdict to each pair whose tests are all cleared, citing the weakest one."""
         ledger, tests = self._ledger, self._ledger.tests

@@ -47,6 +47,8 @@ class ChannelModel(msgspec.Struct, array_like=True):
     baseline: float = 0.0
     baseline_count: int = 0  # Holds whose baseline differed from the previous hold's.
     stalled_hold_count: int = 0  # Consecutive holds that screened no sender for the first time.
+    is_noise_provisional: bool = False  # It was measured while an unscreened neighbor optimized.
+    cleared_min_effect: float = 0.0  # The largest `min_effect` against which a test was cleared.
 
 
 class Attempt(msgspec.Struct, array_like=True):

@@ -59,5 +59,10 @@ class Ledger:
         channels, senders = np.nonzero(self.mark_senders(~self.tests["is_cleared"]))
         neighbors = np.zeros(len(senders), NEIGHBOR_DTYPE)
         neighbors["channel"], neighbors["sender"] = channels, senders
-        neighbors["is_noisy"] = self.compute_neighbor_effects()[channels, senders] > 0
+        tests = self.tests
+        # A sender that stays unscreened while the others are retested may be what disturbs them.
+        is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
+        is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_stalled[tests["channel"]])
+        is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))
+        neighbors["is_noisy"] = is_noisy[channels, senders]
         return neighbors

@@ -19,6 +19,8 @@ MAX_LOOK_ERROR_RATIO = 0.92
 SUSPECT_SCORE = 3.5
 SUSPECT_EFFECT = 0.62
 PREVIOUS_SUSPECT_SCORE = 1.5
+# Clearances are checked again when `min_effect` falls by more than sampling error explains.
+REVISION_RATIO = 0.75
 
 
 def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) -> FloatArray:
@@ -47,6 +49,25 @@ def find_suspects(tests: Tests, min_effects: FloatArray) -> NDArray[np.bool_]:
     scores = np.where(is_expected, PREVIOUS_SUSPECT_SCORE, SUSPECT_SCORE)
     is_small = sizes < SUSPECT_EFFECT * min_effects
     return np.asarray(~tests["is_cleared"] & (sizes > scores * tests["error"]) & ~is_small)
+
+
+def revoke_clearances(evidence: Evidence, tests: Tests, settings: Settings) -> list[int]:
+    """Undo clearances that relied on an overestimated noise unit. Return their sender indexes."""
+    senders: set[int] = set()
+    for channel, model in enumerate(evidence.channels):
+        min_effect = compute_min_effect(model, settings)
+        if min_effect < REVISION_RATIO * model.cleared_min_effect:
+            bounds = (
+                np.abs(tests["effect"])
+                + compute_boundaries(tests["look_count"] - 1, settings) * tests["error"]
+            )
+            is_revoked = tests["is_cleared"] & (tests["channel"] == channel) & (bounds >= min_effect)
+            tests["is_cleared"] &= ~is_revoked
+            senders.update(tests["sender"][is_revoked].tolist())
+            model.cleared_min_effect = min_effect
+        elif min_effect > model.cleared_min_effect:
+            model.cleared_min_effect = min_effect
+    return sorted(senders)
 
 
 def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, settings: Settings) -> None:
