@@ -5,7 +5,7 @@ import numpy as np
 from vantra.detection import screening
 from vantra.detection.budget import donate_budget
 from vantra.detection.cfar import EdgeResult
-from vantra.detection.lag_estimation import get_coupling_lag
+from vantra.detection.lag_estimation import compute_settling_seconds
 from vantra.detection.ledger import Ledger
 from vantra.experiment.demand import compute_held_limit
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
@@ -120,6 +120,8 @@ class Decisions:
     def _explain_exhaustion(self, sender: int) -> UndecidedReason:
         ledger, tests = self._ledger, self._ledger.tests
         channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
-        settling = max(get_coupling_lag(ledger.evidence.channels[c]).settling_seconds for c in channels)
+        settling = max(
+            compute_settling_seconds(ledger.evidence.channels[c], ledger.trial_seconds) for c in channels
+        )
         is_slow = settling + 8 * ledger.trial_seconds > ledger.loop.get_max_hold_seconds(ledger.settings) / 2
         return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE

@@ -13,9 +13,6 @@ from vantra.detection.phases import CompletedPush, Push
 from vantra.detection.regression import FREE_PRECISION, Fit, fit_regression
 from vantra.experiment.lag import FloatArray, Lag
 
-# Relative errors allowed for a fitted transient: of its time constant, and of each reading.
-TIME_CONSTANT_ERROR = 0.03
-TRANSIENT_ERROR = 0.01
 # Prior standard deviation of linear drift, in noise units per trial.
 DRIFT_PER_TRIAL = 0.1
 
@@ -81,6 +78,7 @@ def build_design(
     coupling_lag: Lag,
     transient_starts: Sequence[float],
     own_lag: Lag,
+    lag_error: float,
     noise_scale: float,
 ) -> Design:
     """Model `values` as responses to `pushes`, drift, and a decay from each of `transient_starts`."""
@@ -98,8 +96,8 @@ def build_design(
             decay = np.exp(-elapsed) * (times >= times[first])
             size = 1 + abs(values[first] - level) / noise_scale
             regressors += [decay, elapsed * decay]
-            precisions += [FREE_PRECISION, FREE_PRECISION + (TIME_CONSTANT_ERROR * size) ** -2]
-            extra_variances += (TRANSIENT_ERROR * size * decay) ** 2
+            precisions += [FREE_PRECISION, FREE_PRECISION + (2 * lag_error * size) ** -2]
+            extra_variances += (lag_error / 3 * size * decay) ** 2
     return Design(
         times, values, trial_seconds, np.array(regressors), np.array(precisions), extra_variances, probes
     )

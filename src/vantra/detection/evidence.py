@@ -25,6 +25,7 @@ TEST_DTYPE = np.dtype(
     ]
 )
 Tests = NDArray[Any]
+MAX_LAG_ERROR = 0.03
 
 
 class NoiseModel(msgspec.Struct, array_like=True):
@@ -43,6 +44,7 @@ class ChannelModel(msgspec.Struct, array_like=True):
     noise: NoiseModel = msgspec.field(default_factory=NoiseModel)
     measured_lag: Lag | None = None
     lag_quality: float = 0.0
+    lag_error: float = MAX_LAG_ERROR  # Relative error with which the lag predicts a transient.
     quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
     baseline: float = 0.0
     baseline_count: int = 0  # Holds whose baseline differed from the previous hold's.

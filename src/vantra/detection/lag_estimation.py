@@ -1,8 +1,10 @@
 """Measure a channel's lag from the loop's own transients, which far exceed the noise."""
 
+import math
+
 import numpy as np
 
-from vantra.detection.evidence import ChannelModel
+from vantra.detection.evidence import MAX_LAG_ERROR, ChannelModel
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
@@ -12,11 +14,14 @@ MIN_QUALITY = 8.0
 MIN_SURPRISE_QUALITY = 25.0
 # Near-differencing keeps drift and level shifts from resembling a slow transient.
 PREWHITENING = 0.9
+SETTLING_TIME_CONSTANTS = 4.0
 # The start of a hold shows the delay only to within a trial, so it never ends the estimation.
 MAX_SETTLING_QUALITY = 40.0
 FINAL_QUALITY = 100.0
 # Log-likelihood that excluding one more reading at the start of the hold must gain.
 EXCLUSION_PENALTY = 8.0
+LAG_ERROR_FACTOR = 1.0
+SETTLING_OFFSET = 0.0
 
 
 def get_own_lag(model: ChannelModel) -> Lag:
@@ -31,6 +36,15 @@ def get_coupling_lag(model: ChannelModel) -> Lag:
         return Lag(1.25 * declared)
     lag = model.measured_lag
     return Lag(max(lag.time_constant, declared / 2 - lag.delay), lag.delay)
+
+
+def compute_settling_seconds(model: ChannelModel, trial_seconds: float) -> float:
+    """Return the wait after which the rest of the loop's own transient can be fitted instead."""
+    lag = get_own_lag(model)
+    time_constants = (
+        max(1.0, SETTLING_TIME_CONSTANTS + math.log(model.lag_error / MAX_LAG_ERROR) / 2) + SETTLING_OFFSET
+    )
+    return lag.delay + time_constants * lag.time_constant
 
 
 @compile_kernel
@@ -113,3 +127,4 @@ def update_lag(
         if is_instant:
             model.measured_lag = Lag(0.0, trial_seconds * round(delay / trial_seconds + 0.01))
         model.lag_quality = min(quality, limit)
+        model.lag_error = min(MAX_LAG_ERROR, LAG_ERROR_FACTOR / quality)

@@ -130,6 +130,7 @@ def measure_channel(
         get_coupling_lag(model),
         transient_starts,
         get_own_lag(model),
+        model.lag_error,
         scale,
     )
     effects, variances = _estimate_effects(model, design, exposure, scale)

@@ -11,7 +11,7 @@ from scipy.special import ndtri
 from vantra.detection import noise, screening
 from vantra.detection.budget import compute_next_level
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_estimation import get_coupling_lag, get_own_lag
+from vantra.detection.lag_estimation import compute_settling_seconds, get_coupling_lag
 from vantra.detection.ledger import Ledger
 from vantra.detection.regression import FREE_PRECISION, SHAPE_UNIT_VARIANCES, fit_regression
 from vantra.experiment import demand
@@ -122,7 +122,7 @@ def build_payload(ledger: Ledger) -> bytes:
     for index, model in enumerate(models):
         lag = get_coupling_lag(model)
         channels[index] = (
-            get_own_lag(model).settling_seconds,
+            compute_settling_seconds(model, ledger.trial_seconds),
             lag.delay + lag.time_constant,
             pulses[index, 0],
             noise.is_calibrated(model.noise),

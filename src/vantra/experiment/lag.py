@@ -6,17 +6,10 @@ from numpy.typing import NDArray
 
 FloatArray = NDArray[np.float64]
 
-# The rest of a loop's own transient is fitted instead of waited out.
-SETTLING_TIME_CONSTANTS = 4.0
-
 
 class Lag(msgspec.Struct, frozen=True, array_like=True):
     time_constant: float
     delay: float = 0.0
-
-    @property
-    def settling_seconds(self) -> float:
-        return self.delay + SETTLING_TIME_CONSTANTS * self.time_constant
 
     def compute_step_responses(self, times: FloatArray, step_times: FloatArray) -> FloatArray:
         """Return the unit step response at `times`, with one row per step."""

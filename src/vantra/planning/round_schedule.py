@@ -17,6 +17,8 @@ UNSCHEDULED = -1
 NO_HOLD = 1 << 30
 # Mean time between the tuner's last trial boundary and the planned start of a hold, in cells.
 HOLD_OVERHEAD = 0.5
+# The other moves reinsert one job at its best free position.
+FORCED_MOVE_FRACTION = 0.85
 
 
 class Problem(NamedTuple):
@@ -241,3 +243,68 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
 def insert_jobs(problem: Problem, schedule: Schedule, jobs: IntArray) -> None:
     for job in jobs:
         insert_job(problem, schedule, job)
+
+
+@compile_kernel
+def choose_position(problem: Problem, schedule: Schedule, job: int, draws: FloatArray) -> tuple[int, int]:
+    """Return a random round and start at, before or after a job with which `job` shares a participant."""
+    offsets = problem.participants.offsets
+    loop = problem.participants.values[offsets[job] + int(draws[1] * (offsets[job + 1] - offsets[job]))]
+    offsets = problem.participations.offsets
+    entry = problem.participations.values[offsets[loop] + int(draws[2] * (offsets[loop + 1] - offsets[loop]))]
+    other = problem.participant_jobs[entry]
+    lock_entry = problem.locks.offsets[job] + int(draws[3] * 64) % (
+        problem.locks.offsets[job + 1] - problem.locks.offsets[job]
+    )
+    start = schedule.starts[other]
+    if draws[3] < 0.25:
+        start -= problem.lock_lengths[lock_entry]
+    elif draws[3] < 0.5:
+        start += problem.lengths[other]
+    return schedule.rounds[other], min(max(start, problem.earliest_starts[job]), problem.latest_starts[job])
+
+
+@compile_kernel
+def anneal_schedule(
+    problem: Problem,
+    schedule: Schedule,
+    jobs: IntArray,
+    draws: FloatArray,
+    temperature: float,
+    moved: IntArray,
+) -> None:
+    """Move each of `jobs`, reinsert the jobs that it displaces, and accept by the Metropolis rule.
+
+    `draws` has four uniform numbers per move, and `moved` is space for (job, round, start) rows.
+    """
+    for move in range(len(jobs)):
+        job = jobs[move]
+        round_index, start = choose_position(problem, schedule, job, draws[move])
+        moved[0, 0], count = job, 1
+        is_forced = round_index != UNSCHEDULED and draws[move, 3] < FORCED_MOVE_FRACTION
+        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + is_forced]):
+            for cell in range(start, start + problem.lock_lengths[entry]):
+                owner = schedule.owners[problem.locks.values[entry], round_index, cell]
+                is_new = owner >= 0 and count < len(moved)
+                for index in range(count):
+                    is_new &= moved[index, 0] != owner
+                if is_new:
+                    moved[count, 0], count = owner, count + 1
+        if count == len(moved):
+            continue
+        change = temperature * problem.standalone_costs[job] * np.log(1.0 - draws[move, 0])
+        for index in range(count):
+            other = moved[index, 0]
+            moved[index, 1], moved[index, 2] = schedule.rounds[other], schedule.starts[other]
+            change += remove_job(problem, schedule, other)
+        if is_forced:
+            change += add_job(problem, schedule, job, round_index, start)
+        added_count = int(is_forced)
+        while added_count < count and change < 0:  # An insertion never lowers the cost.
+            change += insert_job(problem, schedule, moved[added_count, 0])
+            added_count += 1
+        if change >= 0:
+            for index in range(added_count):
+                remove_job(problem, schedule, moved[index, 0])
+            for index in range(count):
+                add_job(problem, schedule, moved[index, 0], moved[index, 1], moved[index, 2])
