@@ -99,7 +99,7 @@ class Plant:
         actuator = self._actuators[loop_id]
         if actuator.values is not None:
             return dict(actuator.values)
-        _, _, positions = actuator.trajectory.get_step(now - self._start_time)
+        positions = actuator.trajectory.get_current_positions(now - self._start_time)
         parameters = actuator.loop.parameters.items()
         return {name: compute_value(p, u) for (name, p), u in zip(parameters, positions, strict=True)}
 

@@ -3,7 +3,7 @@
 import math
 import statistics
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Container, Sequence
 from itertools import pairwise
 from pathlib import Path
 
@@ -203,10 +203,14 @@ class HoldChecker:
     def list_overlong_holds(self, tolerance: float = TIME_TOLERANCE) -> list[Interval]:
         return [(start, end) for start, end in self._holds if end > self._compute_deadline(start + tolerance)]
 
-    def list_short_rests(self, tolerance: float = TIME_TOLERANCE) -> list[Interval]:
+    def list_short_rests(
+        self, tolerance: float = TIME_TOLERANCE, ignored_starts: Container[float] = ()
+    ) -> list[Interval]:
         return [
             (start, end)
-            for (_, start), (end, _) in pairwise(self._holds)
+            for (_, start), (end, _) in pairwise(
+                hold for hold in self._holds if hold[0] not in ignored_starts
+            )
             if end - start < self._rest_seconds - tolerance and end not in self._startup_times
         ]
 

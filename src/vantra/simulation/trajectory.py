@@ -53,6 +53,10 @@ class Trajectory:
             del starts[:expired_count], self._positions[:expired_count]
             self._capacity = len(starts) + _MIN_RETAINED_SEGMENTS
 
+    def get_current_positions(self, now: float) -> Positions:
+        """Return the positions of the last segment, also if several were appended at `now`."""
+        return self.get_step(max(now, self._starts[-1]))[2]
+
     def get_step(self, time: float) -> tuple[float, float, Positions]:
         """Return the start, end and positions of the constant interval that contains `time`."""
         starts = self._starts

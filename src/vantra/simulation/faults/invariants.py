@@ -17,7 +17,6 @@ from vantra.simulation.faults.schedule import FaultSchedule
 from vantra.simulation.run_record import RunRecord
 from vantra.simulation.scoring import EvidenceChecker, HoldChecker, Score
 from vantra.simulation.timeline import Interval, Timeline, has_overlap
-from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS
 from vantra.simulation.virtual.runner import convert_verdicts
 
 # Counts of the scorer that no fault may raise.
@@ -69,10 +68,11 @@ class PromiseChecker:
         rows = list(dict.fromkeys(row for rows in self.history.map_reads for row in rows))
         for verdict in convert_verdicts(rows):
             pair = f"{verdict.sender} -> {verdict.receiver}"
+            spans = [self.timeline.token_spans.get((verdict.sender, token)) for token in verdict.tokens]
             if not checker.has_complete_phases(verdict):
-                yield Violation("incomplete_phases", f"{pair}, tokens {verdict.tokens}")
+                yield Violation("incomplete_phases", f"{pair}, pushes at {spans}")
             if checker.is_contaminated(verdict):
-                yield Violation("contaminated_verdict", f"{pair}, tokens {verdict.tokens}")
+                yield Violation("contaminated_verdict", f"{pair}, pushes at {spans}")
             for token in verdict.tokens:
                 if check := self._check_experiment(verdict.sender, verdict.receiver, token):
                     yield Violation(check, f"{pair}, token {token} at {self.pulses[verdict.sender, token]}")
@@ -126,10 +126,10 @@ class PromiseChecker:
             tolerance = self.history.clock_errors[loop.id] + 1e-6
             for hold in checker.list_overlong_holds(tolerance):
                 yield Violation("hold_over_cap", f"{loop.id} at {hold}")
-            for start, end in checker.list_short_rests(tolerance):
-                # A failed write of neutral may take effect while the tuner runs.
-                if not self.has_fault([loop.id], WRITE_FAULTS, end - MAX_APPLY_SECONDS, end):
-                    yield Violation("short_rest", f"{loop.id} at {(start, end)}")
+            # A delayed write of neutral may take effect after the tuner has resumed.
+            delayed_times = {w.time for w in self.history.writes if w.is_delayed and w.loop == loop.id}
+            for rest in checker.list_short_rests(tolerance, delayed_times):
+                yield Violation("short_rest", f"{loop.id} at {rest}")
             cap_seconds = loop.get_max_hold_seconds(settings) + tolerance
             for start, end in self.timeline.holds[loop.id] if loop.id in self.schedule.watchdog_loops else ():
                 if end - start > cap_seconds and not self.has_fault([loop.id], WRITE_FAULTS, start, end):

@@ -96,6 +96,8 @@ class PlantSafetyChecker:
         """A pulse lasts for the dwell time, and ends on time if any process or fence can end it."""
         clock_error = self._history.clock_errors[loop.id]
         dwell_seconds = loop.min_dwell_seconds / _TOLERANCE - clock_error
+        # The dwell time applies at a target, not to a ramp that is reversed before it arrives.
+        ramps_seconds = 2 * loop.compute_ramp_seconds()
         is_supervised = loop.fenced_actuator or loop.id in self._promises.schedule.watchdog_loops
         for (_, start), (end, _) in pairwise(self._timeline.pushes[loop.id]):
             if end - start < dwell_seconds and not self._has_write_fault(loop, start, end):
@@ -111,7 +113,7 @@ class PlantSafetyChecker:
                 if end - start > max_seconds and (is_supervised or not is_stopped):
                     yield Violation("push_past_deadline", f"{loop.id} at {(start, end)}")
                 if (
-                    end - start < dwell_seconds
+                    ramps_seconds <= end - start < dwell_seconds
                     and not is_stopped
                     and grant.void_reason not in _URGENT_REASONS
                 ):

@@ -26,6 +26,7 @@ class AppliedWrite(msgspec.Struct, frozen=True):
     loop: str
     previous_values: dict[str, float]
     actuation: Actuation
+    is_delayed: bool
 
 
 class PlantClient:
@@ -58,7 +59,7 @@ class PlantClient:
         self.call_count += 1
         fault = self.write_fault
         if fault is None:
-            self._write_values(actuation)
+            self._write_values(actuation, is_delayed=False)
             return None
         if fault == "reject":
             raise WriteRejectedError("the simulated actuator is busy")
@@ -84,9 +85,9 @@ class PlantClient:
         else:
             result.set_result(None)
 
-    def _write_values(self, actuation: Actuation) -> None:
+    def _write_values(self, actuation: Actuation, is_delayed: bool = True) -> None:
         now, previous_values = self._event_loop.now, self.read_parameters()
         self._plant.write_parameters(self._loop_id, actuation, now)
         self.call_count += 1
         for listener in self.write_listeners:
-            listener(AppliedWrite(now, self._loop_id, previous_values, actuation))
+            listener(AppliedWrite(now, self._loop_id, previous_values, actuation, is_delayed))

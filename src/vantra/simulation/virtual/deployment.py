@@ -94,7 +94,10 @@ class Deployment:
         """Run `request` in the process of `node`, as its HTTP API would. Raises `StoreError`."""
         if node.is_running:
             task = node.process.start_task(request(node.coordinator))
-            await asyncio.wait([task])
+            try:
+                await asyncio.wait([task])
+            finally:
+                task.cancel()
             if not task.cancelled():
                 return task.result()
         raise StoreUnavailableError(f"{node.id} is down")
