@@ -78,7 +78,7 @@ async def find_leader_index(cluster: NodeCluster) -> int:
 
 
 async def measure_failover(cluster: NodeCluster, fault: str) -> None:
-    """Time from the fault until a client of the failed leader has committed and watched a new write."""
+    """Time from the fault until a client of the failed leader has read, committed and watched again."""
     index = await find_leader_index(cluster)
     store = cluster.open_store(cluster.configs[index].etcd_endpoints)
     revision = await wait_until(lambda: store.commit([], [Put("failover", b"")]))
@@ -88,7 +88,10 @@ async def measure_failover(cluster: NodeCluster, fault: str) -> None:
         await anext(watch)
         with print_duration(f"service after leader {fault}"):
             member.suspend() if fault == "pause" else member.kill()
-            revision = await wait_until(lambda: store.commit([], [Put("failover", b"")]))
+            revision, _ = await asyncio.gather(
+                wait_until(lambda: store.commit([], [Put("failover", b"")])),
+                wait_until(lambda: store.get_range("failover")),
+            )
             while (await anext(watch))[-1].revision < revision:
                 pass
     await store.close()

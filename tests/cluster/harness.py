@@ -95,6 +95,8 @@ class NodeCluster:
         shutil.rmtree(self.configs[index].data_directory)
         if copy:
             copy.rename(self.configs[index].data_directory)
+        else:
+            self.configs[index].data_directory.mkdir()
 
     async def write_keys(self, count=5):
         for _ in range(count):

@@ -42,6 +42,7 @@ async def test_writes_and_watches_continue_without_repetition(tmp_path):
         ):
             await wait_for_progress()
             fail()
+            await wait_until(lambda: store.get_range("a"))
             await wait_for_progress()
             repair()
         writer.cancel()

@@ -18,10 +18,11 @@ DataDirectory = Annotated[
 
 
 def register_commands(app: typer.Typer) -> None:
-    app.command("init")(run_init)
-    app.command("node")(run_node)
-    app.command("backup")(run_backup)
-    app.command("restore")(run_restore)
+    panel = "Deployment"
+    app.command("init", rich_help_panel=panel)(run_init)
+    app.command("node", rich_help_panel=panel)(run_node)
+    app.command("backup", rich_help_panel=panel)(run_backup)
+    app.command("restore", rich_help_panel=panel)(run_restore)
 
 
 def run_init(

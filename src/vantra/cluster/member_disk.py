@@ -17,6 +17,7 @@ from vantra.files import write_atomically
 
 # A memory file system: it is cleared at boot, and is in no disk snapshot or backup.
 _VOLATILE_DIRECTORY = Path("/dev/shm")
+_RESERVE_BYTES = 4 * 1024**2
 
 
 @contextmanager
@@ -45,6 +46,15 @@ class MemberDisk:
 
     def has_free_space(self, additional_bytes: int = 0) -> bool:
         return shutil.disk_usage(self._directory).free >= self._min_free_bytes + additional_bytes
+
+    def update_reserve(self) -> None:
+        """Keep a file that is deleted when the disk fills, so that emergency stops can still be saved."""
+        path = self._directory / "reserve"
+        with suppress(OSError):
+            if shutil.disk_usage(self._directory).free < _RESERVE_BYTES:
+                path.unlink(missing_ok=True)
+            elif not path.exists() and self.has_free_space(2 * _RESERVE_BYTES):
+                write_atomically(path, os.urandom(_RESERVE_BYTES))  # Incompressible.
 
     def prepare_new_copy(self) -> Path:
         """Delete incomplete copies and return an unused path. The current copy stays."""

@@ -15,8 +15,9 @@ from vantra.cluster.config import NodeConfig
 from vantra.cluster.disaster_recovery import get_staged_backup_path
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd_binary import RECOMMENDED_VERSION, locate_etcd, read_etcd_version
+from vantra.cluster.maintenance import CHECK_INTERVAL_SECONDS
 from vantra.cluster.member import MemberSupervisor
-from vantra.cluster.member_disk import lock_data_directory
+from vantra.cluster.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.recovery_rules import NodeReport
 from vantra.cluster.reports import ReportExchange
@@ -47,7 +48,10 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
     try:
         async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
             resources.enter_context(lock_data_directory(config.data_directory))
-            tasks = [group.create_task(compact_periodically(config))]
+            tasks = [
+                group.create_task(compact_periodically(config)),
+                group.create_task(_keep_reserve(config)),
+            ]
             exchange = None
             if config.cluster.external_etcd is None:
                 executable = locate_etcd()
@@ -123,6 +127,13 @@ async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
     except StoreNotEmptyError as error:
         logger.error("discarding the staged copy of the backup: %s", error)
     path.unlink()
+
+
+async def _keep_reserve(config: NodeConfig) -> None:
+    disk = MemberDisk(config)
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+        await asyncio.to_thread(disk.update_reserve)
 
 
 async def _run_workers(config: NodeConfig, worker_count: int, is_initialized: asyncio.Event) -> None:

@@ -35,6 +35,7 @@ from vantra.store.limits import validate_transaction
 DEFAULT_NAMESPACE = "vantra/"
 DEFAULT_PROGRESS_SECONDS = 600.0  # etcd's default interval between progress notifications.
 FAILOVER_TIMEOUT_SECONDS = 4.0
+BULK_READ_TIMEOUT_SECONDS = 20.0  # Applies only while the member answers probes.
 MAX_CONCURRENT_REQUESTS = 64
 MAX_RANGE_KEYS = 4096
 
@@ -120,7 +121,7 @@ class EtcdStore:
                 {"request_range": {"key": self._encode_key(key), "revision": revision}}
                 for key in keys[offset : offset + MAX_TRANSACTION_OPERATIONS]
             ]
-            reply = await self._send_request("kv/txn", {"success": ranges}, _BatchReply)
+            reply = await self._send_request("kv/txn", {"success": ranges}, _BatchReply, is_bulk_read=True)
             revision = revision or reply.header.revision
             for response in reply.responses:
                 matches = response.response_range.kvs
@@ -138,7 +139,7 @@ class EtcdStore:
                 "limit": min(MAX_RANGE_KEYS, limit - len(entries)) if limit else MAX_RANGE_KEYS,
                 "revision": revision,
             }
-            reply = await self._send_request("kv/range", request, _RangeReply)
+            reply = await self._send_request("kv/range", request, _RangeReply, is_bulk_read=True)
             revision = revision or reply.header.revision
             entries += map(self._decode_entry, reply.kvs)
             if not reply.more or len(entries) == limit:
@@ -191,16 +192,26 @@ class EtcdStore:
         await self._gateway.close()
 
     async def _send_request(
-        self, method: str, request: object, reply_type: type[_Reply], *, is_idempotent: bool = True
+        self,
+        method: str,
+        request: object,
+        reply_type: type[_Reply],
+        *,
+        is_idempotent: bool = True,
+        is_bulk_read: bool = False,
     ) -> _Reply:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + FAILOVER_TIMEOUT_SECONDS
+        timeout_seconds = BULK_READ_TIMEOUT_SECONDS if is_bulk_read else REQUEST_TIMEOUT_SECONDS
         async with self._request_slots:
             while True:
                 endpoint = await self._selector.get_endpoint(deadline)
                 minimum_revision = self._selector.highest_revision
                 try:
-                    reply = await self._gateway.send_request(endpoint, method, request, reply_type)
+                    async with self._selector.abort_on_change(endpoint):
+                        reply = await self._gateway.send_request(
+                            endpoint, method, request, reply_type, timeout_seconds
+                        )
                     self._selector.check_revision(endpoint, reply.header.revision, minimum_revision)
                     return reply
                 except StoreUnavailableError as error:

@@ -88,10 +88,12 @@ class EtcdGateway:
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
             raise StoreUnavailableError(f"etcd at {endpoint} did not answer {method}: {error!r}") from error
         message = body.decode(errors="replace").strip()
-        error_type = next(
-            (value for text, value in _ERROR_TYPES.items() if text in message), StoreUnavailableError
+        for text, error_type in _ERROR_TYPES.items():
+            if text in message:
+                raise error_type(f"etcd at {endpoint} refused {method}: {text}")
+        raise StoreUnavailableError(
+            f"etcd at {endpoint} refused {method} with status {response.status}: {message}"
         )
-        raise error_type(f"etcd at {endpoint} refused {method} with status {response.status}: {message}")
 
     async def open_response(
         self, endpoint: str, method: str, request: object, read_timeout_seconds: float

@@ -1,10 +1,10 @@
 """Select an etcd member that has a quorum, preferring the first endpoint."""
 
 import asyncio
-from collections.abc import Callable, Sequence
-from contextlib import suppress
+from collections.abc import AsyncIterator, Callable, Sequence
+from contextlib import asynccontextmanager, suppress
 
-from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
+from vantra.store.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, HeaderReply
 from vantra.store.interface import StoreError, StoreUnavailableError
 
 PROBE_INTERVAL_SECONDS = 0.5
@@ -47,6 +47,24 @@ class EndpointSelector:
                 details = "; ".join(self._errors.values())
                 raise StoreUnavailableError(f"no etcd member has a quorum: {details}") from None
         return self._selected
+
+    @asynccontextmanager
+    async def abort_on_change(self, endpoint: str) -> AsyncIterator[None]:
+        """Abort the block if `endpoint` is deselected, but not before `REQUEST_TIMEOUT_SECONDS`."""
+        deadline = asyncio.get_running_loop().time() + REQUEST_TIMEOUT_SECONDS
+
+        def set_deadline() -> None:
+            self.change_callbacks.discard(set_deadline)
+            timeout.reschedule(deadline)
+
+        try:
+            async with asyncio.timeout(None) as timeout:
+                self.change_callbacks.add(set_deadline)
+                yield
+        except TimeoutError:
+            raise StoreUnavailableError(f"etcd at {endpoint} failed during a request") from None
+        finally:
+            self.change_callbacks.discard(set_deadline)
 
     def is_selected(self, endpoint: str) -> bool:
         return endpoint == self._selected

@@ -1,0 +1,34 @@
+"""Locating etcd."""
+
+import pytest
+
+from vantra.cluster.etcd_binary import EtcdNotFoundError, locate_etcd
+
+
+def create_executable(path, version):
+    path.parent.mkdir(parents=True, exist_ok=True)
+    path.write_text(f"#!/bin/sh\necho 'etcd Version: {version}'\n")
+    path.chmod(0o700)
+    return path
+
+
+@pytest.fixture(autouse=True)
+def empty_environment(tmp_path, monkeypatch):
+    monkeypatch.setenv("PATH", str(tmp_path / "bin"))
+    monkeypatch.setenv("XDG_CACHE_HOME", str(tmp_path / "cache"))
+    monkeypatch.delenv("VANTRA_ETCD", raising=False)
+
+
+def test_search_order(tmp_path, monkeypatch):
+    assert create_executable(tmp_path / "cache/vantra/etcd", "3.4.23") == locate_etcd()
+    assert create_executable(tmp_path / "bin/etcd", "3.5.30") == locate_etcd()
+    monkeypatch.setenv("VANTRA_ETCD", str(tmp_path / "other"))
+    assert create_executable(tmp_path / "other", "3.6.0") == locate_etcd()
+
+
+def test_error_explains_installation(tmp_path):
+    with pytest.raises(EtcdNotFoundError, match=r"not on PATH.*apt-get install etcd-server"):
+        locate_etcd()
+    create_executable(tmp_path / "bin/etcd", "3.4.16")
+    with pytest.raises(EtcdNotFoundError, match=r"unsupported version 3\.4\.16"):
+        locate_etcd()
