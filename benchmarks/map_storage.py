@@ -1,12 +1,14 @@
 """Measure opening, archiving, history and reads of a large map on a real etcd cluster.
 
-The sweeps are opened and archived by a real coordinator in this process. The verdicts are synthetic,
+This process runs the leader, which opens and archives real sweeps. The verdicts are synthetic,
 with random sizes, because no agent runs. Reads call `MapReader` directly and encode the result as JSON.
 """
 
 import argparse
 import asyncio
+import gc
 import random
+import sys
 import tempfile
 import time
 from collections import Counter
@@ -17,6 +19,7 @@ import msgspec
 import uvloop
 from msgspec.structs import replace
 
+from vantra.api.server import GC_THRESHOLDS, THREAD_SWITCH_SECONDS
 from vantra.clock import MonotonicClock
 from vantra.cluster.config import create_mutual_context
 from vantra.cluster.local import LocalCluster
@@ -29,6 +32,7 @@ from vantra.protocol.views import CouplingFilter
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.store.etcd import EtcdStore
 from vantra.store.history import HistoryRecord, build_history_put
+from vantra.store.interface import Compare
 from vantra.store.mirror import iterate_pages
 
 COUPLED_FRACTION = 0.03
@@ -138,7 +142,7 @@ async def measure_history(node, sweep):
         await node.services.history.save_archive(sweep_id, archive, [])
         later = replace(sweep, id=sweep_id, started_at=sweep.started_at + sweep_id * WEEK_SECONDS)
         await store.commit([], [build_history_put(HistoryRecord(later, len(archive)))])
-    assert len(await node.services.history.delete_expired_sweeps(node.election.leadership.fence)) == 52
+    assert len(await node.services.history.delete_expired_sweeps(Compare("absent", 0))) == 52
     byte_counts = Counter()
     async for page in iterate_pages(store, "", page_size=64):
         for entry in page.entries:
@@ -147,16 +151,28 @@ async def measure_history(node, sweep):
     print(", ".join(f"{prefix}/ {count / 1e6:.1f} MB" for prefix, count in byte_counts.most_common(6)))
 
 
+async def take_leadership(cluster, node):
+    for coordinator in cluster.coordinators:
+        coordinator.pause()
+    while not node.is_leader:
+        await asyncio.sleep(0.1)
+    for coordinator in cluster.coordinators:
+        coordinator.resume()
+
+
 async def run_benchmark(arguments, directory):
     options = GeneratorOptions(arguments.loops, seed=1, crowded_resources=tuple(arguments.crowded_resources))
     fleet, rng = generate_scenario(options).fleet, random.Random(1)
-    async with LocalCluster(directory, worker_count=0) as cluster, asyncio.TaskGroup() as group:
+    async with (
+        LocalCluster(directory, worker_count=arguments.workers) as cluster,
+        asyncio.TaskGroup() as group,
+    ):
         store = EtcdStore(cluster.configs[0].etcd_endpoints, create_mutual_context(cluster.configs[0].tls))
         node = Coordinator(
             "node", store, MonotonicClock(), rng, get_unix_time=time.time, run_blocking=asyncio.to_thread
         )
         task = group.create_task(node.run())
-        await node.wait_until_ready()
+        await take_leadership(cluster, node)
         async with measure_stage("apply the fleet"):
             await node.fleets.apply_fleet(fleet)
         await run_sweep(node, rng)
@@ -172,9 +188,13 @@ def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--loops", type=int, default=40_000)
     parser.add_argument("--crowded-resources", type=int, nargs="*", default=[500], metavar="MEMBERS")
+    parser.add_argument("--workers", type=int, default=1, help="Further coordinators on each of 3 nodes.")
     arguments = parser.parse_args()
     compile_detector()
     compile_planner()
+    gc.freeze()
+    gc.set_threshold(*GC_THRESHOLDS)
+    sys.setswitchinterval(THREAD_SWITCH_SECONDS)
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_benchmark(arguments, Path(directory)))
 

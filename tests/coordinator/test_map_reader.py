@@ -4,7 +4,7 @@ import asyncio
 import random
 
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from tests.coordinator.sweep_records import build_state, build_verdict
@@ -15,6 +15,7 @@ from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import ConflictError, PairScope, Sweep, SweepPolicy, SweepState
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
+from vantra.store.fleets import FleetRecord
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import CompactedError
 from vantra.store.memory import MemoryStore
@@ -213,3 +214,14 @@ async def test_invalid_requests_name_the_value_and_change_nothing(nodes):
         with pytest.raises(error_type, match=text):
             await request
     assert nodes[0].store.revision == revision
+
+
+async def test_matrix_does_not_attribute_a_coupling_to_another_shared_resource(nodes):
+    channels = (Channel("draw", ("feed",), "minimize"), Channel("flow", ("water",)))
+    fleet = build_fleet(
+        [replace(build_loop(x, channels=channels), resources=("feed", "water")) for x in "ab"]
+    )
+    head, guard = await nodes[0].fleets.repository.load_head()
+    await nodes[0].fleets.repository.activate_version(head, 2, FleetRecord(fleet), [guard])
+    await save_row(nodes[0], "b", build_verdict("a", "b"))
+    assert [(await nodes[1].maps.get_resource_matrix(x)).rows[1] for x in ("feed", "water")] == ["H-", "E-"]

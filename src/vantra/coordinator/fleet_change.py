@@ -4,7 +4,7 @@ import asyncio
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweep_context import ClusterState, SweepContext, require_commit
+from vantra.coordinator.sweep_context import ClusterState, SweepContext
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
@@ -12,6 +12,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweep_scope import list_neighborhood, list_reconfigured_loops
 from vantra.protocol.records import Lease, LeaseState
 from vantra.store.fleets import FleetRecord
+from vantra.store.sweeps import require_commit
 
 # Event-loop seconds between checks of the open leases; the interval doubles.
 MIN_CHECK_SECONDS = 0.25

@@ -149,7 +149,11 @@ class MapReader:
         async for receiver, codes in snapshot.iterate_pair_codes(receivers):
             row = [_CHARACTERS_BY_CODE[codes.get(sender, NOT_MEASURED_CODE)] for sender in senders]
             for sender, verdict in couplings[receiver].items():
-                if sender in columns and map_views.is_harmful(topology, verdict):
+                if sender in columns and resource_id not in map_views.list_shared_resources(
+                    topology, verdict
+                ):
+                    row[columns[sender]] = "E"
+                elif sender in columns and map_views.is_harmful(topology, verdict):
                     row[columns[sender]] = "H"
             if receiver in columns:
                 row[columns[receiver]] = "-"

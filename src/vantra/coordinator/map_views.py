@@ -57,7 +57,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
         verdict.token,
         sender.owner,
         receiver.owner,
-        _list_shared_resources(topology, verdict),
+        list_shared_resources(topology, verdict),
         {} if has_new_sender else sender.compute_push_values(verdict.probe_index, verdict.amplitude),
         {} if has_new_sender else sender.get_neutral_values(),
         channel.unit if channel else "",
@@ -111,9 +111,7 @@ def build_predicate(topology: Topology, selection: CouplingFilter) -> Callable[[
             and (
                 selection.harmful is None or selection.harmful == (is_harmful(topology, verdict) is not False)
             )
-            and (
-                selection.resource is None or selection.resource in _list_shared_resources(topology, verdict)
-            )
+            and (selection.resource is None or selection.resource in list_shared_resources(topology, verdict))
         )
 
     return is_match
@@ -151,7 +149,7 @@ def _find_channel(topology: Topology, verdict: Verdict) -> Channel | None:
     return None
 
 
-def _list_shared_resources(topology: Topology, verdict: Verdict) -> tuple[str, ...]:
+def list_shared_resources(topology: Topology, verdict: Verdict) -> tuple[str, ...]:
     receiver, channel = topology.loops[verdict.receiver], _find_channel(topology, verdict)
     resources = receiver.get_channel_resources(channel) if channel else receiver.resources
     return tuple(resource for resource in resources if resource in topology.loops[verdict.sender].resources)

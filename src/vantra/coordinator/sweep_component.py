@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from vantra.clock import sleep_for
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweep_context import ClusterState, SweepContext, require_commit
+from vantra.coordinator.sweep_context import ClusterState, SweepContext
 from vantra.coordinator.sweep_receivers import SweepReceivers
 from vantra.coordinator.sweep_rounds import SweepRounds
 from vantra.coordinator.sweep_services import SweepServices
@@ -29,6 +29,7 @@ from vantra.planning.sweep_rules import (
 )
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
+from vantra.store.sweeps import require_commit
 
 logger = logging.getLogger(__name__)
 
@@ -67,7 +68,7 @@ class ComponentRunner:
     rounds: SweepRounds
     rng: random.Random
     effort: ComponentEffort
-    _open_pairs: OpenPairs | None = None  # Cached while `effort.open_count` is unchanged.
+    _open_pairs: OpenPairs | None = None  # Cached during a stall.
     _round_id: int = 0  # Allocated, and not yet saved.
 
     async def run(self) -> None:
@@ -170,7 +171,7 @@ class ComponentRunner:
 
     async def _run_round(self, plan: RoundPlan) -> None:
         active_round = await self.rounds.save_round(self.context, plan)
-        self._round_id = 0
+        self._round_id, self._open_pairs = 0, None
         logger.info(
             "Planned round %d of sweep %d: hold_count=%d experiment_count=%d open_count=%d",
             plan.id,

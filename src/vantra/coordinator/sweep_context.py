@@ -3,7 +3,7 @@
 import asyncio
 from collections.abc import Coroutine
 from dataclasses import dataclass, field
-from typing import Any, Protocol, TypeVar
+from typing import Any, Protocol
 
 from vantra.coordinator.election import Election
 from vantra.coordinator.fleet_registry import FleetVersion
@@ -14,14 +14,8 @@ from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.stops import Stops
 from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.store.fleets import FleetHead
-from vantra.store.interface import Compare, StoreError
+from vantra.store.interface import Compare
 from vantra.store.sweeps import SweepControl
-
-Result = TypeVar("Result")
-
-
-class StaleStateError(StoreError):
-    """A compare of the leader failed, so the driver must read the state again."""
 
 
 class ClusterState(Protocol):
@@ -47,12 +41,6 @@ class SweepContext:
 
     def __post_init__(self) -> None:
         self.calendar = SweepCalendar(self.control.policy)
-
-
-def require_commit(result: Result | None) -> Result:
-    if result is None:
-        raise StaleStateError("the leadership, the sweep's control record or the fleet has changed")
-    return result
 
 
 async def run_until_first_returns(*coroutines: Coroutine[Any, Any, object]) -> None:

@@ -21,7 +21,6 @@ from vantra.coordinator.sweep_component import Component, ComponentRunner
 from vantra.coordinator.sweep_context import (
     ClusterState,
     SweepContext,
-    require_commit,
     run_until_first_returns,
 )
 from vantra.coordinator.sweep_operations import build_started_control
@@ -36,6 +35,7 @@ from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import Compare, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.sweeps import require_commit
 
 logger = logging.getLogger(__name__)
 

@@ -2,28 +2,25 @@
 
 import asyncio
 from collections import defaultdict
-from collections.abc import Callable, Collection, Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from vantra.coordinator.sweep_context import StaleStateError, require_commit
+from vantra.coordinator.sweep_opening import ReceiverUpdater, Transform
 from vantra.coordinator.sweep_services import SweepServices
-from vantra.detection.receiver import abandon_pairs, open_pairs, summarize_demand
+from vantra.detection.receiver import abandon_pairs, open_pairs
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_scope import expand_scope, list_changed_pairs
 from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
-from vantra.store.interface import Compare, StoreUnavailableError
-from vantra.store.mirror import RETRY_SECONDS, Mirror
+from vantra.store.interface import Compare
+from vantra.store.mirror import Mirror
 from vantra.store.pair_codes import decode_pair_code
-from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX, StoredReceiver
+from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
+from vantra.store.sweeps import require_commit
 
-BATCH_SIZE = 32
-CONCURRENT_BATCHES = 24
-
-# Maps a receiver's id and state to its new state, or to None for no change.
-Transform = Callable[[str, ReceiverState | None], ReceiverState | None]
+RECEIVERS_PER_READ = 128
 
 
 class SweepReceivers:
@@ -31,6 +28,7 @@ class SweepReceivers:
         self.has_progress = asyncio.Event()
         self._services = services
         self._fence = fence
+        self._updater = ReceiverUpdater(services.store, [fence])
         self._mirror = Mirror(services.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
         self.demands = self._mirror.values
         # By sweep id: the open, coupled, uncoupled and undecided pairs.
@@ -65,8 +63,8 @@ class SweepReceivers:
 
     async def load_open_senders(self, receiver_ids: Sequence[str]) -> dict[str, list[str]]:
         senders = {}
-        for start in range(0, len(receiver_ids), BATCH_SIZE):
-            batch = receiver_ids[start : start + BATCH_SIZE]
+        for start in range(0, len(receiver_ids), RECEIVERS_PER_READ):
+            batch = receiver_ids[start : start + RECEIVERS_PER_READ]
             for receiver, codes in zip(
                 batch, await self._services.receivers.load_pair_codes(batch), strict=True
             ):
@@ -74,18 +72,12 @@ class SweepReceivers:
         return senders
 
     async def open_all_pairs(self, topology: Topology, sweep_id: int) -> None:
-        def open_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
-            return (
-                None
-                if state and state.sweep_id == sweep_id
-                else open_pairs(topology, receiver, state, sweep_id)
-            )
-
+        await self._updater.open_unclaimed_shards(topology, sweep_id)
         await self.synchronize_demands()
         remaining = [
             x for x in topology.loops if x not in self.demands or self.demands[x].sweep_id != sweep_id
         ]
-        await self._update_receivers(topology, remaining, open_receiver)
+        await self._updater.open_receivers(topology, remaining, sweep_id)
 
     async def reopen_pairs(
         self, topology: Topology, sweep_id: int, senders: Mapping[str, Collection[str]]
@@ -134,36 +126,8 @@ class SweepReceivers:
     async def _update_receivers(
         self, topology: Topology, receiver_ids: Sequence[str], transform: Transform
     ) -> None:
-        starts = iter(range(0, len(receiver_ids), BATCH_SIZE))
-
-        async def update_batches() -> None:
-            for start in starts:
-                remaining = list(receiver_ids[start : start + BATCH_SIZE])
-                while remaining:
-                    try:
-                        for stored in await self._services.receivers.load_receivers(remaining):
-                            if await self._update_receiver(topology, stored, transform):
-                                remaining.remove(stored.receiver)
-                    except StoreUnavailableError:
-                        await asyncio.sleep(RETRY_SECONDS)
-
-        async with asyncio.TaskGroup() as group:
-            for _ in range(CONCURRENT_BATCHES):
-                group.create_task(update_batches())
+        await self._updater.update_receivers(topology, receiver_ids, transform)
         await self.synchronize_demands()
-
-    async def _update_receiver(
-        self, topology: Topology, stored: StoredReceiver, transform: Transform
-    ) -> bool:
-        """Return False if `stored` is outdated."""
-        if (state := transform(stored.receiver, stored.state)) is None:
-            return True
-        demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
-        if await self._services.receivers.save_receiver(stored, state, demand, compares=[self._fence]):
-            return True
-        if await self._services.store.commit([self._fence], []) is None:
-            raise StaleStateError("this node is no longer the leader")
-        return False
 
     def _count_change(self, _: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:
         for demand, sign in ((old, -1), (new, 1)):

@@ -8,7 +8,6 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_context import (
     ClusterState,
     SweepContext,
-    require_commit,
     run_until_first_returns,
 )
 from vantra.coordinator.sweep_services import SweepServices
@@ -22,6 +21,7 @@ from vantra.planning.sweep_ledger import (
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.interface import Compare
 from vantra.store.rounds import ROUND_COUNTER_KEY
+from vantra.store.sweeps import require_commit
 
 # Missing reports are awaited for half of the rest, which costs no time, within these bounds.
 MIN_REPORT_TIMEOUT_TRIALS = 4

@@ -7,6 +7,7 @@ from vantra.coordinator.map_reader import MapReader
 from vantra.coordinator.map_snapshots import MapSnapshots
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.sweep_opening import share_sweep_opening
 from vantra.coordinator.sweep_operations import SweepService
 from vantra.coordinator.tasks import RunBlocking, run_inline
 from vantra.store.history import HistoryRepository
@@ -33,3 +34,4 @@ class SweepServices:
         async with asyncio.TaskGroup() as group:
             for service in (self.fleets, self.rounds, self.snapshots):
                 group.create_task(service.run())
+            group.create_task(share_sweep_opening(self.store, self.fleets))

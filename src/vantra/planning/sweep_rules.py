@@ -1,7 +1,7 @@
 """What each loop may do in the next round, and when a sweep stops working on a pair.
 
-A sweep always ends. Each component's count of open pairs only decreases, and between two decreases the
-component gets a bounded number of rounds and a bounded time in which nothing can be planned.
+A sweep always ends. The detector bounds the experiments of each pair. While a component's count of open
+pairs is unchanged, it gets a bounded number of rounds and a bounded time in which nothing can be planned.
 """
 
 import math

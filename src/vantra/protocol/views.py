@@ -138,8 +138,8 @@ class ResourceSummary(msgspec.Struct, frozen=True):
 class ResourceMatrix(msgspec.Struct, frozen=True):
     """`rows[i][j]` is the status of `senders[j]` toward `receivers[i]`.
 
-    H: harmful. C: otherwise coupled. U: uncoupled. R: uncoupled at a reduced amplitude.
-    X: undecided. O: open. N: not measured. -: not a pair.
+    H: harmful. E: coupled through another resource. C: otherwise coupled. U: uncoupled.
+    R: uncoupled at a reduced amplitude. X: undecided. O: open. N: not measured. -: not a pair.
     """
 
     resource: ResourceSummary

@@ -1,6 +1,7 @@
 """The control record of sweeps, with the policy and the active sweep's limits, progress and effort."""
 
 from collections.abc import Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -8,14 +9,27 @@ from vantra.planning.sweep_rules import ComponentEffort, LoopLimit
 from vantra.protocol.sweeps import PairScope, Sweep, SweepPolicy, SweepProgress
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
-from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
+from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store, StoreError
 from vantra.store.mirror import load_prefix
 
 CONTROL_KEY = "sweep/control"
 
 _PROGRESS_KEY = "sweep/progress"
 _LIMITS_KEY = "sweep/limits"
+_CLAIM_PREFIX = "sweep/claim/"
 _EFFORT_PREFIX = "sweep/effort/"
+
+Result = TypeVar("Result")
+
+
+class StaleStateError(StoreError):
+    """A compare of the leader failed, so the driver must read the state again."""
+
+
+def require_commit(result: Result | None) -> Result:
+    if result is None:
+        raise StaleStateError("the leadership, the sweep's control record or the fleet has changed")
+    return result
 
 
 class SweepControl(msgspec.Struct, frozen=True):
@@ -70,9 +84,16 @@ class SweepRepository:
                 self._store, _LIMITS_KEY, _LIMITS_CODEC.encode(limits), compares, writes
             )
         if control.active_sweep is None:
-            writes += Delete(_PROGRESS_KEY), Delete(_EFFORT_PREFIX, is_prefix=True)
+            writes += (
+                Delete(_PROGRESS_KEY),
+                *(Delete(x, is_prefix=True) for x in (_EFFORT_PREFIX, _CLAIM_PREFIX)),
+            )
             writes += list_chunked_deletes(_LIMITS_KEY)
         return await self._store.commit(compares, writes)
+
+    async def claim_shard(self, shard_id: int, compares: Sequence[Compare]) -> int | None:
+        key = f"{_CLAIM_PREFIX}{shard_id}"
+        return await self._store.commit([*compares, Compare(key, 0)], [Put(key, b"")])
 
     async def load_limits(self) -> dict[str, LoopLimit]:
         entry = await load_chunked(self._store, _LIMITS_KEY)
