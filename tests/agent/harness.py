@@ -49,9 +49,10 @@ class LocalClock:
 
     def __init__(self, rate=1.0):
         self.rate = rate
+        self.origin = 5000.0
 
     def get_time(self):
-        return 5000.0 + get_time() * self.rate
+        return self.origin + get_time() * self.rate
 
 
 class Write(NamedTuple):

@@ -210,7 +210,8 @@ async def test_every_write_respects_the_slew_limit(interruption):
     writes = [write for write in plant.writes if write.time > 100]
     for earlier, later in itertools.pairwise(writes):
         assert abs(later.value - earlier.value) <= 0.1 * min(later.time - earlier.time, 6) + 1e-9
-        assert (later.token == 1) == (later.value > NEUTRAL)
+        is_replacement = interruption == "crash" and later.time >= PULSE_START + 50
+        assert (later.token == 1) == (later.value > NEUTRAL and not is_replacement)
     assert writes[-1].value == TUNED
     [reason] = harness.service.list_void_reasons()
     assert (reason is None) == (interruption is None)
@@ -308,3 +309,30 @@ async def test_guardrails_are_reported_during_neighbor_pushes(hold, is_monitor_o
     assert 1200 < violations[0] <= 1215
     assert violations[-1] < PULSE_END + 16
     assert max(b - a for a, b in itertools.pairwise([PULSE_START, *heartbeats, *violations])) < 15.1
+
+
+@use_virtual_time
+async def test_guardrail_checks_have_no_gap_at_the_start_and_end_of_a_hold():
+    harness = await start_harness(GUARDED_LOOP)
+    harness.service.assign_round(neighbors=[(904, 1700)])
+    await sleep_until(1800)
+    times = harness.service.list_times(GuardrailHeartbeat)
+    assert max(b - a for a, b in itertools.pairwise(times)) < 15.1
+    assert len(harness.service.list_observations()[0].times) == 40
+
+
+@pytest.mark.parametrize("is_partitioned", [False, True])
+@use_virtual_time
+async def test_clock_step_during_a_pulse_voids_the_experiment_and_later_readings(is_partitioned):
+    harness = await start_push()
+    await sleep_until(PULSE_END - 5)
+    harness.clock.origin -= 20
+    if is_partitioned:
+        harness.service.disconnect_agent()
+    await sleep_until(1900)
+    harness.service.is_reachable = True
+    await sleep_until(2000)
+    [reason] = harness.service.list_void_reasons()
+    assert reason == (VoidReason.LEASE_EXPIRED if is_partitioned else VoidReason.CLOCK_ERROR)
+    [observation] = harness.service.list_observations()
+    assert max([observation.end, *observation.times]) - SERVICE_OFFSET < PULSE_END - 5

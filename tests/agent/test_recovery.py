@@ -173,3 +173,31 @@ def test_fence_refuses_superseded_revoked_and_expired_tokens():
     assert fence.revoke_token(7) is None
     assert ActuatorFence({"setpoint": NEUTRAL}, fence.state).expire_push(0) == {"setpoint": NEUTRAL}
     assert fence.revoke_token(8) == {"setpoint": NEUTRAL}
+
+
+@use_virtual_time
+async def test_watchdog_starts_no_hold_while_only_a_proof_is_outstanding():
+    harness = await start_push(replace(LOOP, max_apply_seconds=60))
+    harness.agent.terminate()
+    await harness.start_agent()
+    start_watchdog(harness)
+    await asyncio.sleep(30)
+    harness.agent.terminate()
+    await sleep_until(5000)
+    assert set(harness.plant.list_values(since=PULSE_START + 51)) == {TUNED}
+    assert harness.service.list_void_reasons() == [VoidReason.LEASE_EXPIRED]
+
+
+@pytest.mark.parametrize("is_crash", [False, True])
+@use_virtual_time
+async def test_completed_experiment_keeps_its_last_neutral_phase(is_crash):
+    harness = await start_push()
+    await sleep_until(PULSE_END + 1)
+    if is_crash:
+        harness.agent.terminate()
+        await harness.start_agent()
+    else:
+        harness.agent.abort_experiment()
+    async with harness.agent.trial():
+        assert harness.service.list_void_reasons() == [None]
+        assert harness.plant.writes[-1][:2] == (pytest.approx(PULSE_END + 15, abs=0.1), TUNED)

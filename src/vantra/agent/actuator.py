@@ -25,6 +25,7 @@ class Move:
     target: Values
     token: int | None = None  # Set if `target` is a push.
     ignores_dwell: bool = False
+    is_fall: bool = False  # From a push to neutral; the steps of its ramp carry the push's token.
     started_at: float | None = None
     finished_at: float | None = None
     failure_count: int = 0  # Calls that raised or timed out.
@@ -56,6 +57,7 @@ class Actuator:
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
         self._call: Call | None = None
         self._call_move: Move | None = None
+        self._call_token: int | None = None  # Set if the write's values may be part of a push.
         self._is_verifying = False
         self._has_read_position = False
         self._written_at = -math.inf
@@ -77,7 +79,7 @@ class Actuator:
             is_ramping = self.push_token is not None and self._context.configuration.ramp_seconds > 0
             if is_ramping or move.token is not None:
                 return True
-        if call and call.kind is CallKind.APPLY and call.arguments[0].token is not None:
+        if call and call.kind is CallKind.APPLY and self._call_token is not None:
             return True
         return any(write.token is not None for write in self._unresolved_writes)
 
@@ -86,12 +88,16 @@ class Actuator:
         """The time by which every write that failed or timed out is resolved."""
         return max((write.expires_at for write in self._unresolved_writes), default=-math.inf)
 
-    def start_move(self, target: Values, token: int | None = None, ignores_dwell: bool = False) -> Move:
+    def start_move(
+        self, target: Values, token: int | None = None, ignores_dwell: bool = False, is_fall: bool = False
+    ) -> Move:
         if self.move is None:
             self._has_read_position = False
         elif self.move.started_at is not None and self.move.finished_at is None:
             ignores_dwell = True  # The dwell time applies at a target, not in the middle of a ramp.
-        self.move = Move(self._context.configuration.owner_limits.clamp_values(target), token, ignores_dwell)
+        self.move = Move(
+            self._context.configuration.owner_limits.clamp_values(target), token, ignores_dwell, is_fall
+        )
         self._next_call_time = -math.inf
         return self.move
 
@@ -160,12 +166,13 @@ class Actuator:
         token = move.token if values == move.target or move.token is not None else self.push_token
         if token is not None and not is_marker_saved:
             return
-        if token is None:
+        self._call_token = token
+        if token is not None and move.token is None:
+            self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
+        if token is None or (move.token is None and not move.is_fall):
             actuation = Actuation(values, revoked_token=self.revoked_token)
         else:
             self.push_token = token
-            if move.token is None:
-                self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
             actuation = Actuation(values, token, self.push_deadline - context.now)
         if move.started_at is None:
             move.started_at = context.now
@@ -200,7 +207,7 @@ class Actuator:
             if call.finished_at is None:
                 context.warnings.append(f"apply({dict(actuation)!r}) timed out")
             if not _is_resolved(call):
-                self._add_unresolved_write(call, actuation.token)
+                self._add_unresolved_write(call, self._call_token)
             self.position = None
             move.failure_count += 1
             self._delay_retry(move)

@@ -26,7 +26,12 @@ class ClockSync:
         discrepancy = context.clock.add_reply(reply, context.now)
         if discrepancy is not None:
             max_error = MAX_ERROR_TRIALS * context.configuration.settings.trial_seconds
-            context.needs_clock_sync = needs_accuracy and context.clock.compute_error(context.now) > max_error
+            # A reply reveals only a step that is larger than its round trip.
+            is_prompt = context.now - reply.local_time <= max(2 * max_error, context.speed)
+            if is_prompt:
+                context.clock_verified_at = reply.local_time
+            is_inaccurate = needs_accuracy and context.clock.compute_error(context.now) > max_error
+            context.needs_clock_sync = is_inaccurate or not is_prompt
             if not context.needs_clock_sync:
                 self.reset_backoff()
         return discrepancy

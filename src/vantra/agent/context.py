@@ -50,6 +50,8 @@ class Context:
         self.speed = speed  # Plant seconds per event-loop second, for network timeouts.
         self.clock = ClockOffset()
         self.needs_clock_sync = False
+        # The local clock had not stepped or stopped against service time by this time.
+        self.clock_verified_at = -math.inf
         self.now = -math.inf
         self.wakeup_time = math.inf
         self.messages: list[AgentMessage] = []

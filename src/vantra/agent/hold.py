@@ -9,6 +9,7 @@ Invariants:
 - Exactly one observation is submitted, also for a hold that is refused.
 """
 
+import bisect
 import math
 from dataclasses import dataclass
 from enum import IntEnum, auto
@@ -26,6 +27,7 @@ from vantra.protocol.rounds import Experiment, Hold
 # Caps and rests keep this relative margin for the rate error of the local clock.
 CLOCK_RATE_MARGIN = 0.002
 MAX_ENTRY_FAILURE_COUNT = 4
+MAX_UNVERIFIED_TRIALS = 3.5
 # If the actuator keeps failing, the tuner resumes after this many call timeouts.
 EXIT_TIMEOUT_CALLS = 4
 
@@ -120,10 +122,15 @@ class LocalHold:
         skip_reason = reason or VoidReason.NOT_STARTED
         if self.phase is HoldPhase.HELD:
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
-            self._outbox.add_observation(self._build_observation(reason))
-            if reason is not VoidReason.EMERGENCY_STOP:
-                latest_time = self._get_latest_exit_time()
-                self._restore_time = min(self._sender.neutral_phase_end, latest_time)
+            context = self._context
+            unverified_trials = (
+                context.now - context.clock_verified_at
+            ) / context.configuration.trial_seconds
+            is_verified = reason is None and unverified_trials < MAX_UNVERIFIED_TRIALS
+            verified_until = math.inf if is_verified else context.clock_verified_at + context.clock.offset
+            self._outbox.add_observation(self._build_observation(reason), verified_until)
+            if self._sender.neutral_phase_end is not None:
+                self._restore_time = min(self._sender.neutral_phase_end, self._get_latest_exit_time())
         else:
             for experiment in self._experiments:
                 self._sender.skip_experiment(experiment, skip_reason)
@@ -133,6 +140,10 @@ class LocalHold:
             )
         self._exit_started_at = self._context.now
         self.phase = HoldPhase.EXITING if self.phase >= HoldPhase.ENTERING else HoldPhase.FINISHED
+
+    def add_sample(self, sample: Sample) -> None:
+        if sample.origin == self.plan.start < sample.time:
+            self.samples.append(sample)
 
     def add_clock_error(self, seconds: float) -> None:
         """Add `seconds` to the error of each time converted since the previous clock measurement."""
@@ -144,7 +155,10 @@ class LocalHold:
                 for sample in self.samples[self._verified_sample_count :]
                 if seconds < self._context.configuration.trial_seconds
             ]
-        self._verified_sample_count = len(self.samples)
+        verified_until = self._context.clock_verified_at + self._context.clock.offset
+        self._verified_sample_count = bisect.bisect(
+            self.samples, verified_until, key=lambda sample: sample.time
+        )
 
     def compute_deadline(self) -> float:
         """Return the time by which a hold that starts now must have ended (P7)."""
@@ -261,9 +275,13 @@ class LocalHold:
         if resolution_time > self._get_latest_exit_time():
             resolution_time = -math.inf
         deadline = min(self.deadline, max(self._exit_started_at, resolution_time) + timeout)
-        # A process that resumes after its cap still needs time for the two writes.
+        # A process that resumes after its cap still needs time for its last write.
         deadline = max(deadline, self._exit_started_at + configuration.trial_seconds / 2)
         if self.marker and actuator.move and not context.is_due(deadline):
+            is_at_cap = context.is_due(self.deadline - configuration.trial_seconds / 4)
+            if is_at_cap and self._restore is None and self.marker.restore_values is not None:
+                # A watchdog may have restored the loop already, so it must not return to neutral.
+                self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
             if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
                 if context.is_due(deadline - configuration.ramp_seconds - configuration.trial_seconds / 2):
                     actuator.move.ignores_dwell = True

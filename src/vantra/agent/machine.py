@@ -212,6 +212,7 @@ class AgentMachine:
         discrepancy = self._clock_sync.handle_reply(reply, needs_accuracy=bool(self.holds))
         if discrepancy is None:
             return
+        self.outbox.verify_observations(discrepancy)
         if self.sender.push:
             self.sender.push.add_clock_error(discrepancy)
         if self.holds:
@@ -287,7 +288,7 @@ class AgentMachine:
     def _handle_sample(self, sample: Sample) -> None:
         context = self.context
         if self.holds and self.holds[0].phase is HoldPhase.HELD:
-            self.holds[0].samples.append(sample)
+            self.holds[0].add_sample(sample)
             if context.has_veto and self._veto_call is None:
                 self._veto_call = context.start_call(CallKind.CAN_PARTICIPATE)
                 self.has_changed = True
@@ -363,12 +364,16 @@ class AgentMachine:
 
     def _build_marker(self, hold: LocalHold | None) -> Marker:
         configuration = self.context.configuration
+        hold_marker = hold.marker if hold else self.recovery.hold_marker
+        push_marker = self.sender.build_push_marker(self.incarnation)
         return Marker(
             loop=configuration.loop,
             settings=configuration.settings,
             incarnations=self._incarnations,
-            hold=hold.marker if hold else self.recovery.hold_marker,
-            push=self.sender.build_push_marker(self.incarnation),
+            hold=hold_marker,
+            push=push_marker,
+            tuner_values=self.tuner.compute_values(self.context) if push_marker and not hold_marker else None,
+            neutral_phase_end=self.sender.neutral_phase_end,
             pulse_times=self.sender.list_reserved_pulse_times(),
             highest_token=self.sender.highest_token,
             epoch=self._epoch,

@@ -1,11 +1,14 @@
 """Messages that the agent repeats until a coordinator acknowledges them."""
 
+import bisect
 import math
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from vantra.agent.context import Context
 from vantra.protocol.messages import ReleaseLease, SubmitObservation
-from vantra.protocol.records import Observation
+from vantra.protocol.records import Observation, VoidReason
 
 # Event-loop seconds before the first repetition. The interval doubles up to the maximum.
 RELEASE_RETRY_SECONDS = 1.5
@@ -23,13 +26,26 @@ class _Entry:
     next_time: float = -math.inf
 
 
+def _truncate_observation(observation: Observation, end: float) -> Observation:
+    count = bisect.bisect(observation.times, end)
+    return replace(
+        observation,
+        end=max(observation.start, end),
+        times=observation.times[:count],
+        time_errors=observation.time_errors[:count],
+        readings={channel: values[:count] for channel, values in observation.readings.items()},
+        abort_reason=VoidReason.CLOCK_ERROR,
+    )
+
+
 class Outbox:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._entries: dict[str | int, _Entry] = {}  # By experiment id or round id.
+        self._unverified: list[tuple[Observation, float, float]] = []
 
     def __len__(self) -> int:
-        return len(self._entries)
+        return len(self._entries) + len(self._unverified)
 
     def add_release(self, release: ReleaseLease) -> None:
         """Queue `release`. A queued release with the same token is sent again instead."""
@@ -39,16 +55,36 @@ class Outbox:
         elif entry is None or release.token is not None:
             self._entries[release.experiment_id] = _Entry(release, RELEASE_RETRY_SECONDS)
 
-    def add_observation(self, observation: Observation) -> None:
-        self._entries[observation.round_id] = _Entry(
-            SubmitObservation(observation), OBSERVATION_RETRY_SECONDS
-        )
+    def add_observation(self, observation: Observation, verified_until: float = math.inf) -> None:
+        """Times after `verified_until`, a service time, must first pass `verify_observations`."""
+        if verified_until < observation.end and observation.times:
+            self._unverified.append((observation, verified_until, self._context.now))
+            self._context.needs_clock_sync = True
+        else:
+            message = SubmitObservation(observation)
+            self._entries[observation.round_id] = _Entry(message, OBSERVATION_RETRY_SECONDS)
+
+    def verify_observations(self, discrepancy: float) -> None:
+        """Apply the result of a clock measurement to the observations that wait for one."""
+        context = self._context
+        waiting, self._unverified = self._unverified, []
+        for observation, verified_until, ended_at in waiting:
+            if discrepancy > context.configuration.settings.trial_seconds / 2:
+                observation = _truncate_observation(observation, verified_until)
+            elif discrepancy:
+                observation = replace(
+                    observation, time_errors=[e + discrepancy for e in observation.time_errors]
+                )
+            self.add_observation(
+                observation, math.inf if context.clock_verified_at >= ended_at else verified_until
+            )
 
     def acknowledge_message(self, key: str | int) -> None:
         self._entries.pop(key, None)
 
     def clear(self) -> None:
         self._entries.clear()
+        self._unverified.clear()
 
     def reset_backoff(self) -> None:
         for entry in self._entries.values():

@@ -2,6 +2,7 @@
 
 Invariants:
 - A pulse starts only under a lease that is valid until after the write, allowing for clock error.
+- Completion is claimed only after a clock measurement that follows the last edge.
 - Once `release` is set, the experiment never pushes again. The caller returns the actuator to
   neutral, and sends `release` only with proof of neutral.
 """
@@ -51,7 +52,9 @@ class Push:
         self._fall: Move | None = None
         self._applied_pulses: list[AppliedPulse] = []
         self._extra_error = 0.0
-        context.needs_clock_sync = True
+        self.finished_at: float | None = None  # Of the last edge.
+        if context.clock.compute_error(context.now) > self._tolerance / 10:
+            context.needs_clock_sync = True
 
     def abort(self, reason: VoidReason) -> None:
         if self.release is None:
@@ -99,8 +102,13 @@ class Push:
             self.abort(VoidReason.CLOCK_ERROR)
         elif context.is_due(self._expires_at - context.clock.offset - self._tolerance):
             self.abort(VoidReason.LEASE_EXPIRED)
-        else:
+        elif self.finished_at is None:
             self._advance_pulse()
+        if self.release is None and self.finished_at is not None:
+            if context.clock_verified_at >= self.finished_at:
+                self._complete_experiment()
+            else:
+                context.needs_clock_sync = True
         if self.release is None and context.is_due(self._next_request_time):
             self._send_request(RenewLease(self.experiment.id, self.token))
 
@@ -132,7 +140,7 @@ class Push:
                 return
             if is_last and self.token is not None:
                 self._actuator.revoke_token(self.token)
-            self._fall = self._actuator.start_move(self._neutral)
+            self._fall = self._actuator.start_move(self._neutral, is_fall=True)
         if not self._is_edge_finished(self._fall, end):
             return
         self._applied_pulses.append(
@@ -140,7 +148,7 @@ class Push:
         )
         self._rise = self._fall = None
         if is_last:
-            self._complete_experiment()
+            self.finished_at = context.now
         else:
             self._set_pulse_deadline()
             self._advance_pulse()

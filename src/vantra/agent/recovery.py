@@ -22,6 +22,7 @@ class Recovery:
         self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
         self._targets: list[Values] = []
         self._started_at = math.inf
+        self._neutral_phase_end = -math.inf
 
     @property
     def is_active(self) -> bool:
@@ -32,13 +33,16 @@ class Recovery:
         hold = marker.hold
         if hold:  # A watchdog waits for this deadline, so that two ramps do not add up.
             self.hold_marker = replace(hold, deadline=self._context.now + self._compute_timeout())
-        restore_values = hold.restore_values if hold else None
+        if hold and marker.neutral_phase_end is not None and not marker.push:
+            latest_time = self._context.now + marker.settings.trial_seconds  # A reboot resets the clock.
+            self._neutral_phase_end = min(marker.neutral_phase_end, hold.deadline, latest_time)
+        restore_values = hold.restore_values if hold else marker.tuner_values
         self._tuner.values = self._tuner.values or restore_values
         if marker.push:
             self._actuator.adopt_push(marker.push.token, marker.push.is_write_pending)
-            # With a dwell time, a stop at neutral would prolong the hold.
-            if not (restore_values and marker.loop.min_dwell_seconds):
-                self._targets.append(hold.neutral_values if hold else marker.loop.get_neutral_values())
+            # With a dwell time or a ramp, a stop at neutral would prolong the hold.
+            if hold and not (restore_values and self._context.configuration.transition_seconds):
+                self._targets.append(hold.neutral_values)
         if restore_values:
             self._actuator.changed_at = self._context.now
             self._targets.append(restore_values)
@@ -48,6 +52,9 @@ class Recovery:
         context, actuator, tuner = self._context, self._actuator, self._tuner
         configuration = context.configuration
         parameters = configuration.loop.parameters
+        if not context.is_due(self._neutral_phase_end):
+            self.blocks_trials = True
+            return
         if self.is_state_unknown and parameters.keys() <= (tuner.values or {}).keys():
             self.is_state_unknown = False  # The tuner has overwritten every parameter.
         if actuator.move and actuator.move.finished_at is not None:

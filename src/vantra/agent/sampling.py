@@ -13,6 +13,7 @@ class Sample(NamedTuple):
     time: float  # Service time.
     time_error: float
     values: Values  # Finite readings by channel id; empty if the read failed or timed out.
+    origin: float | None = None  # Of its schedule; None for a read between two schedules.
 
 
 def find_violation(guardrails: tuple[Channel, ...], sample: Sample) -> GuardrailViolation | None:
@@ -30,33 +31,37 @@ def find_violation(guardrails: tuple[Channel, ...], sample: Sample) -> Guardrail
 
 
 class Sampler:
-    """Reads at the service times `origin + (k + 0.5) * trial_seconds`, for k >= 0."""
+    """Reads at the service times `origin + (k + 0.5) * trial_seconds`; k < 0 only for guardrails."""
 
     def __init__(self, context: Context) -> None:
         self._context = context
         self._origin: float | None = None
         self._next_index = 0
         self._call: Call | None = None
+        self._call_origin: float | None = None
 
     def set_origin(self, origin: float | None) -> None:
         """Change the schedule. None stops the reads."""
         if origin == self._origin:
             return
         context = self._context
-        if self._call is not None:
-            context.abandoned_calls.append(self._call)
-        self._origin, self._call = origin, None
         if origin is not None:
             elapsed_trials = (context.service_time - origin) / context.configuration.trial_seconds
-            self._next_index = max(0, math.ceil(elapsed_trials - 0.5))
+            self._next_index = math.ceil(elapsed_trials - 0.5)
+            if not context.configuration.guardrails:
+                self._next_index = max(0, self._next_index)
+            elif self._origin is not None and self._call is None:
+                # Without this read, two guardrail checks could be two trials apart.
+                self._call, self._call_origin = context.start_call(CallKind.READ), None
+        self._origin = origin
 
     def collect_sample(self) -> Sample | None:
-        """Return the current read's result. A read still running when the next is due is stale."""
+        """Return the current read's result. A read that takes a whole trial is stale."""
         call, context = self._call, self._context
         if call is None:
             return None
         if call.finished_at is None:
-            if not self._is_read_due():
+            if not context.is_due(call.started_at + context.configuration.trial_seconds):
                 return None
             context.abandoned_calls.append(call)
         self._call = None
@@ -66,20 +71,18 @@ class Sampler:
             call.started_at + half_duration + clock.offset,
             half_duration + clock.compute_error(context.now),
             call.result or {},
+            self._call_origin,
         )
 
     def start_due_read(self) -> None:
-        if self._origin is None or not self._is_read_due():
-            return
-        context = self._context
-        self._call = context.start_call(CallKind.READ)
-        # Reads missed during a pause are skipped, and two reads are at least half a trial apart.
-        elapsed_trials = (context.service_time - self._origin) / context.configuration.trial_seconds
-        self._next_index = max(self._next_index + 1, math.ceil(elapsed_trials))
-        self._is_read_due()
-
-    def _is_read_due(self) -> bool:
-        assert self._origin is not None
-        context = self._context
-        read_time = self._origin + (self._next_index + 0.5) * context.configuration.trial_seconds
-        return context.is_due(read_time - context.clock.offset)
+        context, origin = self._context, self._origin
+        trial_seconds = context.configuration.trial_seconds
+        if self._call is None and origin is not None:
+            local_origin = origin - context.clock.offset
+            if context.is_due(local_origin + (self._next_index + 0.5) * trial_seconds):
+                self._call, self._call_origin = context.start_call(CallKind.READ), origin
+                # Reads missed during a pause are skipped, and two reads are at least half a trial apart.
+                elapsed_trials = (context.now - local_origin) / trial_seconds
+                self._next_index = max(self._next_index + 1, math.ceil(elapsed_trials))
+        if self._call is not None:
+            context.is_due(self._call.started_at + trial_seconds)

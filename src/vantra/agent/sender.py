@@ -31,7 +31,7 @@ class Sender:
         self.pulse_times: tuple[float, ...] = ()  # Service times, for `max_pushes_per_day`.
         self.highest_token = 0
         # An experiment that is reported as completed still needs its last neutral phase.
-        self.neutral_phase_end = -math.inf
+        self.neutral_phase_end: float | None = None
         self._violation: GuardrailViolation | None = None
         self._unproven_releases: dict[str, ReleaseLease] = {}
 
@@ -123,11 +123,12 @@ class Sender:
         # Where a replacement can resolve a pending write by itself, the flag stays set, so that no
         # edge waits for a disk write.
         is_resolvable = configuration.loop.fenced_actuator or configuration.max_apply_seconds < math.inf
+        may_push = (self.push and self.push.finished_at is None) or self._actuator.push_token is not None
         return PushMarker(
             release.experiment_id,
             release.token or 0,
             release.incarnation or incarnation,
-            self._actuator.push_deadline if self.push or self._actuator.push_token is not None else None,
+            self._actuator.push_deadline if may_push else None,
             is_resolvable or self._actuator.is_push_write_pending,
         )
 
@@ -187,4 +188,4 @@ class Sender:
         if release.void_reason is None:
             self.neutral_phase_end = self._context.now + self._context.configuration.settings.trial_seconds
         else:
-            self._actuator.start_move(self._loop.get_neutral_values())
+            self._actuator.start_move(self._loop.get_neutral_values(), is_fall=True)

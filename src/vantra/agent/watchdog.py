@@ -68,7 +68,7 @@ class WatchdogMachine:
         actuator.collect_results()
         target = None
         if push and (not self._is_locked or (push.deadline is not None and context.is_due(push.deadline))):
-            target = hold.neutral_values if hold else marker.loop.get_neutral_values()
+            target = hold.neutral_values if hold else marker.tuner_values
             if not self._has_adopted_push:
                 actuator.adopt_push(push.token, push.is_write_pending)
                 self._has_adopted_push = True
@@ -80,7 +80,9 @@ class WatchdogMachine:
             state = "has missed its deadline" if self._is_locked else "is not running"
             context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
             self._target = target
-            actuator.start_move(target, ignores_dwell=True)
+            actuator.start_move(
+                target, ignores_dwell=True, is_fall=bool(hold and target is hold.neutral_values)
+            )
         actuator.start_next_call(is_marker_saved=True)
         actuator.collect_results()
         # A holder that still has the lock may resume and write again, unless a fence refuses it.
