@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.clock import MonotonicClock
+from vantra.coordinator.map_export import MapExporter
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.fleet.model import Channel
@@ -225,3 +226,16 @@ async def test_matrix_does_not_attribute_a_coupling_to_another_shared_resource(n
     await nodes[0].fleets.repository.activate_version(head, 2, FleetRecord(fleet), [guard])
     await save_row(nodes[0], "b", build_verdict("a", "b"))
     assert [(await nodes[1].maps.get_resource_matrix(x)).rows[1] for x in ("feed", "water")] == ["H-", "E-"]
+
+
+async def test_export_is_complete_with_a_small_buffer_and_releases_it_when_abandoned(nodes):
+    for index in range(600):
+        await save_row(nodes[0], f"r{index}", *(build_verdict(x, f"r{index}", 0.0) for x in "abcde"))
+    exporter, snapshot = MapExporter(nodes[0].store, 10_000), await nodes[0].snapshots.open_map(None)
+    abandoned = exporter.export_rows(snapshot, False)
+    await anext(abandoned)
+    assert exporter.buffered_bytes > 0
+    names = [name async for batch in exporter.export_rows(snapshot, False) for name in list_names(batch)]
+    assert len(names) == len(set(names)) == 3000
+    await abandoned.aclose()
+    assert exporter.buffered_bytes == 0

@@ -1,14 +1,15 @@
 """Queries on the live map and on archived maps."""
 
-import asyncio
 from bisect import bisect_left, bisect_right
-from collections import deque
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, Iterable
+from contextlib import aclosing
 from itertools import islice
 
 from vantra.coordinator import map_views
 from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.map_changes import compare_maps
 from vantra.coordinator.map_cursors import Position, build_page, check_limit, parse_cursor, slice_page
+from vantra.coordinator.map_export import MapExporter
 from vantra.coordinator.map_index import compute_rank_key
 from vantra.coordinator.map_snapshots import MapSnapshot, MapSnapshots
 from vantra.coordinator.tasks import RunBlocking
@@ -17,13 +18,10 @@ from vantra.planning.sweep_scope import check_resource, get_loop, is_candidate_p
 from vantra.protocol import views
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import DEFAULT_PAGE_SIZE, PairStatus, ResultPage
-from vantra.store.interface import Entry, Store
-from vantra.store.mirror import iterate_pages
+from vantra.store.interface import Store
 from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
-from vantra.store.receivers import RECEIVER_PREFIX
 
-EXPORT_BATCH_SIZE = 1000
-STATES_PER_READ = 128
+MAX_STATES_PER_READ = 32
 
 _MATRIX_CHARACTERS = {
     PairStatus.COUPLED: "C",
@@ -57,7 +55,7 @@ class MapReader:
     def __init__(
         self, store: Store, fleets: FleetRegistry, snapshots: MapSnapshots, run_blocking: RunBlocking
     ) -> None:
-        self._store = store
+        self._exporter = MapExporter(store)
         self._snapshots = snapshots
         self._run_blocking = run_blocking
         self._directory = _Directory(fleets.topology)
@@ -208,7 +206,7 @@ class MapReader:
             for stored in await snapshot.receivers.load_receivers(batch, revision=snapshot.revision):
                 verdicts = sorted(stored.state.verdicts if stored.state else (), key=_get_pair_position)
                 items += (map_views.build_row(x) for x in verdicts if _get_pair_position(x) > after)
-            index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ // 4)
+            index, batch_size = index + batch_size, min(2 * batch_size, MAX_STATES_PER_READ)
         return build_page(items, limit, None, snapshot.revision, _get_pair_position)
 
     async def export_verdicts(
@@ -216,15 +214,9 @@ class MapReader:
     ) -> AsyncGenerator[list[views.VerdictRow], None]:
         """Yield the verdicts of one revision in batches. An archived map has only the coupled ones."""
         snapshot = await self._snapshots.open_map(sweep_id)
-        batch: list[views.VerdictRow] = []
-        async for verdicts in self._iterate_verdicts(snapshot, coupled_only):
-            batch += map(map_views.build_row, verdicts)
-            if len(batch) >= EXPORT_BATCH_SIZE:
+        async with aclosing(self._exporter.export_rows(snapshot, coupled_only)) as batches:
+            async for batch in batches:
                 yield batch
-                batch = []
-                await asyncio.sleep(0)
-        if batch:
-            yield batch
 
     async def list_changes(
         self,
@@ -245,7 +237,7 @@ class MapReader:
         after = await self._snapshots.open_map(sweep_id, start.revision)
         revisions, changes = self._changes
         if revisions != (before.revision, after.revision):
-            changes = await self._compare_maps(before, after)
+            changes = await compare_maps(before, after, self._run_blocking)
             self._changes = (before.revision, after.revision), changes
         changes = [change for change in changes if kind in (None, change.kind)]
         return slice_page(changes, start, limit, after.revision, _get_change_position)
@@ -282,63 +274,6 @@ class MapReader:
         if self._directory.topology is not snapshot.fleet.topology:
             self._directory = await self._run_blocking(_Directory, snapshot.fleet.topology)
         return self._directory, snapshot.revision
-
-    async def _iterate_verdicts(
-        self, snapshot: MapSnapshot, coupled_only: bool
-    ) -> AsyncIterator[Iterable[Verdict]]:
-        if coupled_only or not snapshot.is_live:
-            for _, row in sorted(snapshot.view_couplings().copy_rows().items()):
-                yield row.values()
-            return
-        # The compressed states are read first, because a slow client would outlast the store's history.
-        entries: deque[Entry] = deque()
-        pages = iterate_pages(
-            self._store, RECEIVER_PREFIX, page_size=STATES_PER_READ, revision=snapshot.revision
-        )
-        async for page in pages:
-            entries += page.entries
-        while entries:
-            yield (await snapshot.receivers.resolve_state(entries.popleft(), snapshot.revision)).verdicts
-
-    async def _compare_maps(self, before: MapSnapshot, after: MapSnapshot) -> list[views.PairChange]:
-        rows = [snapshot.view_couplings().copy_rows() for snapshot in (before, after)]
-        differences = await self._run_blocking(map_views.list_differences, *rows)
-        before_statuses = await _load_statuses(before, [x for x, old, _ in differences if old is None])
-        after_statuses = await _load_statuses(after, [x for x, _, new in differences if new is None])
-        changes = []
-        for index, (newest, old, new) in enumerate(differences):
-            pair = newest.sender, newest.receiver
-            if index % EXPORT_BATCH_SIZE == 0:
-                await asyncio.sleep(0)
-            if is_candidate_pair(after.fleet.topology, *pair) and (
-                new or after_statuses[pair] is PairStatus.UNCOUPLED
-            ):
-                changes.append(
-                    views.PairChange(
-                        "changed" if old and new else "new" if new else "resolved",
-                        *pair,
-                        before_statuses.get(pair, PairStatus.COUPLED),
-                        map_views.describe_verdict(before.fleet, old) if old else None,
-                        map_views.describe_verdict(after.fleet, new) if new else None,
-                    )
-                )
-        return changes
-
-
-async def _load_statuses(snapshot: MapSnapshot, verdicts: list[Verdict]) -> dict[tuple[str, str], PairStatus]:
-    """Return the status in `snapshot` of the pair of each verdict."""
-    topology = snapshot.fleet.topology
-    statuses = {(verdict.sender, verdict.receiver): PairStatus.NOT_MEASURED for verdict in verdicts}
-    senders: dict[str, list[str]] = {}
-    for sender, receiver in statuses:
-        if receiver in topology.loops:
-            senders.setdefault(receiver, []).append(sender)
-    async for receiver, codes in snapshot.iterate_pair_codes(list(senders)):
-        for sender in senders[receiver]:
-            statuses[sender, receiver] = map_views.summarize_any_pair(
-                topology, sender, receiver, codes
-            ).status
-    return statuses
 
 
 def _list_candidates(snapshot: MapSnapshot, selection: views.CouplingFilter) -> list[Verdict] | None:

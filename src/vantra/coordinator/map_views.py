@@ -7,7 +7,6 @@ from typing import Any
 from msgspec.structs import astuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.coordinator.map_index import compute_rank_key
 from vantra.fleet.model import Channel, Loop, Resource
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_scope import is_candidate_pair
@@ -22,12 +21,6 @@ from vantra.protocol.views import (
     VerdictView,
 )
 from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
-
-# An effect has changed if it differs by both this fraction and this many standard errors.
-MIN_CHANGE_FRACTION = 0.25
-MIN_CHANGE_STANDARD_ERRORS = 4.0
-
-Rows = Mapping[str, Mapping[str, Verdict]]  # By receiver and sender.
 
 
 def build_row(verdict: Verdict) -> VerdictRow:
@@ -115,31 +108,6 @@ def build_predicate(topology: Topology, selection: CouplingFilter) -> Callable[[
         )
 
     return is_match
-
-
-def list_differences(before: Rows, after: Rows) -> list[tuple[Verdict, Verdict | None, Verdict | None]]:
-    """Return, ranked, the newest coupling and those before and after, of each pair where they differ."""
-    differences: list[tuple[Verdict, Verdict | None, Verdict | None]] = []
-    for receiver, row in after.items():
-        for sender, new in row.items():
-            old = before.get(receiver, {}).get(sender)
-            if old is None or _has_effect_changed(old, new):
-                differences.append((new, old, new))
-    for receiver, row in before.items():
-        differences += (
-            (old, old, None) for sender, old in row.items() if sender not in after.get(receiver, {})
-        )
-    return sorted(differences, key=lambda difference: compute_rank_key(difference[0]))
-
-
-def _has_effect_changed(old: Verdict, new: Verdict) -> bool:
-    # A verdict names one of possibly several coupled channels and probes, so only equal tests compare.
-    if (old.channel, old.probe_index, old.amplitude) != (new.channel, new.probe_index, new.amplitude):
-        return False
-    return abs(new.effect - old.effect) > max(
-        MIN_CHANGE_FRACTION * max(abs(old.effect), abs(new.effect)),
-        MIN_CHANGE_STANDARD_ERRORS * math.hypot(old.effect_error, new.effect_error),
-    )
 
 
 def _find_channel(topology: Topology, verdict: Verdict) -> Channel | None:

@@ -1,0 +1,68 @@
+"""Streams every verdict of one snapshot."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator, Iterable
+from contextlib import aclosing
+
+from vantra.coordinator.map_snapshots import MapSnapshot
+from vantra.coordinator.map_views import build_row
+from vantra.protocol.verdicts import Verdict
+from vantra.protocol.views import VerdictRow
+from vantra.store.interface import Entry, Store
+from vantra.store.mirror import iterate_pages
+from vantra.store.receivers import RECEIVER_PREFIX
+
+ROWS_PER_BATCH = 1000
+STATES_PER_READ = 128
+MAX_BUFFERED_BYTES = 384 * 2**20  # For all exports of one process.
+
+
+class MapExporter:
+    """Reads compressed states ahead of the client, which could otherwise outlast the store's history."""
+
+    def __init__(self, store: Store, max_buffered_bytes: int = MAX_BUFFERED_BYTES) -> None:
+        self.buffered_bytes = 0
+        self._store = store
+        self._max_buffered_bytes = max_buffered_bytes
+
+    async def export_rows(
+        self, snapshot: MapSnapshot, coupled_only: bool
+    ) -> AsyncGenerator[list[VerdictRow], None]:
+        rows = (
+            self._iterate_states(snapshot)
+            if snapshot.is_live and not coupled_only
+            else _iterate_couplings(snapshot)
+        )
+        batch: list[VerdictRow] = []
+        async with aclosing(rows):
+            async for verdicts in rows:
+                batch += map(build_row, verdicts)
+                if len(batch) >= ROWS_PER_BATCH:
+                    yield batch
+                    batch = []
+                    await asyncio.sleep(0)
+        if batch:
+            yield batch
+
+    async def _iterate_states(self, snapshot: MapSnapshot) -> AsyncGenerator[Iterable[Verdict], None]:
+        entries: deque[Entry] = deque()
+        pages = iterate_pages(
+            self._store, RECEIVER_PREFIX, page_size=STATES_PER_READ, revision=snapshot.revision
+        )
+        try:
+            async for page in pages:
+                entries += page.entries
+                self.buffered_bytes += sum(len(entry.value) for entry in page.entries)
+                while entries and (self.buffered_bytes > self._max_buffered_bytes or not page.has_more):
+                    entry = entries.popleft()
+                    self.buffered_bytes -= len(entry.value)
+                    yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
+        finally:
+            self.buffered_bytes -= sum(len(entry.value) for entry in entries)
+            await pages.aclose()
+
+
+async def _iterate_couplings(snapshot: MapSnapshot) -> AsyncGenerator[Iterable[Verdict], None]:
+    for _, row in sorted(snapshot.view_couplings().copy_rows().items()):
+        yield row.values()
