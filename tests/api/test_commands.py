@@ -9,7 +9,7 @@ import sys
 import pytest
 import yaml
 
-from tests.api.harness import create_credential
+from tests.api.harness import create_credential, serve_api
 from tests.api.sample_map import FLEET, MARKUP_OWNER, TOKEN, archive_map, build_loop, save_verdicts
 from vantra.api.credentials import Role
 
@@ -44,7 +44,7 @@ def test_start_imports_no_heavy_library():
 
 async def test_map_as_table_and_json(run_command):
     lines = (await run_command("map", "--limit", "2")).splitlines()
-    assert " ".join(lines[1].split()).startswith("a setpoint=22 b temperature +2 °C (+10.0%) harmful")
+    assert " ".join(lines[1].split()).startswith("a setpoint=22 b temperature +2 °C (+10%) harmful")
     assert "2 of 3" in lines[-1]
     page = json.loads(await run_command("map", "--harmful", "--json"))
     assert [item["receiver"] for item in page["items"]] == ["b", "c"]
@@ -110,6 +110,18 @@ async def test_stop_reports_unconfirmed_loops_and_missing_quorum(server, run_com
     assert "clear_stop" in await run_command("audit")
     server.services.store.is_connected.clear()
     assert "PARTIAL" in await run_command("stop", expected_code=3)
+
+
+async def test_node_that_does_not_know_the_fleet_confirms_no_loop(server, run_command, tmp_path):
+    server.services.store.is_connected.clear()
+    async with serve_api(tmp_path, server.services.store, wait_for_ready=False, node_name="b") as restarted:
+        assert "no quorum" in await run_command(
+            "stops", "list", expected_code=1, VANTRA_ENDPOINTS=restarted.url
+        )
+        output = await run_command("stop", expected_code=3, VANTRA_ENDPOINTS=restarted.url)
+        assert "treat every loop as unconfirmed" in output
+        output = await run_command("stop", expected_code=3, VANTRA_ENDPOINTS=f"{restarted.url},{server.url}")
+        assert "have not confirmed (4)" in output
 
 
 async def test_failed_export_keeps_the_existing_file(server, run_command, tmp_path):

@@ -16,8 +16,8 @@ Document = dict[str, Any]
 _PLOT_LEVELS = "▁▂▃▄▅▆▇█"
 _PLOT_WIDTH = 70
 _MATRIX_LEGEND = (
-    "H harmful, C coupled, . uncoupled, R uncoupled at a reduced amplitude, "
-    "X undecided, O open, N not measured, - not a pair"
+    "H harmful, C otherwise coupled, E coupled through another resource, . uncoupled,\n"
+    "R uncoupled at a reduced amplitude, X undecided, O open, N not measured, - not a pair"
 )
 
 
@@ -194,10 +194,12 @@ def _print_trace(trace: Document) -> None:
 
 
 def _format_change(verdict: Document) -> str:
-    effect = verdict["effect"]
-    size = f"{effect:+.0f}" if 1e3 <= abs(effect) < 1e9 else f"{effect:+.3g}"
-    percent = "" if verdict["percent"] is None else f" ({verdict['percent']:+.1f}%)"
-    return f"{size} {verdict['unit']}".strip() + percent
+    percent = "" if verdict["percent"] is None else f" ({_format_signed(verdict['percent'], 2)}%)"
+    return f"{_format_signed(verdict['effect'], 3)} {verdict['unit']}".strip() + percent
+
+
+def _format_signed(value: float, digit_count: int) -> str:
+    return f"{float(f'{value:.{digit_count}g}'):+.10g}"
 
 
 def _format_channel_change(verdict: Document | None) -> str | None:

@@ -46,14 +46,14 @@ async def create_stop(
     if not session.is_json:
         print(f"Emergency stop {stop_id} is in force for {_format_scope(status)}.", flush=True)
     deadline = time.monotonic() + wait_seconds
-    while status["unconfirmed_loops"] and not status["is_partial"] and time.monotonic() < deadline:
+    while not _is_confirmed(status) and not status["is_partial"] and time.monotonic() < deadline:
         await asyncio.sleep(_POLL_SECONDS)
         with suppress(ApiError):
             for other in await session.client.get("/v1/stops"):
                 if other["stop"]["id"] == stop_id:
-                    status["unconfirmed_loops"] = other["unconfirmed_loops"]
+                    status |= {field: other[field] for field in ("unconfirmed_loops", "is_fleet_known")}
     session.print_result(status, _print_stop_result)
-    if status["is_partial"] or status["unconfirmed_loops"]:
+    if status["is_partial"] or not _is_confirmed(status):
         raise typer.Exit(PARTIAL_EXIT_CODE if status["is_partial"] else UNCONFIRMED_EXIT_CODE)
 
 
@@ -71,7 +71,7 @@ async def _send_to_all_nodes(session: Session, body: dict[str, Any]) -> dict[str
 
     tasks = [asyncio.create_task(send_stop(endpoint)) for endpoint in session.client.endpoints]
     errors: dict[str, None] = {}
-    combined: dict[str, Any] = {}
+    partial_results: list[dict[str, Any]] = []
     for task in asyncio.as_completed(tasks):
         result = await task
         if isinstance(result, ApiError):
@@ -83,12 +83,26 @@ async def _send_to_all_nodes(session: Session, body: dict[str, Any]) -> dict[str
                 other_task.cancel()
             return dict(result)
         else:
-            combined = combined or result
-            for field in ("unconfirmed_loops", "unreached_nodes"):
-                combined[field] = sorted({*combined[field]} & {*result[field]})
-    if not combined:
+            partial_results.append(result)
+    if not partial_results:
         raise CommandError("no node acknowledged the emergency stop:\n" + "\n".join(errors))
+    return _combine_partial_results(partial_results)
+
+
+def _combine_partial_results(results: list[dict[str, Any]]) -> dict[str, Any]:
+    """A loop has confirmed, and a node is reached, if any node says so."""
+    combined = max(results, key=lambda result: result["is_fleet_known"])
+    for result in results:
+        fields = (
+            ("unreached_nodes", "unconfirmed_loops") if result["is_fleet_known"] else ("unreached_nodes",)
+        )
+        for field in fields:
+            combined[field] = sorted({*combined[field]} & {*result[field]})
     return combined
+
+
+def _is_confirmed(status: dict[str, Any]) -> bool:
+    return status["is_fleet_known"] and not status["unconfirmed_loops"]
 
 
 def _print_stop_result(status: dict[str, Any]) -> None:
@@ -98,8 +112,10 @@ def _print_stop_result(status: dict[str, Any]) -> None:
             print(f"Nodes not reached: {', '.join(status['unreached_nodes'])}")
     if loops := status["unconfirmed_loops"]:
         print(f"Loops that have not confirmed ({len(loops)}): {format_sample(loops)}")
-    elif not status["is_partial"]:
+    elif status["is_fleet_known"]:
         print("Every affected loop has confirmed.")
+    else:
+        print("No node that answered has loaded the fleet; treat every loop as unconfirmed.")
     print(f"To end it: vantra stops release {status['stop']['id']}")
 
 
@@ -121,7 +137,7 @@ def _print_stops(statuses: list[dict[str, Any]]) -> None:
             status["stop"]["actor"],
             status["stop"]["reason"],
             status["is_partial"],
-            format_sample(status["unconfirmed_loops"]),
+            format_sample(status["unconfirmed_loops"]) if status["is_fleet_known"] else "unknown",
         )
         for status in statuses
     )

@@ -7,6 +7,7 @@ from typing import Annotated
 import msgspec
 
 from vantra.api.credentials import Role
+from vantra.api.errors import ApiError
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, ListPage, PageQuery, Reason
 from vantra.api.stop_forwarder import FORWARD_PATH
@@ -28,7 +29,13 @@ class StopRequest(Input, frozen=True):
     id: Annotated[Identifier | None, msgspec.Meta(description="Makes the request idempotent.")] = None
 
 
-class StopResult(StopStatus, frozen=True):
+class StopView(StopStatus, frozen=True):
+    """Without `is_fleet_known`, the node started without quorum and cannot list `unconfirmed_loops`."""
+
+    is_fleet_known: bool
+
+
+class StopResult(StopView, frozen=True):
     """If `is_partial`, the stop is in force on this node and its peers, except `unreached_nodes`."""
 
     unreached_nodes: list[str]
@@ -55,11 +62,16 @@ async def create_stop(context: RequestContext, body: StopRequest) -> StopResult:
     if creation.done() and (error := creation.exception()):
         raise error
     forwarding, unreached_nodes = context.services.stop_forwarder.start_forwarding(stop)
-    status = await creation
-    if not status.is_partial:
-        return StopResult(status.stop, False, status.unconfirmed_loops, [])
-    await forwarding
-    return StopResult(status.stop, True, status.unconfirmed_loops, unreached_nodes)
+    view = _build_view(context, await creation)
+    if view.is_partial:
+        await forwarding
+    fields = msgspec.structs.asdict(view)
+    return StopResult(**fields, unreached_nodes=unreached_nodes if view.is_partial else [])
+
+
+def _build_view(context: RequestContext, status: StopStatus) -> StopView:
+    is_fleet_known = context.coordinator.fleets.version > 0 or context.coordinator.is_ready
+    return StopView(**msgspec.structs.asdict(status), is_fleet_known=is_fleet_known)
 
 
 @routes.register_route("POST", FORWARD_PATH, (Role.NODE,), requires_ready=False)
@@ -69,12 +81,15 @@ async def accept_forwarded_stop(context: RequestContext, stop: ForwardedStop) ->
 
 
 @routes.register_route("GET", "/v1/stops", READERS, requires_ready=False)
-async def list_stops(context: RequestContext) -> list[StopStatus]:
+async def list_stops(context: RequestContext) -> list[StopView]:
     """List the emergency stops in force and their unconfirmed loops.
 
-    A node without quorum lists the stops that it knows.
+    A node without quorum lists the stops that it knows, or answers 503 if it knows none.
     """
-    return await context.coordinator.stops.list_statuses()
+    statuses = await context.coordinator.stops.list_statuses()
+    if not (statuses or context.services.is_ready):
+        raise ApiError(503, "not_ready", "the node knows no emergency stop, but it has no quorum")
+    return [_build_view(context, status) for status in statuses]
 
 
 @routes.register_route("POST", "/v1/stops/release", OPERATORS)
