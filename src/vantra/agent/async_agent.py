@@ -151,6 +151,8 @@ class AsyncAgent:
             machine.start(self._storage.load_marker())
             sessions = SessionRunner(machine, driver, self._connector, self._clock, self._rng)
             self._session_task = asyncio.create_task(sessions.run_sessions())
+            # An unexpected error goes to the event loop's exception handler.
+            self._session_task.add_done_callback(lambda task: task.cancelled() or task.result())
             driver.advance_machine()
             # Without a marker, only the service knows the neutral values to write at start-up.
             with contextlib.suppress(TimeoutError):

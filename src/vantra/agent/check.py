@@ -34,7 +34,10 @@ async def check_wiring(
     storage: MarkerStorage,
     connector: Connector,
 ) -> list[CheckResult]:
-    welcome, results = await _check_endpoints(loop_id, connector)
+    try:
+        welcome, results = await _check_endpoints(loop_id, connector)
+    finally:
+        await connector.close()
     loop, settings = (welcome.loop, welcome.settings) if welcome else (Loop(loop_id, ()), Settings())
     context = Context(LoopConfiguration(loop, settings, limits), frozenset(callbacks), speed=1.0)
     if isinstance(storage, FileMarkerStorage):

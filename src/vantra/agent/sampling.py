@@ -8,6 +8,9 @@ from vantra.agent.limits import Values
 from vantra.fleet.model import Channel
 from vantra.protocol.messages import GuardrailViolation
 
+# Below 1, so that a push ends within one trial of a guardrail read that hangs.
+READ_TIMEOUT_TRIALS = 0.9
+
 
 class Sample(NamedTuple):
     time: float  # Service time.
@@ -56,12 +59,14 @@ class Sampler:
         self._origin = origin
 
     def collect_sample(self) -> Sample | None:
-        """Return the current read's result. A read that takes a whole trial is stale."""
+        """Return the current read's result. A read that times out is stale."""
         call, context = self._call, self._context
         if call is None:
             return None
         if call.finished_at is None:
-            if not context.is_due(call.started_at + context.configuration.trial_seconds):
+            if not context.is_due(
+                call.started_at + READ_TIMEOUT_TRIALS * context.configuration.trial_seconds
+            ):
                 return None
             context.abandoned_calls.append(call)
         self._call = None
@@ -85,4 +90,4 @@ class Sampler:
                 elapsed_trials = (context.now - local_origin) / trial_seconds
                 self._next_index = max(self._next_index + 1, math.ceil(elapsed_trials))
         if self._call is not None:
-            context.is_due(self._call.started_at + trial_seconds)
+            context.is_due(self._call.started_at + READ_TIMEOUT_TRIALS * trial_seconds)
