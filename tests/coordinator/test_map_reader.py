@@ -32,6 +32,11 @@ FLEET = build_fleet(
 )
 
 
+async def yield_repeatedly(count):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
 class LaggingStore:
     def __init__(self, store):
         self._store = store
@@ -39,10 +44,14 @@ class LaggingStore:
     def __getattr__(self, name):
         return getattr(self._store, name)
 
+    async def get_many(self, keys, *, revision=0):
+        entries = await self._store.get_many(keys, revision=revision)
+        await yield_repeatedly(10)
+        return entries
+
     async def watch(self, prefix, after_revision):
         async for changes in self._store.watch(prefix, after_revision):
-            for _ in range(20):
-                await asyncio.sleep(0)
+            await yield_repeatedly(50)
             yield changes
 
 
@@ -239,3 +248,11 @@ async def test_export_is_complete_with_a_small_buffer_and_releases_it_when_aband
     assert len(names) == len(set(names)) == 3000
     await abandoned.aclose()
     assert exporter.buffered_bytes == 0
+
+
+async def test_read_does_not_share_a_store_request_that_was_sent_before_it_began(nodes):
+    earlier = asyncio.create_task(nodes[1].maps.get_loop_couplings("b"))
+    await yield_repeatedly(5)
+    await save_row(nodes[0], "b", build_verdict("a", "b"))
+    assert list_names((await nodes[1].maps.get_loop_couplings("b")).incoming) == ["ab"]
+    assert (await earlier).incoming == []

@@ -6,6 +6,7 @@ from collections.abc import AsyncIterator, Sequence
 from dataclasses import dataclass
 
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
+from vantra.coordinator.map_heads import HeadReader
 from vantra.coordinator.map_index import CouplingIndex, CouplingView
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.verdicts import Verdict
@@ -57,6 +58,7 @@ class MapSnapshots:
     """Mirrors the live couplings. A read asks the store for their last revision, and waits for the mirror."""
 
     def __init__(self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking) -> None:
+        self.heads = HeadReader(store)
         self._store = store
         self._fleets = fleets
         self._run_blocking = run_blocking
@@ -87,7 +89,7 @@ class MapSnapshots:
         """
         if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision)):
             return archive
-        fleet_entry, coupling_entry = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
+        fleet_entry, coupling_entry = await self.heads.read_heads()
         if revision and fleet_entry and fleet_entry.revision > revision:
             fleet_entry = await self._store.get(FLEET_HEAD_KEY, revision=revision)
         head, guard = decode_fleet_head(fleet_entry)

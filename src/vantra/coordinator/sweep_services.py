@@ -32,6 +32,6 @@ class SweepServices:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            for service in (self.fleets, self.rounds, self.snapshots):
+            for service in (self.fleets, self.rounds, self.snapshots, self.snapshots.heads):
                 group.create_task(service.run())
             group.create_task(share_sweep_opening(self.store, self.fleets))

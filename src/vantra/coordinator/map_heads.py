@@ -1,0 +1,41 @@
+"""One linearizable read of the map's head keys, shared by concurrent queries."""
+
+import asyncio
+
+from vantra.store.fleets import FLEET_HEAD_KEY
+from vantra.store.interface import Entry, Store, StoreError
+from vantra.store.receivers import COUPLING_HEAD_KEY
+
+
+class HeadReader:
+    """One request is in flight at a time. A caller gets the result of one that was sent after its call."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._waiters: list[asyncio.Future[list[Entry | None] | StoreError]] = []
+        self._has_waiters = asyncio.Event()
+
+    async def run(self) -> None:
+        while True:
+            await self._has_waiters.wait()
+            self._has_waiters.clear()
+            waiters, self._waiters = self._waiters, []
+            outcome: list[Entry | None] | StoreError
+            try:
+                outcome = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
+            except StoreError as error:
+                # Later callers fail too, instead of waiting for a second timeout.
+                outcome, waiters, self._waiters = error, waiters + self._waiters, []
+                self._has_waiters.clear()
+            for waiter in waiters:
+                if not waiter.cancelled():
+                    waiter.set_result(outcome)
+
+    async def read_heads(self) -> list[Entry | None]:
+        """Return the entries of the fleet's head and of the couplings' head."""
+        self._waiters.append(asyncio.get_running_loop().create_future())
+        self._has_waiters.set()
+        outcome = await self._waiters[-1]
+        if isinstance(outcome, StoreError):
+            raise outcome
+        return outcome
