@@ -1,6 +1,7 @@
 """Measure a channel's lag from the loop's own transients, which far exceed the noise."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vantra.detection.evidence import ChannelModel
 from vantra.experiment.compilation import compile_kernel
@@ -8,7 +9,7 @@ from vantra.experiment.lag import FloatArray, Lag
 
 # Quality is the transient's norm over the residual's standard deviation.
 MIN_QUALITY = 8.0
-# Without an own pulse, a time constant far above the declared lag needs this quality.
+# A lag far above the declared one needs this quality.
 MIN_SURPRISE_QUALITY = 25.0
 # Near-differencing keeps drift and level shifts from resembling a slow transient.
 PREWHITENING = 0.9
@@ -83,17 +84,14 @@ def score_lags(
     return best[1], best[2], best[3]
 
 
-def update_lag(
-    model: ChannelModel, times: FloatArray, values: FloatArray, own_pulses: FloatArray, trial_seconds: float
-) -> None:
-    """Keep the best lag estimate so far. `times` and `own_pulses` count from the start of the hold."""
-    limit = FINAL_QUALITY if len(own_pulses) else MAX_SETTLING_QUALITY
-    if model.lag_quality >= limit or len(times) < 8:
-        return
+def _search_lag(
+    times: FloatArray, values: FloatArray, own_pulses: FloatArray, declared: float, trial_seconds: float
+) -> tuple[Lag, float]:
+    """Return the best lag on a grid that is refined step by step, and its quality."""
+    if len(times) < 8:
+        return Lag(0.0), 0.0
     duration = float(times[-1])
-    max_delay = min(
-        duration / 3, 2 * model.configuration.lag_seconds + (12 if len(own_pulses) else 2) * trial_seconds
-    )
+    max_delay = min(duration / 3, 2 * declared + (12 if len(own_pulses) else 2) * trial_seconds)
     delay_step = max(trial_seconds / 2, max_delay / 24)
     delays = np.arange(0.0, max_delay, delay_step)
     ratio = (25 * duration / trial_seconds) ** (1 / 13)
@@ -102,14 +100,38 @@ def update_lag(
     for _ in range(7):
         time_constant, delay, quality = score_lags(times, values, own_pulses, time_constants, delays)
         if quality < MIN_QUALITY / 2:
-            return
+            break
         time_constants = time_constant * ratio**offsets
         delays = np.maximum(delay + delay_step * offsets, 0.0) if len(own_pulses) else delays[delays <= delay]
         ratio, delay_step = ratio**0.5, delay_step * 0.6
-    is_instant = 8 * time_constant < trial_seconds
-    is_surprise = time_constant > 3 * model.configuration.lag_seconds and quality < MIN_SURPRISE_QUALITY
-    if quality > max(MIN_QUALITY, model.lag_quality) and (len(own_pulses) or not (is_instant or is_surprise)):
-        model.measured_lag = Lag(time_constant, delay)
-        if is_instant:
-            model.measured_lag = Lag(0.0, trial_seconds * round(delay / trial_seconds + 0.01))
+    if 8 * time_constant < trial_seconds:
+        # Without an own pulse, this is a single outlier and not a transient.
+        return Lag(0.0, trial_seconds * round(delay / trial_seconds + 0.01)), quality * bool(len(own_pulses))
+    return Lag(time_constant, delay), quality
+
+
+def update_lag(
+    model: ChannelModel,
+    times: FloatArray,
+    values: FloatArray,
+    is_undisturbed: NDArray[np.bool_],
+    own_pulses: FloatArray,
+    trial_seconds: float,
+) -> None:
+    """Keep the best lag estimate so far. `times` and `own_pulses` count from the start of the hold."""
+    limit = FINAL_QUALITY if len(own_pulses) else MAX_SETTLING_QUALITY
+    if model.lag_quality >= limit:
+        return
+    declared, min_quality = model.configuration.lag_seconds, MIN_QUALITY
+    lag, quality = _search_lag(times, values, own_pulses, declared, trial_seconds)
+    is_surprise = lag.time_constant + lag.delay > 2.5 * declared
+    if quality > min_quality and (is_surprise or lag.delay > trial_seconds):
+        # A neighbor's coupling can resemble a delayed own response, so it must show without them too.
+        min_quality = MIN_SURPRISE_QUALITY if is_surprise else MIN_QUALITY
+        selection = times[is_undisturbed], values[is_undisturbed], own_pulses
+        quality = min(
+            quality, score_lags(*selection, np.array([lag.time_constant or 1e-3]), np.array([lag.delay]))[2]
+        )
+    if quality > max(min_quality, model.lag_quality):
+        model.measured_lag = lag
         model.lag_quality = min(quality, limit)

@@ -60,7 +60,12 @@ def _select_readings(
         selection = is_usable & ~find_ambiguous_readings(times, errors, own, get_own_lag(model))
         edges = np.concatenate([np.empty((0, 2)), *(push.edges for push in own)])
         start = observation.start
-        update_lag(model, times[selection] - start, values[selection], edges - start, trial_seconds)
+        is_undisturbed = ~mark_intervals(
+            times[selection], [p for p in completed if p.sender != observation.loop]
+        )
+        update_lag(
+            model, times[selection] - start, values[selection], is_undisturbed, edges - start, trial_seconds
+        )
     delay = get_own_lag(model).delay
     # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
     guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
