@@ -22,11 +22,11 @@ import uvloop
 
 from vantra.api.client import ApiClient
 from vantra.cluster.local import LocalCluster
-from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.detection.receiver import open_pairs
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import Verdict
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
-from vantra.store.receivers import ReceiverRepository
+from vantra.store.receivers import ReceiverRepository, StoredReceiver
 
 READER_COUNT = 100
 THINK_SECONDS = 0.1
@@ -53,8 +53,7 @@ async def save_map(store, topology):
         for loop in loops:
             verdicts = tuple(generate_verdict(rng, sender, loop) for sender in topology.list_senders(loop.id))
             state = msgspec.structs.replace(open_pairs(topology, loop.id, None, 0, ()), verdicts=verdicts)
-            stored = await repository.load_receiver(loop.id)
-            assert await repository.save_receiver(stored, state, summarize_demand(topology, state))
+            assert await repository.save_receiver(StoredReceiver(loop.id, None, 0), state, None)
             count += len(verdicts)
         return count
 

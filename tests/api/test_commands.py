@@ -127,7 +127,7 @@ async def test_node_that_does_not_know_the_fleet_confirms_no_loop(server, run_co
 async def test_failed_export_keeps_the_existing_file(server, run_command, tmp_path):
     await run_command("export", "--output", "map.csv")
     content = (tmp_path / "map.csv").read_bytes()
-    assert content.startswith(b"sender,receiver,channel,coupled,")
+    assert content.startswith(b"sender,receiver,coupled,channel,")
     server.services.store.is_connected.clear()
     assert "no quorum" in await run_command("export", "--output", "map.csv", expected_code=1)
     assert [path.read_bytes() for path in tmp_path.glob("*map.csv*")] == [content]

@@ -1,17 +1,16 @@
 """Streaming encoders for CSV, JSON Lines and GraphML. Each yields about one chunk per batch."""
 
-from collections.abc import AsyncIterable, AsyncIterator, Sequence
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
 from functools import lru_cache
-from operator import attrgetter
+from operator import itemgetter
+from typing import Any
 from xml.sax.saxutils import escape, quoteattr
 
 import msgspec
 
 from vantra.protocol.views import LoopSummary, VerdictRow, VerdictView
 
-_VERDICT_TEXT_COLUMNS = ("sender", "receiver", "channel")
-_COUPLING_TEXT_COLUMNS = (*_VERDICT_TEXT_COLUMNS, "unit", "goal", "sender_owner", "receiver_owner")
-_COUPLING_JSON_COLUMNS = ("resources", "push_values", "neutral_values")
+_EMPTY_CELL = msgspec.Raw(b"")
 _FORMULA_PREFIXES = tuple("=+-@'\uff1d\uff0b\uff0d\uff20")
 
 _GRAPHML_NODE_TYPES = {"kind": "string", "owner": "string"}
@@ -34,34 +33,47 @@ async def encode_json_lines(batches: AsyncIterable[Sequence[VerdictRow]]) -> Asy
 async def encode_csv(
     batches: AsyncIterable[Sequence[VerdictRow]], row_type: type[VerdictRow]
 ) -> AsyncIterator[bytes]:
-    """Encode RFC 4180 CSV with one column per field of `row_type`: text, then numbers, then `tokens`."""
-    text_columns = _COUPLING_TEXT_COLUMNS if row_type is VerdictView else _VERDICT_TEXT_COLUMNS
-    json_columns = _COUPLING_JSON_COLUMNS if row_type is VerdictView else ()
-    other_columns = {*text_columns, *json_columns, "tokens"}
-    number_columns = [name for name in row_type.__struct_fields__ if name not in other_columns]
-    get_numbers = attrgetter(*number_columns, "tokens")
-    yield ",".join((*text_columns, *json_columns, *number_columns, "tokens")).encode() + b"\r\n"
+    """Encode RFC 4180 CSV with one column per field of `row_type`.
+
+    A row is encoded as a JSON array without its brackets, because the csv module spends most of its time
+    in `repr(float)`. Cells that JSON would encode differently from CSV are passed as `Raw` bytes.
+    """
+    # The last cell is always quoted, so that a row without its last bytes is invalid.
+    fields = sorted(msgspec.structs.fields(row_type), key=lambda field: field.name == "tokens")
+    reorder_columns = itemgetter(*(row_type.__struct_fields__.index(field.name) for field in fields))
+    converters = [_CSV_CONVERTERS.get(field.type, _format_any_cell) for field in fields]
+    yield ",".join(field.name for field in fields).encode() + b"\r\n"
     async for batch in batches:
-        columns = [map(_quote_text, map(attrgetter(name), batch)) for name in text_columns]
-        columns += [map(_quote_json, map(attrgetter(name), batch)) for name in json_columns]
-        # The csv module spends most of its time in repr(float), so the numbers are encoded as JSON,
-        # and each line `[true,1.5,null,[7,9]]` becomes `true,1.5,,"[7,9]"`.
-        lines = _encoder.encode_lines(map(get_numbers, batch)).replace(b"null", b"")
-        lines = lines.replace(b",[", b',"[').replace(b"]]\n", b']"\r\n').replace(b"\n[", b"\n")[1:]
-        yield b"".join(map(b",".join, zip(*columns, lines.splitlines(keepends=True), strict=True)))
+        if batch:
+            columns = reorder_columns(list(zip(*map(msgspec.structs.astuple, batch), strict=True)))
+            cells = [map(f, column) if f else column for f, column in zip(converters, columns, strict=True)]
+            yield b"\r\n".join([_encoder.encode(row)[1:-1] for row in zip(*cells, strict=True)]) + b"\r\n"
 
 
-@lru_cache(maxsize=4096)
-def _quote_text(text: str | None) -> bytes:
+@lru_cache(maxsize=65536)
+def _quote_text(text: str) -> msgspec.Raw:
     """Quote a cell. An apostrophe keeps a spreadsheet from evaluating it as a formula."""
-    if text is None:
-        return b""
     prefix = "'" if text.lstrip().startswith(_FORMULA_PREFIXES) else ""
-    return ('"' + prefix + text.replace('"', '""') + '"').encode()
+    return msgspec.Raw(('"' + prefix + text.replace('"', '""') + '"').encode())
 
 
-def _quote_json(value: object) -> bytes:
-    return _quote_text(_encoder.encode(value).decode())
+def _quote_integers(integers: tuple[int, ...]) -> msgspec.Raw:
+    return msgspec.Raw(b'"%b"' % _encoder.encode(integers))
+
+
+def _format_any_cell(value: object) -> object:
+    if value is None:
+        return _EMPTY_CELL
+    if isinstance(value, int | float):
+        return value
+    return _quote_text(value if isinstance(value, str) else _encoder.encode(value).decode())
+
+
+_CSV_CONVERTERS: dict[object, Callable[[Any], object] | None] = {
+    **dict.fromkeys((bool, int, float)),
+    str: _quote_text,
+    tuple[int, ...]: _quote_integers,
+}
 
 
 async def encode_graphml(

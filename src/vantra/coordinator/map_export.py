@@ -1,7 +1,6 @@
 """Streams every verdict of one snapshot."""
 
 import asyncio
-from collections import deque
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 
@@ -13,7 +12,7 @@ from vantra.store.interface import Entry, Store
 from vantra.store.mirror import iterate_pages
 from vantra.store.receivers import RECEIVER_PREFIX
 
-ROWS_PER_BATCH = 1000
+ROWS_PER_BATCH = 200  # Each turn of the event loop is delayed by one batch.
 STATES_PER_READ = 128
 MAX_BUFFERED_BYTES = 384 * 2**20  # For all exports of one process.
 
@@ -46,20 +45,32 @@ class MapExporter:
             yield batch
 
     async def _iterate_states(self, snapshot: MapSnapshot) -> AsyncGenerator[Iterable[Verdict], None]:
-        entries: deque[Entry] = deque()
-        pages = iterate_pages(
-            self._store, RECEIVER_PREFIX, page_size=STATES_PER_READ, revision=snapshot.revision
-        )
+        queue = asyncio.Queue[Entry | None]()
+        reader = asyncio.create_task(self._read_entries(queue, snapshot.revision))
+        try:
+            while entry := await queue.get():
+                self.buffered_bytes -= len(entry.value)
+                queue.task_done()
+                yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
+            await reader
+        finally:
+            reader.cancel()
+            await asyncio.gather(reader, return_exceptions=True)
+            while not queue.empty() and (entry := queue.get_nowait()):
+                self.buffered_bytes -= len(entry.value)
+
+    async def _read_entries(self, queue: asyncio.Queue[Entry | None], revision: int) -> None:
+        """Fill `queue` while earlier entries are encoded. None marks the end, also after a failure."""
+        pages = iterate_pages(self._store, RECEIVER_PREFIX, page_size=STATES_PER_READ, revision=revision)
         try:
             async for page in pages:
-                entries += page.entries
-                self.buffered_bytes += sum(len(entry.value) for entry in page.entries)
-                while entries and (self.buffered_bytes > self._max_buffered_bytes or not page.has_more):
-                    entry = entries.popleft()
-                    self.buffered_bytes -= len(entry.value)
-                    yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
+                for entry in page.entries:
+                    self.buffered_bytes += len(entry.value)
+                    queue.put_nowait(entry)
+                if self.buffered_bytes > self._max_buffered_bytes:
+                    await queue.join()
         finally:
-            self.buffered_bytes -= sum(len(entry.value) for entry in entries)
+            queue.put_nowait(None)
             await pages.aclose()
 
 

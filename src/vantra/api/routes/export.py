@@ -2,8 +2,8 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import suppress
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import aclosing, suppress
 from functools import partial
 from typing import Literal, TypeVar
 
@@ -42,27 +42,35 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
     if context.request.version < HttpVersion11:
         raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
     maps = context.coordinator.maps
-    if query.format == "graphml" or query.coupled_only or query.sweep:
-        list_couplings = partial(maps.list_couplings, CouplingFilter(), sweep_id=query.sweep)
-        couplings = await _prefetch_batch(_iterate_pages(list_couplings))
-        if query.format == "graphml":
-            loops = [] if query.sweep else [x async for page in _iterate_pages(maps.list_loops) for x in page]
-            chunks = encode_graphml(loops, couplings)
-        else:
-            chunks = (
-                encode_csv(couplings, VerdictView) if query.format == "csv" else encode_json_lines(couplings)
-            )
-    else:
-        verdicts = await _prefetch_batch(maps.export_verdicts())
-        chunks = encode_csv(verdicts, VerdictRow) if query.format == "csv" else encode_json_lines(verdicts)
+    if query.format != "graphml" and not (query.coupled_only or query.sweep):
+        async with aclosing(maps.export_verdicts()) as verdicts:
+            chunks = _encode_rows(query, await _prefetch_batch(verdicts), VerdictRow)
+            return await _send_export(context.request, query, chunks)
+    list_couplings = partial(maps.list_couplings, CouplingFilter(), sweep_id=query.sweep)
+    couplings = await _prefetch_batch(_iterate_pages(list_couplings))
+    if query.format != "graphml":
+        return await _send_export(context.request, query, _encode_rows(query, couplings, VerdictView))
+    loops = [] if query.sweep else [loop async for page in _iterate_pages(maps.list_loops) for loop in page]
+    return await _send_export(context.request, query, encode_graphml(loops, couplings))
+
+
+def _encode_rows(
+    query: ExportQuery, batches: AsyncIterator[Sequence[VerdictRow]], row_type: type[VerdictRow]
+) -> AsyncIterator[bytes]:
+    return encode_csv(batches, row_type) if query.format == "csv" else encode_json_lines(batches)
+
+
+async def _send_export(
+    request: web.Request, query: ExportQuery, chunks: AsyncIterator[bytes]
+) -> web.StreamResponse:
     response = web.StreamResponse(
         headers={
             "Content-Type": f"{MEDIA_TYPES[query.format]}; charset=utf-8",
             "Content-Disposition": f'attachment; filename="vantra-map.{query.format}"',
         }
     )
-    await response.prepare(context.request)
-    await write_chunks(context.request, response, chunks)
+    await response.prepare(request)
+    await write_chunks(request, response, chunks)
     return response
 
 
