@@ -4,17 +4,19 @@ import asyncio
 import random
 
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.clock import MonotonicClock
+from vantra.coordinator.map_export import MapExporter
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import ConflictError, PairScope, Sweep, SweepPolicy, SweepState
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
+from vantra.store.fleets import FleetRecord
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import CompactedError
 from vantra.store.memory import MemoryStore
@@ -30,6 +32,11 @@ FLEET = build_fleet(
 )
 
 
+async def yield_repeatedly(count):
+    for _ in range(count):
+        await asyncio.sleep(0)
+
+
 class LaggingStore:
     def __init__(self, store):
         self._store = store
@@ -37,10 +44,14 @@ class LaggingStore:
     def __getattr__(self, name):
         return getattr(self._store, name)
 
+    async def get_many(self, keys, *, revision=0):
+        entries = await self._store.get_many(keys, revision=revision)
+        await yield_repeatedly(10)
+        return entries
+
     async def watch(self, prefix, after_revision):
         async for changes in self._store.watch(prefix, after_revision):
-            for _ in range(20):
-                await asyncio.sleep(0)
+            await yield_repeatedly(50)
             yield changes
 
 
@@ -213,3 +224,35 @@ async def test_invalid_requests_name_the_value_and_change_nothing(nodes):
         with pytest.raises(error_type, match=text):
             await request
     assert nodes[0].store.revision == revision
+
+
+async def test_matrix_does_not_attribute_a_coupling_to_another_shared_resource(nodes):
+    channels = (Channel("draw", ("feed",), "minimize"), Channel("flow", ("water",)))
+    fleet = build_fleet(
+        [replace(build_loop(x, channels=channels), resources=("feed", "water")) for x in "ab"]
+    )
+    head, guard = await nodes[0].fleets.repository.load_head()
+    await nodes[0].fleets.repository.activate_version(head, 2, FleetRecord(fleet), [guard])
+    await save_row(nodes[0], "b", build_verdict("a", "b"))
+    assert [(await nodes[1].maps.get_resource_matrix(x)).rows[1] for x in ("feed", "water")] == ["H-", "E-"]
+
+
+async def test_export_is_complete_with_a_small_buffer_and_releases_it_when_abandoned(nodes):
+    for index in range(600):
+        await save_row(nodes[0], f"r{index}", *(build_verdict(x, f"r{index}", 0.0) for x in "abcde"))
+    exporter, snapshot = MapExporter(nodes[0].store, 10_000), await nodes[0].snapshots.open_map(None)
+    abandoned = exporter.export_rows(snapshot, False)
+    await anext(abandoned)
+    assert exporter.buffered_bytes > 0
+    names = [name async for batch in exporter.export_rows(snapshot, False) for name in list_names(batch)]
+    assert len(names) == len(set(names)) == 3000
+    await abandoned.aclose()
+    assert exporter.buffered_bytes == 0
+
+
+async def test_read_does_not_share_a_store_request_that_was_sent_before_it_began(nodes):
+    earlier = asyncio.create_task(nodes[1].maps.get_loop_couplings("b"))
+    await yield_repeatedly(5)
+    await save_row(nodes[0], "b", build_verdict("a", "b"))
+    assert list_names((await nodes[1].maps.get_loop_couplings("b")).incoming) == ["ab"]
+    assert (await earlier).incoming == []

@@ -7,7 +7,6 @@ from typing import Any
 from msgspec.structs import astuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.coordinator.map_index import compute_rank_key
 from vantra.fleet.model import Channel, Loop, Resource
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_scope import is_candidate_pair
@@ -22,12 +21,6 @@ from vantra.protocol.views import (
     VerdictView,
 )
 from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
-
-# An effect has changed if it differs by both this fraction and this many standard errors.
-MIN_CHANGE_FRACTION = 0.25
-MIN_CHANGE_STANDARD_ERRORS = 4.0
-
-Rows = Mapping[str, Mapping[str, Verdict]]  # By receiver and sender.
 
 
 def build_row(verdict: Verdict) -> VerdictRow:
@@ -57,7 +50,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
         verdict.token,
         sender.owner,
         receiver.owner,
-        _list_shared_resources(topology, verdict),
+        list_shared_resources(topology, verdict),
         {} if has_new_sender else sender.compute_push_values(verdict.probe_index, verdict.amplitude),
         {} if has_new_sender else sender.get_neutral_values(),
         channel.unit if channel else "",
@@ -111,37 +104,10 @@ def build_predicate(topology: Topology, selection: CouplingFilter) -> Callable[[
             and (
                 selection.harmful is None or selection.harmful == (is_harmful(topology, verdict) is not False)
             )
-            and (
-                selection.resource is None or selection.resource in _list_shared_resources(topology, verdict)
-            )
+            and (selection.resource is None or selection.resource in list_shared_resources(topology, verdict))
         )
 
     return is_match
-
-
-def list_differences(before: Rows, after: Rows) -> list[tuple[Verdict, Verdict | None, Verdict | None]]:
-    """Return, ranked, the newest coupling and those before and after, of each pair where they differ."""
-    differences: list[tuple[Verdict, Verdict | None, Verdict | None]] = []
-    for receiver, row in after.items():
-        for sender, new in row.items():
-            old = before.get(receiver, {}).get(sender)
-            if old is None or _has_effect_changed(old, new):
-                differences.append((new, old, new))
-    for receiver, row in before.items():
-        differences += (
-            (old, old, None) for sender, old in row.items() if sender not in after.get(receiver, {})
-        )
-    return sorted(differences, key=lambda difference: compute_rank_key(difference[0]))
-
-
-def _has_effect_changed(old: Verdict, new: Verdict) -> bool:
-    # A verdict names one of possibly several coupled channels and probes, so only equal tests compare.
-    if (old.channel, old.probe_index, old.amplitude) != (new.channel, new.probe_index, new.amplitude):
-        return False
-    return abs(new.effect - old.effect) > max(
-        MIN_CHANGE_FRACTION * max(abs(old.effect), abs(new.effect)),
-        MIN_CHANGE_STANDARD_ERRORS * math.hypot(old.effect_error, new.effect_error),
-    )
 
 
 def _find_channel(topology: Topology, verdict: Verdict) -> Channel | None:
@@ -151,7 +117,7 @@ def _find_channel(topology: Topology, verdict: Verdict) -> Channel | None:
     return None
 
 
-def _list_shared_resources(topology: Topology, verdict: Verdict) -> tuple[str, ...]:
+def list_shared_resources(topology: Topology, verdict: Verdict) -> tuple[str, ...]:
     receiver, channel = topology.loops[verdict.receiver], _find_channel(topology, verdict)
     resources = receiver.get_channel_resources(channel) if channel else receiver.resources
     return tuple(resource for resource in resources if resource in topology.loops[verdict.sender].resources)
