@@ -149,4 +149,5 @@ def update_lag(
     if quality > max(min_quality, model.lag_quality):
         model.measured_lag = lag
         model.lag_quality = min(quality, limit)
+        model.lag_error = min(MAX_LAG_ERROR, 1 / quality)
         model.lag_error = min(MAX_LAG_ERROR, LAG_ERROR_FACTOR / quality)
