@@ -200,7 +200,7 @@ class _HoldAnalyzer:
 def _build_trace(receiver: str, channel: str, push: CompletedPush, design: Design) -> EvidenceTrace:
     margin = (push.end - push.start) / 4
     is_near = (design.times > push.start - margin) & (design.times < push.end + margin)
-    is_shown = is_near & ((design.extra_variances < 0.01) | (design.times > push.start))
+    is_shown = is_near & ((design.extra_variances[0] < 1e-4) | (design.times > push.start))
     times, readings = design.times[is_shown].tolist(), design.values[is_shown].tolist()
     windows = [(start, end) for start, end in push.edges.tolist()]
     return EvidenceTrace(push.sender, receiver, channel, push.token, times, readings, windows)
@@ -237,5 +237,5 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
 def compile_detector() -> None:
     """Compile or load the detector's kernels, so that the first observation does not wait for them."""
     values = np.arange(1.0, 9.0)
-    fit_regression(values, values, values[None], np.ones(1), values)
+    fit_regression(values, values, values[None], np.ones(1), np.zeros((2, len(values))))
     score_lags(values, values, np.empty((0, 2)), values, values)

@@ -120,8 +120,6 @@ class Decisions:
     def _explain_exhaustion(self, sender: int) -> UndecidedReason:
         ledger, tests = self._ledger, self._ledger.tests
         channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
-        settling = max(
-            compute_settling_seconds(ledger.evidence.channels[c], ledger.trial_seconds) for c in channels
-        )
+        settling = max(compute_settling_seconds(ledger.evidence.channels[c]) for c in channels)
         is_slow = settling + 8 * ledger.trial_seconds > ledger.loop.get_max_hold_seconds(ledger.settings) / 2
         return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE

@@ -27,20 +27,17 @@ class Design(NamedTuple):
     extra_variances: FloatArray
     probes: list[tuple[CompletedPush, int]]
 
-    def fit_samples(self, selection: NDArray[np.bool_] | slice = slice(None)) -> Fit:
-        return fit_regression(
-            self.times[selection] / self.trial_seconds,
-            self.values[selection],
-            self.regressors[:, selection],
-            self.precisions,
-            self.extra_variances[selection],
-        )
+    def fit_values(self, added_variances: FloatArray) -> Fit:
+        trials, variances = self.times / self.trial_seconds, self.extra_variances + added_variances
+        return fit_regression(trials, self.values, self.regressors, self.precisions, variances)
 
 
 def mark_intervals(times: FloatArray, pushes: Sequence[Push], delay: float = 0.0) -> NDArray[np.bool_]:
     """Mark the times from the start of any push until `delay` after its end."""
-    intervals = np.array([(push.start, push.end + delay) for push in pushes]).reshape(-1, 2)
-    return np.asarray(((times >= intervals[:, :1]) & (times <= intervals[:, 1:])).any(axis=0))
+    marks = np.zeros(len(times), bool)
+    for push in pushes:
+        marks[times.searchsorted(push.start) : times.searchsorted(push.end + delay, "right")] = True
+    return marks
 
 
 def find_ambiguous_readings(
@@ -88,7 +85,7 @@ def build_design(
     slope = compute_median((values[-half:] - values[:half]) / (trials[-half:] - trials[:half]))
     regressors = [*responses, trials]
     precisions = [FREE_PRECISION] * len(probes) + [1 / (DRIFT_PER_TRIAL**2 + (slope / noise_scale) ** 2)]
-    extra_variances = np.zeros(len(times))
+    extra_variances = np.zeros((2, len(times)))
     if own_lag.time_constant:
         level = compute_median(values)
         for first in sorted(set(times.searchsorted(transient_starts).tolist()) - {len(times)}):
@@ -97,7 +94,7 @@ def build_design(
             size = 1 + abs(values[first] - level) / noise_scale
             regressors += [decay, elapsed * decay]
             precisions += [FREE_PRECISION, FREE_PRECISION + (2 * lag_error * size) ** -2]
-            extra_variances += (lag_error / 3 * size * decay) ** 2
+            extra_variances[0] += (lag_error / 3 * size * decay) ** 2
     return Design(
         times, values, trial_seconds, np.array(regressors), np.array(precisions), extra_variances, probes
     )

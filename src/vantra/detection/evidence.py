@@ -29,12 +29,9 @@ MAX_LAG_ERROR = 0.03
 
 
 class NoiseModel(msgspec.Struct, array_like=True):
-    """Sufficient statistics of a channel's noise. The first three have one entry per noise shape."""
-
-    log_prior: list[float] = []
-    log_determinants: list[float] = []
-    residual_sums: list[float] = []
-    degrees_of_freedom: float = 0.0
+    log_likelihoods: list[float] = []  # By noise shape, including the prior.
+    unit_variance: float = 0.0  # The squared noise unit; 0 until it is calibrated.
+    unit_lower_bound: float = 0.0
     # Half the mean squared change between trials, per block of trials, as float32 values.
     block_variances: bytes = b""
 

@@ -15,14 +15,13 @@ MIN_QUALITY = 8.0
 MIN_SURPRISE_QUALITY = 25.0
 # Near-differencing keeps drift and level shifts from resembling a slow transient.
 PREWHITENING = 0.9
-SETTLING_TIME_CONSTANTS = 4.0
+# At `MAX_LAG_ERROR`; a lag that is known better needs fewer.
+SETTLING_TIME_CONSTANTS = 3.0
 # The start of a hold shows the delay only to within a trial, so it never ends the estimation.
 MAX_SETTLING_QUALITY = 40.0
 FINAL_QUALITY = 100.0
 # Log-likelihood that excluding one more reading at the start of the hold must gain.
 EXCLUSION_PENALTY = 8.0
-LAG_ERROR_FACTOR = 1.0
-SETTLING_OFFSET = 0.0
 
 
 def get_own_lag(model: ChannelModel) -> Lag:
@@ -39,12 +38,10 @@ def get_coupling_lag(model: ChannelModel) -> Lag:
     return Lag(max(lag.time_constant, declared / 2 - lag.delay), lag.delay)
 
 
-def compute_settling_seconds(model: ChannelModel, trial_seconds: float) -> float:
+def compute_settling_seconds(model: ChannelModel) -> float:
     """Return the wait after which the rest of the loop's own transient can be fitted instead."""
     lag = get_own_lag(model)
-    time_constants = (
-        max(1.0, SETTLING_TIME_CONSTANTS + math.log(model.lag_error / MAX_LAG_ERROR) / 2) + SETTLING_OFFSET
-    )
+    time_constants = max(1.0, SETTLING_TIME_CONSTANTS + math.log(model.lag_error / MAX_LAG_ERROR) / 2)
     return lag.delay + time_constants * lag.time_constant
 
 
@@ -90,7 +87,7 @@ def score_lags(
                         product += rows[row, sample] * rows[other, sample]
                     for sample in range(first, sample_count):
                         rows[other, sample] -= product / norm * rows[row, sample]
-                    if row >= 2 and other == row_count - 1:
+                    if row >= min(3, row_count - 2) and other == row_count - 1:
                         explained += product**2 / norm
             score = sample_count / 2 * np.log(norm / freedom) + EXCLUSION_PENALTY * first
             if score < best[0] - 1e-3:
@@ -98,11 +95,16 @@ def score_lags(
     return best[1], best[2], best[3]
 
 
+def _starts_with_transient(values: FloatArray) -> bool:
+    changes = np.sort(np.abs(values[1:] - values[:-1]))
+    return bool(abs(values[1] - values[-1]) > MIN_QUALITY * changes[len(changes) // 4])
+
+
 def _search_lag(
     times: FloatArray, values: FloatArray, own_pulses: FloatArray, declared: float, trial_seconds: float
 ) -> tuple[Lag, float]:
     """Return the best lag on a grid that is refined step by step, and its quality."""
-    if len(times) < 8:
+    if len(times) < 8 or not (len(own_pulses) or _starts_with_transient(values)):
         return Lag(0.0), 0.0
     duration = float(times[-1])
     max_delay = min(duration / 3, 2 * declared + (12 if len(own_pulses) else 2) * trial_seconds)
@@ -148,6 +150,8 @@ def update_lag(
         )
     if quality > max(min_quality, model.lag_quality):
         model.measured_lag = lag
-        model.lag_quality = min(quality, limit)
+        # An unexpected delay stays open to replacement by the next own pulse.
+        model.lag_quality = min(
+            quality, MAX_SETTLING_QUALITY if is_surprise and lag.delay > trial_seconds else limit
+        )
         model.lag_error = min(MAX_LAG_ERROR, 1 / quality)
-        model.lag_error = min(MAX_LAG_ERROR, LAG_ERROR_FACTOR / quality)

@@ -12,6 +12,9 @@ from vantra.experiment.lag import FloatArray
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState
 
+# A weaker suspect adds less noise than holding it would cost; relative to the weakest suspect.
+NOISY_EFFECT = 1.3
+
 
 class Ledger:
     def __init__(self, topology: Topology, state: ReceiverState) -> None:
@@ -63,6 +66,8 @@ class Ledger:
         # A sender that stays unscreened while the others are retested may be what disturbs them.
         is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
         is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_stalled[tests["channel"]])
-        is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))
+        is_noisy = self.mark_senders(
+            is_likely | screening.find_suspects(tests, NOISY_EFFECT * self.min_effects)
+        )
         neighbors["is_noisy"] = is_noisy[channels, senders]
         return neighbors

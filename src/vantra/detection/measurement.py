@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from vantra.detection import noise, phases, sensor
 from vantra.detection.design import (
@@ -21,6 +22,9 @@ from vantra.experiment.lag import FloatArray
 from vantra.protocol.records import Observation, VoidReason
 
 MIN_SAMPLE_COUNT = 3
+# Residual degrees of freedom below which a hold cannot estimate its own variance.
+MIN_UNCALIBRATED_FREEDOM = 8
+OUTLIER_SCORE = 3.0
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
 MAX_READING = 1e18
 
@@ -46,7 +50,8 @@ def _select_readings(
     times = np.array(observation.times)
     values = np.array(observation.readings.get(model.configuration.id) or np.full(len(times), np.nan))
     is_usable = (np.abs(values) < MAX_READING) & (times > observation.start) & (times <= observation.end)
-    is_usable[1:] &= times[1:] > np.maximum.accumulate(times)[:-1]
+    times = np.maximum.accumulate(times)
+    is_usable[1:] &= times[1:] > times[:-1]
     sensor.update_quantum(model, values[is_usable])
     is_stuck = sensor.find_stuck_readings(model, values[is_usable])
     is_usable[is_usable.copy()] = ~is_stuck
@@ -76,27 +81,43 @@ def _select_readings(
 
 def _estimate_noise_scale(model: ChannelModel, values: FloatArray) -> float:
     if noise.is_calibrated(model.noise):
-        scale = noise.estimate_noise_unit(model.noise)
+        scale = model.noise.unit_variance**0.5
     else:
         scale = compute_median(np.abs(np.diff(values)))
-    return max(scale, model.quantum / 12**0.5, 1e-9 * float(np.ptp(values)), 1e-15)
+    return max(scale, model.quantum / 12**0.5, 1e-9 * float(values.max() - values.min()), 1e-15)
+
+
+def _find_disturbances(residuals: FloatArray) -> FloatArray | None:
+    """Return the variances of spikes and level shifts in `residuals` (in noise units), if there are any."""
+    if np.abs(residuals[1:] - residuals[:-1]).max() < 1.5 * OUTLIER_SCORE:
+        return None
+    levels = median_filter(residuals, 5, mode="mirror")
+    squares = np.array([residuals - levels, np.diff(levels, prepend=levels[0])]) ** 2
+    return np.where(squares > OUTLIER_SCORE**2, squares / 2, 0.0)
 
 
 def _estimate_effects(
     model: ChannelModel, design: Design, exposure: Exposure, noise_scale: float
 ) -> tuple[FloatArray, FloatArray]:
-    """Update the noise model from the unexposed readings, then fit all readings."""
-    exposure_variances = exposure.compute_variances(design.times, noise_scale)
-    is_quiet = exposure_variances == 0
-    fit = design._replace(extra_variances=design.extra_variances + exposure_variances).fit_samples()
-    if is_quiet.sum() >= MIN_SAMPLE_COUNT:
-        noise.add_fit(model.noise, fit if is_quiet.all() else design.fit_samples(is_quiet))
-    effects, variances = noise.estimate_coefficients(model.noise, fit)
-    is_settled = is_quiet & (design.extra_variances < 0.1)
-    is_consecutive = is_settled[1:] & is_settled[:-1] & (np.diff(design.times) < 1.5 * design.trial_seconds)
-    residuals = design.values - effects @ design.regressors
-    noise.add_differences(model.noise, np.diff(residuals)[is_consecutive])
-    return effects, variances
+    """Fit the readings, update the noise model from the unexposed ones, and fit again without outliers."""
+    added_variances = np.zeros_like(design.extra_variances)
+    added_variances[0] = exposure.compute_variances(design.times, noise_scale)
+    fit = design.fit_values(added_variances)
+    residuals = (
+        design.values - noise.compute_shape_weights(model.noise) @ fit.coefficients @ design.regressors
+    )
+    is_quiet = (added_variances[0] == 0) & (design.extra_variances[0] < 0.1)
+    is_consecutive = (
+        is_quiet[1:] & is_quiet[:-1] & (design.times[1:] - design.times[:-1] < 1.5 * design.trial_seconds)
+    )
+    noise.add_differences(model.noise, (residuals[1:] - residuals[:-1])[is_consecutive])
+    disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
+    if disturbances is not None:
+        fit = design.fit_values(added_variances + disturbances)
+    noise.add_fit(model.noise, fit)
+    if fit.degrees_of_freedom < MIN_UNCALIBRATED_FREEDOM and not noise.is_calibrated(model.noise):
+        return np.empty(0), np.empty(0)
+    return noise.estimate_coefficients(model.noise, fit)
 
 
 def measure_channel(

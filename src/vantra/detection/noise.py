@@ -1,5 +1,7 @@
 """A channel's noise: its shape, its scale and its noise unit."""
 
+import math
+
 import numpy as np
 
 from vantra.detection.evidence import NoiseModel
@@ -8,6 +10,8 @@ from vantra.experiment.lag import FloatArray
 
 BLOCK_TRIALS = 6
 MIN_BLOCK_COUNT = 3
+# One hold with a glitch must not settle the noise shape.
+MAX_HOLD_LOG_LIKELIHOOD = 8.0
 MAX_BLOCK_COUNT = 96
 # Keeps the arithmetic finite on a noiseless channel.
 MIN_VARIANCE = 1e-30
@@ -16,9 +20,12 @@ _DEFAULT_LOG_PRIOR = -np.minimum(8 * np.log(SHAPE_UNIT_VARIANCES), 3.0)
 
 
 def add_fit(noise: NoiseModel, fit: Fit) -> None:
-    noise.log_determinants = (fit.log_determinants + (noise.log_determinants or 0.0)).tolist()
-    noise.residual_sums = (fit.residual_sums + (noise.residual_sums or MIN_VARIANCE)).tolist()
-    noise.degrees_of_freedom += fit.degrees_of_freedom
+    """Update the shapes' restricted likelihoods. The hold's own scale is profiled out."""
+    scores = -(fit.degrees_of_freedom * np.log(fit.residual_sums + MIN_VARIANCE) + fit.log_determinants) / 2
+    scores = np.maximum(scores - scores.max(), -MAX_HOLD_LOG_LIKELIHOOD) + (
+        noise.log_likelihoods or _DEFAULT_LOG_PRIOR
+    )
+    noise.log_likelihoods = (scores - scores.max()).tolist()
 
 
 def add_differences(noise: NoiseModel, differences: FloatArray) -> None:
@@ -29,6 +36,8 @@ def add_differences(noise: NoiseModel, differences: FloatArray) -> None:
         variances = np.bincount(blocks, differences**2 / 2) / np.bincount(blocks)
         combined = noise.block_variances + variances.astype("<f4").tobytes()
         noise.block_variances = combined[-4 * MAX_BLOCK_COUNT :]
+        if count_blocks(noise) >= MIN_BLOCK_COUNT:
+            _update_unit(noise)
 
 
 def count_blocks(noise: NoiseModel) -> int:
@@ -36,35 +45,33 @@ def count_blocks(noise: NoiseModel) -> int:
 
 
 def is_calibrated(noise: NoiseModel) -> bool:
-    return count_blocks(noise) >= MIN_BLOCK_COUNT
+    return noise.unit_variance > 0
 
 
-def estimate_noise_unit(noise: NoiseModel) -> float:
-    """Return the noise unit, biased low where a few bursts dominate it.
+def _update_unit(noise: NoiseModel) -> None:
+    """Estimate the noise unit, and a lower bound that discounts a few dominant bursts.
 
     An overestimate would enlarge the smallest effect of interest and so cause misses.
     """
     variances = np.sort(np.frombuffer(noise.block_variances, "<f4")).astype(float) + MIN_VARIANCE
     count = len(variances)
-    variances[-1] = min(variances[-1], max(variances[-2], 4 * variances[count // 2]))
-    mean = variances.sum() / count
+    # One outlier can span two blocks.
+    variances = np.minimum(variances, max(variances[-3], 5 * variances[count // 2]))
+    noise.unit_variance = float(variances.sum() / count)
     # Gaussian noise gives a squared coefficient of variation of 3 / BLOCK_TRIALS.
-    excess = max(0.0, variances @ variances / count / mean**2 - 1 - 4 / BLOCK_TRIALS)
-    return float(np.sqrt(mean * np.exp(-1.5 * np.sqrt(excess / count))))
+    excess = max(0.0, variances @ variances / count / noise.unit_variance**2 - 1 - 5 / BLOCK_TRIALS)
+    noise.unit_lower_bound = math.sqrt(noise.unit_variance * math.exp(-1.5 * math.sqrt(excess / count)))
 
 
 def compute_shape_weights(noise: NoiseModel) -> FloatArray:
-    """Return the posterior probability of each noise shape, by restricted likelihood."""
-    log_weights = np.array(noise.log_prior or _DEFAULT_LOG_PRIOR)
-    if noise.degrees_of_freedom:
-        log_weights -= (noise.degrees_of_freedom * np.log(noise.residual_sums) + noise.log_determinants) / 2
-    weights: FloatArray = np.exp(log_weights - log_weights.max())
+    """Return the posterior probability of each noise shape."""
+    weights: FloatArray = np.exp(noise.log_likelihoods or _DEFAULT_LOG_PRIOR)
     return weights / float(weights.sum())
 
 
 def carry_over_noise(noise: NoiseModel) -> NoiseModel:
     """Start a new sweep: the shape becomes a prior that fresh data can overrule; the scale is dropped."""
-    return NoiseModel(log_prior=np.log(compute_shape_weights(noise) + 1e-3).tolist())
+    return NoiseModel(np.log(compute_shape_weights(noise) + 1e-3).tolist())
 
 
 def estimate_coefficients(noise: NoiseModel, fit: Fit) -> tuple[FloatArray, FloatArray]:
@@ -72,15 +79,14 @@ def estimate_coefficients(noise: NoiseModel, fit: Fit) -> tuple[FloatArray, Floa
 
     The pooled scale applies unless this fit's residuals contradict it.
     """
-    weights = compute_shape_weights(noise)
-    freedom = max(fit.degrees_of_freedom, 1e-3)
-    scales = (fit.residual_sums + MIN_VARIANCE) / max(freedom - 2, 1e-3)
-    if noise.degrees_of_freedom > 4:
-        pooled = np.array(noise.residual_sums) / (noise.degrees_of_freedom - 2)
+    weights, freedom = compute_shape_weights(noise), fit.degrees_of_freedom
+    scales = (fit.residual_sums + MIN_VARIANCE) / max(freedom - 4, 1e-9)
+    if is_calibrated(noise):
+        pooled = noise.unit_variance / SHAPE_UNIT_VARIANCES
         ratio = float(weights @ (fit.residual_sums / pooled)) / max(freedom, 1.0)
-        spread = np.sqrt(2 / max(freedom, 1.0))
+        spread = math.sqrt(2 / max(freedom, 1.0))
         if ratio < 1 + 1.5 * spread:
-            ratio = min(1.0, ratio * np.exp(3 * spread) + spread**2)
+            ratio = min(1.0, ratio * math.exp(2 * spread) + spread**2)
         scales = pooled * ratio
     coefficients = weights @ fit.coefficients
     return coefficients, weights @ (fit.variances * scales[:, None] + (fit.coefficients - coefficients) ** 2)

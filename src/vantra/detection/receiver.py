@@ -53,7 +53,14 @@ def _carry_over_channel(channel: Channel, model: ChannelModel | None, is_new_swe
         return replace(model, configuration=channel)
     # The old lag applies until the loop's first own pulse measures it again.
     quality = min(model.lag_quality, MAX_SETTLING_QUALITY)
-    return ChannelModel(channel, carry_over_noise(model.noise), model.measured_lag, quality, model.quantum)
+    return ChannelModel(
+        channel,
+        carry_over_noise(model.noise),
+        model.measured_lag,
+        quality,
+        lag_error=model.lag_error,
+        quantum=model.quantum,
+    )
 
 
 def open_pairs(

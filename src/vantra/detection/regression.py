@@ -56,11 +56,11 @@ def whiten_series(
         for sample in range(sample_count):
             step = trials[sample] - trials[max(sample - 1, 0)]
             decay = np.exp(-step / correlation_trials)
-            walk_variance += walk_rate * step
+            walk_variance += walk_rate * step + extra_variances[1, sample] * units[shape]
             covariance *= decay
             process_variance = stationary_variance + decay**2 * (process_variance - stationary_variance)
             walk_gain, process_gain = walk_variance + covariance, process_variance + covariance
-            variance = walk_gain + process_gain + 1.0 + extra_variances[sample] * units[shape]
+            variance = walk_gain + process_gain + 1.0 + extra_variances[0, sample] * units[shape]
             walk_variance -= walk_gain**2 / variance
             covariance -= walk_gain * process_gain / variance
             process_variance -= process_gain**2 / variance
@@ -74,6 +74,46 @@ def whiten_series(
     return innovations, log_determinants
 
 
+@compile_kernel
+def solve_regressions(
+    whitened: FloatArray, precisions: FloatArray, log_determinants: FloatArray
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Regress each shape's last column on the others with the sweep operator.
+
+    Returns coefficients, their variances and residual sums, and adds to `log_determinants`.
+    """
+    shape_count, sample_count, size = whitened.shape
+    coefficients, variances = np.empty((shape_count, size - 1)), np.empty((shape_count, size - 1))
+    residual_sums = np.zeros(shape_count)
+    for shape in range(shape_count):
+        products = np.zeros((size, size))
+        for sample in range(sample_count):
+            for row in range(size):
+                factor = whitened[shape, sample, row]
+                if factor:
+                    for column in range(size):
+                        products[row, column] += factor * whitened[shape, sample, column]
+        for pivot in range(size - 1):
+            information = max(products[pivot, pivot], 0.0) + precisions[pivot]
+            log_determinants[shape] += np.log(information)
+            products[pivot, pivot] = 1.0
+            for column in range(size):
+                products[pivot, column] /= information
+            for row in range(size):
+                if row != pivot:
+                    factor, products[row, pivot] = products[row, pivot], 0.0
+                    for column in range(size):
+                        products[row, column] -= factor * products[pivot, column]
+        for row in range(size - 1):
+            coefficients[shape, row], variances[shape, row] = products[row, -1], abs(products[row, row])
+        for sample in range(sample_count):
+            residual = whitened[shape, sample, -1]
+            for column in range(size - 1):
+                residual -= whitened[shape, sample, column] * coefficients[shape, column]
+            residual_sums[shape] += residual**2
+    return coefficients, variances, residual_sums
+
+
 def fit_regression(
     trials: FloatArray,
     values: FloatArray,
@@ -83,24 +123,15 @@ def fit_regression(
 ) -> Fit:
     """Regress `values` on the rows of `regressors` and an unknown level.
 
-    `trials` are the sample times in trials, `precisions` the coefficients' prior precisions, and
-    `extra_variances` each sample's additional white variance in squared noise units.
+    `trials` are the sample times in trials, and `precisions` the coefficients' prior precisions.
+    `extra_variances` has two rows, in squared noise units: each sample's additional white variance,
+    and the variance of a level shift before it.
     """
     series = np.empty((len(values), len(regressors) + 1))
     series[:, :-1], series[:, -1] = regressors.T, values - values[-1]
     whitened, log_determinants = whiten_series(
         trials, series, extra_variances, NOISE_SHAPES, SHAPE_UNIT_VARIANCES
     )
-    products = whitened.transpose(0, 2, 1) @ whitened
-    information = products[:, :-1, :-1] + np.diag(precisions)
-    covariances = np.linalg.inv(information)
-    coefficients = np.linalg.solve(information, products[:, :-1, -1:])
-    residuals = whitened[:, :, -1] - (whitened[:, :, :-1] @ coefficients)[:, :, 0]
-    variances = np.abs(np.diagonal(covariances, axis1=1, axis2=2))
-    return Fit(
-        coefficients[:, :, 0],
-        variances,
-        np.einsum("ij,ij->i", residuals, residuals),
-        log_determinants + np.linalg.slogdet(information)[1],
-        max(0.0, len(values) - 1 - len(regressors) + float(variances[0] @ precisions)),
-    )
+    coefficients, variances, residual_sums = solve_regressions(whitened, precisions, log_determinants)
+    freedom = len(values) - 1 - len(regressors) + float(variances[0] @ precisions)
+    return Fit(coefficients, variances, residual_sums, log_determinants, max(0.0, freedom))

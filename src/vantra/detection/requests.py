@@ -11,7 +11,7 @@ from scipy.special import ndtri
 from vantra.detection import noise, screening
 from vantra.detection.budget import compute_next_level
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_estimation import compute_settling_seconds, get_coupling_lag
+from vantra.detection.lag_estimation import compute_settling_seconds, get_coupling_lag, get_own_lag
 from vantra.detection.ledger import Ledger
 from vantra.detection.regression import FREE_PRECISION, SHAPE_UNIT_VARIANCES, fit_regression
 from vantra.experiment import demand
@@ -19,7 +19,7 @@ from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
 
 # Standard deviations by which an uncoupled test should pass its first look, and a later one.
-FIRST_LOOK_MARGIN = 2.3
+FIRST_LOOK_MARGIN = 1.9
 LATER_LOOK_MARGIN = 1.3
 # The same for a coupled pair's confirmation.
 CONFIRMATION_MARGIN = 1.3
@@ -28,6 +28,9 @@ PULSE_TRIALS = 4.0
 PULSE_TIME_CONSTANTS = 2.0
 # A retest adds at least this fraction of the information already pooled.
 MIN_GROWTH = 0.7
+# A train's duration relative to a screening pulse with the same information, and its excess under lag.
+TRAIN_FACTOR = 2.5
+TRAIN_LAG_FACTOR = 1.0
 # A confirmation waits until at most this many senders on its channel are still being screened.
 MAX_OPEN_NEIGHBORS = 1
 # Candidate values of (min_effect / standard error) squared for one more experiment.
@@ -39,22 +42,24 @@ def _compute_pulse_variances(pulse_trials: int, time_constant_trials: float) -> 
     """Return the variance of one pulse's estimate per noise shape, in squared noise units."""
     trials = np.arange(-pulse_trials, 2 * pulse_trials) + 0.5
     steps = Lag(time_constant_trials).compute_step_responses(trials, np.array([0.0, pulse_trials]))
-    zeros = np.zeros(len(trials))
-    fit = fit_regression(trials, zeros, steps[:1] - steps[1:], np.array([FREE_PRECISION]), zeros)
+    zeros = np.zeros((2, len(trials)))
+    fit = fit_regression(trials, zeros[0], steps[:1] - steps[1:], np.array([FREE_PRECISION]), zeros)
     return np.asarray(fit.variances[:, 0] / SHAPE_UNIT_VARIANCES)
 
 
 def _describe_pulse(ledger: Ledger, model: ChannelModel) -> tuple[float, float, float]:
     """Return a pulse's width, the part of it lost to lag, and the information per further second."""
     trial_seconds = ledger.trial_seconds
-    time_constant = min(get_coupling_lag(model).time_constant, 1000 * trial_seconds)
+    # The hold that is being planned will measure an unknown lag, so it needs no safety factor.
+    lag = get_coupling_lag(model) if model.measured_lag else get_own_lag(model)
+    time_constant = min(lag.time_constant, 1000 * trial_seconds)
     trials = round(PULSE_TRIALS + PULSE_TIME_CONSTANTS * time_constant / trial_seconds)
     variances = _compute_pulse_variances(trials, round(time_constant / trial_seconds, 1))
     min_effect = ledger.settings.min_effect
     if model.configuration.min_effect_absolute and noise.is_calibrated(model.noise):
-        unit = max(noise.estimate_noise_unit(model.noise), model.quantum / math.sqrt(12))
+        unit = max(model.noise.unit_lower_bound, model.quantum / math.sqrt(12))
         min_effect = model.configuration.min_effect_absolute / unit
-    information = min_effect**2 / float(noise.compute_shape_weights(model.noise) @ variances)
+    information = min_effect**2 * float(noise.compute_shape_weights(model.noise) @ (1 / variances))
     return trials * trial_seconds, time_constant, information / (trials * trial_seconds - time_constant)
 
 
@@ -86,9 +91,11 @@ def _size_train(
     size = (abs(float(test["effect"])) - 0.5 * float(test["error"])) / float(ledger.min_effects[index])
     size = 1.0 if math.isnan(size) else max(size, screening.SUSPECT_EFFECT)
     information = ((CONFIRMATION_MARGIN - ndtri(level)) / size) ** 2 * 1.3 ** int(test["failure_count"])
-    seconds = 2.5 * information / information_rate
+    seconds = TRAIN_FACTOR * information / information_rate
     # Short cells are attenuated by the lag, so a lagged train shrinks slowly as the effect grows.
-    seconds += (seconds * (cell_count * time_constant) ** 2) ** (1 / 3) + 4 * ledger.trial_seconds
+    seconds += (
+        TRAIN_LAG_FACTOR * (seconds * (cell_count * time_constant) ** 2) ** (1 / 3) + 4 * ledger.trial_seconds
+    )
     return cell_count, max(seconds, cell_count * ledger.trial_seconds)
 
 
@@ -122,7 +129,7 @@ def build_payload(ledger: Ledger) -> bytes:
     for index, model in enumerate(models):
         lag = get_coupling_lag(model)
         channels[index] = (
-            compute_settling_seconds(model, ledger.trial_seconds),
+            compute_settling_seconds(model),
             lag.delay + lag.time_constant,
             pulses[index, 0],
             noise.is_calibrated(model.noise),

@@ -11,7 +11,7 @@ from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Settings
 
 # Look k may miss with this share of the miss budget; later looks repeat the last share.
-MISS_SHARES = np.array([0.62, 0.24, 0.08, 0.03, 0.012, 0.006, 0.002, 0.0002])
+MISS_SHARES = np.array([0.74, 0.29, 0.15, 0.07, 0.025, 0.01, 0.004, 0.001])
 # A look spends budget only if `min_effect` is this many standard errors and the error has fallen.
 MIN_LOOK_DEFLECTION = 2.3
 MAX_LOOK_ERROR_RATIO = 0.92

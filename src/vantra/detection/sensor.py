@@ -6,7 +6,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.noise import estimate_noise_unit, is_calibrated
+from vantra.detection.noise import is_calibrated
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Settings
 
@@ -17,7 +17,9 @@ QUANTIZED_STUCK_RUN_LENGTH = 14
 
 def update_quantum(model: ChannelModel, values: FloatArray) -> None:
     """Learn the sensor's resolution from finite `values` that repeat and lie on a lattice."""
-    gaps = np.diff(np.unique(values))
+    ordered = np.sort(values)
+    gaps = ordered[1:] - ordered[:-1]
+    gaps = gaps[gaps > 0]
     if len(gaps) < 2 or len(gaps) + 3 > len(values):
         return
     quantum = min(float(gaps.min()), model.quantum or math.inf)
@@ -35,7 +37,7 @@ def is_coarse(model: ChannelModel) -> bool:
     if not model.quantum or not is_calibrated(model.noise):
         return bool(model.quantum)
     limit = 0.15 + 0.11 / max(model.baseline_count, 1)
-    return estimate_noise_unit(model.noise) ** 2 < limit * model.quantum**2
+    return model.noise.unit_variance < limit * model.quantum**2
 
 
 def find_stuck_readings(model: ChannelModel, values: FloatArray) -> NDArray[np.bool_]:
@@ -59,5 +61,5 @@ def compute_min_effect(model: ChannelModel, settings: Settings) -> float:
         return math.nan
     if model.configuration.min_effect_absolute is not None:
         return model.configuration.min_effect_absolute
-    unit = model.quantum / math.sqrt(12) if is_coarse(model) else estimate_noise_unit(model.noise)
+    unit = model.quantum / math.sqrt(12) if is_coarse(model) else model.noise.unit_lower_bound
     return settings.min_effect * unit

@@ -14,7 +14,9 @@ SCREENING_MEAN_POWER = 4.0
 MAX_REQUEST_RATIO = 4.0  # To the geometric mean.
 # Neutral time between pulses, and a receiver's reference window on each side, relative to a pulse.
 GAP_FRACTION = 0.2
-REFERENCE_FRACTION = 0.7
+REFERENCE_FRACTION = 0.85
+# Channels that need pulses this many times longer than the sender's fastest get their own job.
+SLOW_PULSE_RATIO = 2.6
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64
@@ -49,7 +51,10 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, I
     is_first_pass = first_counts > np.bincount(requests.senders, minlength=loop_count) / 2
     # A first pass has the same receivers for every probe, so two probes share one lease.
     variants = np.where(is_first_pass[requests.senders] & ~is_train, requests.probes // 2, requests.probes)
-    keys = (requests.senders * _PROBE_KEY_COUNT + variants) * 2 + is_train
+    widths = demand.channels["pulse_seconds"][requests.channels]
+    min_widths = reduce_groups(np.minimum, requests.senders, widths, np.full(loop_count, np.inf))
+    is_slow = widths > SLOW_PULSE_RATIO * min_widths[requests.senders]
+    keys = ((requests.senders * _PROBE_KEY_COUNT + variants) * 2 + is_train) * 2 + is_slow
     if fleet.held_limit < loop_count:
         is_split = 2 * np.diff(fleet.senders.offsets)[requests.senders] > fleet.held_limit
         resources = fleet.channel_resources.values[fleet.channel_resources.offsets[requests.channels]]

@@ -11,8 +11,8 @@ from vantra.planning.round_schedule import Problem
 
 # Cost of delaying a job by one round, relative to its cost alone: for any job, and for one on the
 # busiest lock. They trade held time against the duration of the sweep.
-DELAY_COST = 0.01
-CRITICAL_DELAY_COST = 0.02
+DELAY_COST = 0.03
+CRITICAL_DELAY_COST = 0.3
 # Neutral time on a resource after a job.
 PADDING_CELLS = 0.0
 PADDING_TIME_CONSTANTS = 2.5
@@ -21,7 +21,7 @@ MAX_ROUND_COUNT = 14
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
-FIRST_COLLISION_COST = 1.5
+FIRST_COLLISION_COST = 2.5
 COLLISION_COST = 50.0
 
 
@@ -49,15 +49,19 @@ def _list_participants(
     is_feasible = _find_feasible_jobs(demand, jobs, request_jobs[is_served])
     is_served &= is_feasible[request_jobs]
 
-    widths = np.minimum(
-        jobs.width_cells[request_jobs],
-        1.5 * demand.channels["pulse_seconds"][requests.channels] / fleet.cell_seconds,
+    # A request assumes references as long as its pulse; more push time lets them be shorter.
+    push_cells = (jobs.width_cells * jobs.pulse_counts / np.bitwise_count(jobs.probe_masks)).clip(min=1)[
+        request_jobs
+    ]
+    pulse_cells = demand.channels["pulse_seconds"][requests.channels] / fleet.cell_seconds
+    needed = np.minimum(np.minimum(requests.cells, pulse_cells), push_cells)
+    references = np.rint(REFERENCE_FRACTION / (3 / needed - 2 / push_cells)).astype(np.int64)
+    references = references.clip(min=fleet.trial_cells[requests.receivers])
+    lag_cells = np.rint(demand.channels["lag_seconds"][requests.channels] / fleet.cell_seconds).astype(
+        np.int64
     )
-    references = (
-        np.rint(REFERENCE_FRACTION * widths).astype(np.int64).clip(min=fleet.trial_cells[requests.receivers])
-    )
-    befores = settling + 1 + (references - jobs.lead_cells[request_jobs] - 1).clip(0, spare // 2)
-    afters = lengths + (references - jobs.gap_cells[request_jobs]).clip(0, spare // 2)
+    befores = settling + 1 + (references - lag_cells - jobs.lead_cells[request_jobs] - 1).clip(0, spare // 2)
+    afters = lengths + (references + lag_cells - jobs.gap_cells[request_jobs]).clip(0, spare // 2)
     served, feasible = np.flatnonzero(is_served), np.flatnonzero(is_feasible)
     owners, noisy = gather_rows(demand.noisy_neighbors, requests.channels[served])
     rows, neighbors = np.concatenate([required_rows, served[owners]]), np.concatenate([required, noisy])
@@ -97,9 +101,9 @@ def _list_quiet_resources(
     rows, lock_count = mixed[owners], len(fleet.lock_indexes)
     keys, inverse = np.unique(request_jobs[rows] * lock_count + resources, return_inverse=True)
     probe_counts = np.bitwise_count(jobs.probe_masks)[request_jobs[rows]]
-    costs = np.bincount(
-        inverse, np.where(probe_counts > 1, FIRST_COLLISION_COST, COLLISION_COST) / probe_counts
-    )
+    ratios = np.where(probe_counts > 1, FIRST_COLLISION_COST, COLLISION_COST) / probe_counts
+    # Whole numbers add and subtract without rounding errors.
+    costs = np.ceil(np.bincount(inverse, ratios * jobs.lengths[request_jobs[rows]]))
     is_other = ~np.isin(keys, lock_keys)
     job_indexes, resources = np.divmod(keys[is_other], lock_count)
     return group_values(job_indexes, resources, len(jobs.senders)), costs[is_other].astype(np.float32)
@@ -149,7 +153,8 @@ def build_problem(
         earliest_starts=job_befores,
         latest_starts=horizon - job_afters,
         standalone_costs=costs.astype(float),
-        delay_costs=costs * (DELAY_COST + CRITICAL_DELAY_COST * job_loads / loads.max()),
+        delay_costs=DELAY_COST * costs
+        + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3,
         locks=group_values(lock_jobs, locks, job_count),
         lock_lengths=lock_lengths,
         quiet_resources=quiet_resources,

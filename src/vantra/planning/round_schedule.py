@@ -54,7 +54,9 @@ class Schedule(NamedTuple):
     held_counts: IntArray  # By round.
     push_counts: NDArray[np.int32]  # By round and cell.
     owners: NDArray[np.int32]  # By lock, round and cell: the job, or UNSCHEDULED.
-    push_costs: NDArray[np.float32]  # By lock, round and cell: what a push there contaminates.
+    # By lock, round, row and cell. Rows 0 and 1: the quiet costs of the jobs that run and that start
+    # in the cell. Rows 2 and 3: whether a job that pushes on the lock runs and starts there.
+    exposures: NDArray[np.float32]
     scratch: NDArray[np.float32]
 
 
@@ -69,28 +71,38 @@ def create_schedule(problem: Problem) -> Schedule:
         np.zeros(round_count, np.int64),
         np.zeros(shape[1:], np.int32),
         np.full(shape, UNSCHEDULED, np.int32),
-        np.zeros(shape if len(problem.quiet_costs) else (0, 0, 0), np.float32),
-        np.zeros((3, cell_count + 1), np.float32),
+        np.zeros(
+            (problem.lock_count * bool(len(problem.quiet_costs)), round_count, 4, cell_count), np.float32
+        ),
+        np.zeros((4, cell_count + 1), np.float32),
     )
 
 
 @compile_kernel
-def compute_cell_costs(
+def compute_collision_costs(
     problem: Problem, schedule: Schedule, job: int, round_index: int, first: int, last: int
 ) -> None:
-    """Set `scratch[0, first:last]` to the cost of the collisions on mixed channels in each cell."""
-    scratch, quiet = schedule.scratch, problem.quiet_resources
-    for cell in range(first, last):
-        scratch[0, cell] = 0.0
-    if len(problem.quiet_costs):
-        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
-            lock = problem.locks.values[entry]
-            for cell in range(first, last):
-                scratch[0, cell] += schedule.push_costs[lock, round_index, cell]
-        for entry in range(quiet.offsets[job], quiet.offsets[job + 1]):
-            resource, cost = quiet.values[entry], problem.quiet_costs[entry]
-            for cell in range(first, last):
-                scratch[0, cell] += cost * (schedule.owners[resource, round_index, cell] >= 0)
+    """Set `scratch[0, first:last + 1]` to the cost of the windows on mixed channels that each start loses."""
+    scratch, quiet, length = schedule.scratch, problem.quiet_resources, problem.lengths[job]
+    # Row 0 first gets the cost of the jobs that run in a cell, and row 3 of those that start there.
+    for cell in range(first, last + length):
+        scratch[0, cell] = scratch[3, cell] = 0.0
+    if not len(problem.quiet_costs):
+        return
+    for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+        lock = problem.locks.values[entry]
+        for cell in range(first, last + length):
+            scratch[0, cell] += schedule.exposures[lock, round_index, 0, cell]
+            scratch[3, cell] += schedule.exposures[lock, round_index, 1, cell]
+    for entry in range(quiet.offsets[job], quiet.offsets[job + 1]):
+        resource, cost = quiet.values[entry], problem.quiet_costs[entry]
+        for cell in range(first, last + length):
+            scratch[0, cell] += cost * schedule.exposures[resource, round_index, 2, cell]
+            scratch[3, cell] += cost * schedule.exposures[resource, round_index, 3, cell]
+    later_cost = 0.0
+    for cell in range(last + length - 1, first, -1):
+        later_cost += scratch[3, cell] - (scratch[3, cell + length - 1] if cell <= last else 0.0)
+        scratch[0, cell - 1] += later_cost
 
 
 @compile_kernel
@@ -99,22 +111,25 @@ def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> flo
     round_index, start = schedule.rounds[job], schedule.starts[job]
     if round_index == UNSCHEDULED:
         return float(1.2 * problem.standalone_costs[job] + problem.delay_costs[job] * problem.round_count)
-    end = start + problem.lengths[job]
+    end, quiet, exposures = start + problem.lengths[job], problem.quiet_resources, schedule.exposures
     for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+        lock = problem.locks.values[entry]
         for cell in range(start, start + problem.lock_lengths[entry]):
-            schedule.owners[problem.locks.values[entry], round_index, cell] = (
-                job if change > 0 else UNSCHEDULED
-            )
-    quiet = problem.quiet_resources
+            schedule.owners[lock, round_index, cell] = job if change > 0 else UNSCHEDULED
+        if len(exposures):
+            exposures[lock, round_index, 3, start] += change
+            for cell in range(start, end):
+                exposures[lock, round_index, 2, cell] += change
     for entry in range(quiet.offsets[job], quiet.offsets[job + 1]):
+        exposures[quiet.values[entry], round_index, 1, start] += change * problem.quiet_costs[entry]
         for cell in range(start, end):
-            schedule.push_costs[quiet.values[entry], round_index, cell] += change * problem.quiet_costs[entry]
-    compute_cell_costs(problem, schedule, job, round_index, start, end)
-    cost = problem.delay_costs[job] * (round_index + start / problem.horizon)
+            exposures[quiet.values[entry], round_index, 0, cell] += change * problem.quiet_costs[entry]
     for cell in range(start, end):
         schedule.push_counts[round_index, cell] += change
-        cost += schedule.scratch[0, cell]
-    return float(cost)
+    compute_collision_costs(problem, schedule, job, round_index, start, start)
+    return float(
+        problem.delay_costs[job] * (round_index + start / problem.horizon) + schedule.scratch[0, start]
+    )
 
 
 @compile_kernel
@@ -227,15 +242,12 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
             scratch[2, min(max(last - after, first_free), last_free)] += 1
         if held_count > problem.held_limit or low > high:
             continue
-        compute_cell_costs(problem, schedule, job, round_index, first_free, high + length)
-        for cell in range(first_free, first_free + length - 1):
-            cost += scratch[0, cell]
+        compute_collision_costs(problem, schedule, job, round_index, low, high)
         for start in range(first_free, high + 1):
-            cost += scratch[0, start + length - 1]
-            if cost < best_cost and start >= low and scratch[1, start]:
-                best_cost, best_round, best_start = cost, round_index, start
+            if start >= low and scratch[1, start] and cost + scratch[0, start] < best_cost:
+                best_cost, best_round, best_start = cost + scratch[0, start], round_index, start
             slope += scratch[2, start]
-            cost += slope - scratch[0, start]
+            cost += slope
     return add_job(problem, schedule, job, best_round, best_start)
 
 

@@ -5,7 +5,7 @@ import numpy as np
 from vantra.planning.round_schedule import Problem, Schedule, anneal_schedule, create_schedule, insert_jobs
 
 # Effort is counted in moves, not seconds, so that a plan is reproducible from its seed.
-MOVES_PER_JOB = 60
+MOVES_PER_JOB = 4
 MAX_MOVE_COUNT = 400_000
 # Relative to the moved job's standalone cost.
 INITIAL_TEMPERATURE = 0.05
