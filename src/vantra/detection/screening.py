@@ -16,7 +16,7 @@ MISS_SHARES = np.array([0.74, 0.29, 0.15, 0.07, 0.025, 0.01, 0.004, 0.001])
 MIN_LOOK_DEFLECTION = 2.3
 MAX_LOOK_ERROR_RATIO = 0.92
 # A suspect's estimate exceeds this many standard errors and this fraction of `min_effect`.
-SUSPECT_SCORE = 3.5
+SUSPECT_SCORE = 3.9
 SUSPECT_EFFECT = 0.62
 PREVIOUS_SUSPECT_SCORE = 1.5
 # Clearances are checked again when `min_effect` falls by more than sampling error explains.
@@ -77,7 +77,7 @@ def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, setti
         [
             0.0
             if model.configuration.min_effect_absolute
-            else 0.4 / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
+            else 0.25 / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
             for model in evidence.channels
         ]
     )

@@ -47,6 +47,7 @@ class RoundDemand:
         # A round waits for ordinary rests, but not for a loop that is delayed for longer.
         is_available &= available_at <= request.earliest_start + fleet.settings.min_rest_seconds + margins
         window = request.latest_end - self.ready_at[is_available].max(initial=request.earliest_start)
+        self.window_cells = window / fleet.cell_seconds
         budgets = np.minimum([c.remaining_hold_seconds for c in constraints], window)
         seconds = np.maximum(np.minimum(fleet.max_hold_seconds, budgets) - margins, 0.0)
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available

@@ -20,6 +20,7 @@ SLOW_PULSE_RATIO = 2.6
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64
+MAX_OPEN_RETESTS = 2
 MAX_PULSES_PER_PROBE = 6
 _PROBE_KEY_COUNT = 64
 
@@ -46,6 +47,12 @@ def compute_settling_cells(fleet: FleetArrays, demand: RoundDemand, requests: Re
 def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, IntArray]:
     """Return the requests to serve and the job index of each."""
     requests, loop_count = demand.requests, len(fleet.loop_ids)
+    # A sender's trains wait for its retests, whose further suspects can then share them.
+    screening_counts = np.bincount(requests.senders, requests.cell_counts == 0, loop_count)
+    requests = requests.select_rows(
+        (requests.cell_counts == 0) | (screening_counts[requests.senders] <= MAX_OPEN_RETESTS)
+    )
+    demand.requests = requests
     is_train = requests.cell_counts > 0
     first_counts = np.bincount(requests.senders, requests.is_first, loop_count)
     is_first_pass = first_counts > np.bincount(requests.senders, minlength=loop_count) / 2

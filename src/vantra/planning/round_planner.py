@@ -161,6 +161,7 @@ def compile_planner() -> None:
         one,
         zero,
         zero,
+        zero,
         cost,
         cost,
         row,

@@ -3,7 +3,14 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.planning.round_arrays import IntArray, RaggedArray, gather_rows, group_values, reduce_groups
+from vantra.planning.round_arrays import (
+    IntArray,
+    RaggedArray,
+    gather_rows,
+    group_values,
+    reduce_groups,
+    round_up,
+)
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_jobs import REFERENCE_FRACTION, Jobs, compute_settling_cells
@@ -16,7 +23,11 @@ CRITICAL_DELAY_COST = 0.3
 # Neutral time on a resource after a job.
 PADDING_CELLS = 0.0
 PADDING_TIME_CONSTANTS = 2.5
+SPREAD_FRACTION = 0.4
+TRAIN_DELAY_RATIO = 0.3
 SPARE_ROUND_COUNT = 4
+WAIT_FRACTION = 0.0
+TAIL_FRACTION = 1.5
 MAX_ROUND_COUNT = 14
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
@@ -126,7 +137,18 @@ def _compute_lock_lengths(
     paddings = (PADDING_CELLS + PADDING_TIME_CONSTANTS * lag_cells) * (lock_keys[entries] == keys)
     paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
     lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
-    return np.asarray(lengths + np.rint(np.minimum(paddings, lengths)), np.int64)
+    lengths = lengths + np.minimum(paddings, lengths)
+    # In a first pass all loops hold until the busy locks are done, so the others can spread their jobs.
+    locks, is_first = (
+        lock_keys % lock_count,
+        (np.bitwise_count(jobs.probe_masks) > 1)[lock_keys // lock_count],
+    )
+    if is_first.any():
+        loads = np.bincount(locks, lengths * is_first)[locks[is_first]]
+        lengths[is_first] *= 1 + SPREAD_FRACTION * (np.quantile(loads, 0.8) / loads.clip(min=1) - 1).clip(
+            0, 0.6
+        )
+    return np.asarray(np.rint(lengths), np.int64)
 
 
 def build_problem(
@@ -146,6 +168,15 @@ def build_problem(
     job_befores = reduce_groups(np.maximum, job_indexes, befores, np.zeros(job_count, np.int64))
     job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros(job_count, np.int64))
     horizon = int(max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (job_befores + job_afters).max()))
+    # Few loops hold at a time after the first pass, so those that are rested need not wait for the others.
+    waits = (demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds
+    is_sparse = not (np.bitwise_count(jobs.probe_masks) > 1).mean() > 0.03
+    waits = round_up(waits - waits.max() * (WAIT_FRACTION if is_sparse else 1.0)).clip(min=0)
+    ready_starts = reduce_groups(np.maximum, job_indexes, befores + waits, job_befores)
+    if is_sparse:
+        horizon = int(
+            max(min(horizon * TAIL_FRACTION, demand.window_cells), (job_befores + job_afters).max())
+        )
     quiet_resources, quiet_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
     order = np.argsort(loops, kind="stable")
     return Problem(
@@ -153,8 +184,12 @@ def build_problem(
         earliest_starts=job_befores,
         latest_starts=horizon - job_afters,
         standalone_costs=costs.astype(float),
-        delay_costs=DELAY_COST * costs
-        + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3,
+        delay_costs=(
+            DELAY_COST * costs
+            + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3
+        )
+        * np.where(jobs.train_cell_counts > 0, TRAIN_DELAY_RATIO, 1.0),
+        ready_starts=ready_starts,
         locks=group_values(lock_jobs, locks, job_count),
         lock_lengths=lock_lengths,
         quiet_resources=quiet_resources,

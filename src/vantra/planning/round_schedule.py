@@ -25,6 +25,7 @@ class Problem(NamedTuple):
     # By job. A job with a standalone cost of 0 has no participants and is never scheduled.
     lengths: IntArray
     earliest_starts: IntArray
+    ready_starts: IntArray  # The earliest start in round 0, when some participants still rest.
     latest_starts: IntArray
     standalone_costs: FloatArray
     delay_costs: FloatArray
@@ -160,7 +161,8 @@ def add_job(problem: Problem, schedule: Schedule, job: int, round_index: int, st
     for cell in range(start, start + problem.lengths[job]):
         if schedule.push_counts[round_index, cell] > problem.push_limit:
             cost = np.inf
-    return cost if schedule.held_counts[round_index] <= problem.held_limit else np.inf
+    is_rested = round_index > 0 or start >= problem.ready_starts[job]
+    return cost if is_rested and schedule.held_counts[round_index] <= problem.held_limit else np.inf
 
 
 @compile_kernel
@@ -196,7 +198,10 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
     best_round, best_start = np.int64(UNSCHEDULED), np.int64(0)
     best_cost = mark_job(problem, schedule, job, np.int64(1))
     for round_index in range(problem.round_count):
-        low, high = problem.earliest_starts[job], problem.latest_starts[job]
+        low = problem.earliest_starts[job] if round_index else problem.ready_starts[job]
+        high = problem.latest_starts[job]
+        if low > high:
+            continue
         # scratch[1, cell] becomes 1 if the job can start there.
         free_count = 0
         for cell in range(high + length - 1, low - 1, -1):
