@@ -82,6 +82,17 @@ async def test_monitor_may_move_to_another_node(cluster):
     assert not get_reasons(sender)
 
 
+@pytest.mark.parametrize("node_index", [0, 2])
+@run_on_cluster
+async def test_abandoned_connection_of_a_reporting_monitor_is_not_silence(cluster, node_index):
+    _, sender, _ = await start_pushes(cluster)
+    monitor = await cluster.connect_agent(node_index, "monitor")
+    for _ in range(5):
+        monitor.send_message(GuardrailHeartbeat())
+        await asyncio.sleep(TRIAL_SECONDS)
+    assert not get_reasons(sender)
+
+
 @run_on_cluster
 async def test_violation_reaches_a_sender_that_moved_to_another_node(cluster):
     monitor, sender, _ = await start_pushes(cluster)

@@ -1,4 +1,4 @@
-"""Turns one session's guardrail reports, and their absence, into alarms."""
+"""Turns one loop's guardrail reports, and their absence, into alarms."""
 
 import math
 from collections.abc import Callable

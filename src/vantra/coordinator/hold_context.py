@@ -48,14 +48,15 @@ class HoldContextReader:
         self._timing = timing
         self._settings = index.topology.settings
         self._poll_seconds = max(self._settings.trial_seconds / 8, MIN_POLL_SECONDS * clock.speed)
-        self._required_loops = set().union(*(hold.required_loops for hold in index.plan.holds))
         self._closed_leases: dict[str, Lease] = {}
         self._reported_holds: dict[str, tuple[float, float]] = {}
         self._read_limit = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
     def publish_hold(self, observation: Observation, writer: BatchWriter) -> None:
         """Make the hold's actual interval known to the analyses, on any node, that require it."""
-        if observation.loop in self._required_loops and observation.loop not in self._reported_holds:
+        holds = map(self._index.holds.get, self._index.topology.list_receivers(observation.loop))
+        is_required = any(hold and observation.loop in hold.required_loops for hold in holds)
+        if is_required and observation.loop not in self._reported_holds:
             interval = self._reported_holds[observation.loop] = (observation.start, observation.end)
             writer.enqueue_value(self._format_hold_key(observation.loop), _INTERVAL_CODEC.encode(interval))
 

@@ -46,7 +46,7 @@ class Maintenance:
                 await self._cancel_earlier_timelines(leadership)
                 await self._expire_leases(lease_seconds - interval_seconds if scan_count else 0.0)
                 scan_count += 1
-                if scan_count % SCANS_PER_DELETION == 0:
+                if scan_count % SCANS_PER_DELETION == 1:
                     await self.delete_old_records()
             await sleep_for(self._clock, interval_seconds)
 

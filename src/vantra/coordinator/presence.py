@@ -5,6 +5,7 @@ notices a dead connection late cannot overwrite the entry of the node to which t
 """
 
 import asyncio
+import math
 import zlib
 from collections import defaultdict
 
@@ -27,7 +28,11 @@ class GuardrailAlarm(msgspec.Struct, frozen=True, array_like=True):
     channel_index: int | None  # In `Loop.channels`; None for all channels with a guardrail.
     reason: VoidReason
     start: float
-    end: float
+    end: float  # Infinite while the loop is silent.
+
+    @property
+    def is_silence(self) -> bool:
+        return self.end == math.inf
 
 
 class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -65,7 +70,10 @@ class Presence(Observable[[str]]):
         return max((entry.available_at for entry in self._entries.get(loop_id, {}).values()), default=0.0)
 
     def list_alarms(self, loop_id: str) -> list[GuardrailAlarm]:
-        return [alarm for entry in self._entries.get(loop_id, {}).values() for alarm in entry.alarms]
+        """Return the loop's alarms. Silence on one node is none if the agent has moved to another."""
+        entries = self._entries.get(loop_id, {}).values()
+        is_silent = all(any(alarm.is_silence for alarm in entry.alarms) for entry in entries)
+        return [alarm for entry in entries for alarm in entry.alarms if is_silent or not alarm.is_silence]
 
     def get_local_presence(self, loop_id: str) -> LoopPresence:
         return self._entries.get(loop_id, {}).get(self._election.node, LoopPresence())

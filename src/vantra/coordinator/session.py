@@ -8,7 +8,8 @@ import asyncio
 import logging
 import math
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
 from msgspec.structs import replace
 
@@ -51,6 +52,8 @@ class SessionServices:
     statistics: Statistics
     tasks: RequestTasks
     timing: CoordinatorTiming
+    # By loop id. A dead connection that is still open must not make its loop look silent.
+    monitors: WeakValueDictionary[str, GuardrailMonitor] = field(default_factory=WeakValueDictionary)
 
 
 class Session:
@@ -63,7 +66,9 @@ class Session:
         self.welcome: messages.Welcome | None = None
         self._send = send
         self._services = services
-        self._monitor = GuardrailMonitor(hello.loop, services.presence, services.clock)
+        self._monitor = services.monitors.setdefault(
+            hello.loop, GuardrailMonitor(hello.loop, services.presence, services.clock)
+        )
         self._acknowledged_version = 0
         self._confirmed_stop_ids: tuple[str, ...] | None = None
         self._assigned_round_ids = set(hello.round_ids)

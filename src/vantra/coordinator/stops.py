@@ -11,6 +11,7 @@ import random
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import cached_property
 
 import msgspec
 
@@ -37,7 +38,7 @@ _VERSION_NAME = ".version"  # Rewritten with each change; grants compare its rev
 _STOP_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 
-class Stop(msgspec.Struct, frozen=True):
+class Stop(msgspec.Struct, frozen=True, dict=True):
     id: str
     resources: tuple[str, ...]  # Empty for the whole fleet.
     reason: str
@@ -46,7 +47,11 @@ class Stop(msgspec.Struct, frozen=True):
 
     def affects_loop(self, loop: Loop | None) -> bool:
         """A loop whose configuration is unknown (None) is affected by every stop."""
-        return loop is None or not self.resources or any(r in self.resources for r in loop.resources)
+        return loop is None or not self.resources or not self._resource_set.isdisjoint(loop.resources)
+
+    @cached_property
+    def _resource_set(self) -> frozenset[str]:
+        return frozenset(self.resources)
 
 
 class StopStatus(msgspec.Struct, frozen=True):
