@@ -124,3 +124,13 @@ async def test_held_loops_appear_without_a_reload_or_loss_of_focus(server, store
     await expect(page.get_by_role("region", name="Held loops").get_by_role("link")).to_have_text(["fan"])
     await expect(page.locator(".statistics")).to_contain_text("1 of 5")
     await expect(pause_button).to_be_focused()
+
+
+async def test_node_without_a_fleet_does_not_report_a_stop_as_confirmed(tmp_path, store, page):
+    store.is_connected.clear()
+    async with serve_api(tmp_path, store, wait_for_ready=False) as server:
+        await page.goto(f"{server.url}/#token={create_credential(Role.OPERATOR)}")
+        await confirm_action(page, "Emergency stop")
+        await page.get_by_role("button", name="Close").click()
+        await expect(page.get_by_role("main")).to_contain_text("the unconfirmed loops are unknown")
+        await expect(page.locator(".notice.success")).to_have_count(0)

@@ -11,6 +11,7 @@ const NOT_A_PAIR = "-";
 const CELL_TYPES = {
   H: { className: "cell-harmful", symbol: "!", label: "Harmful" },
   C: { className: "cell-coupled", symbol: "+", label: "Otherwise coupled" },
+  E: { className: "cell-other-resource", symbol: "↗", label: "Coupled through another resource" },
   U: { className: "cell-uncoupled", symbol: "", label: "Uncoupled" },
   R: { className: "cell-reduced", symbol: "~", label: "Uncoupled at reduced amplitude" },
   X: { className: "cell-undecided", symbol: "?", label: "Undecided" },

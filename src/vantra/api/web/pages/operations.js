@@ -91,7 +91,20 @@ function createSweepCard(status) {
   );
 }
 
-function createStopCard({ stop, is_partial: isPartial, unconfirmed_loops: unconfirmedLoops }) {
+function createConfirmationStatus(unconfirmedLoops) {
+  if (unconfirmedLoops.length === 0) return createNotice("success", "Every affected loop has confirmed.");
+  return [
+    createNotice("warning", `Not confirmed by ${formatPlural(unconfirmedLoops.length, "loop")}:`),
+    createElement("p.bounded", { tabindex: 0 }, unconfirmedLoops.join(", ")),
+  ];
+}
+
+function createStopCard({
+  stop,
+  is_partial: isPartial,
+  is_fleet_known: isFleetKnown,
+  unconfirmed_loops: unconfirmedLoops,
+}) {
   const origin = `Issued by ${stop.actor}, ${describeAge(stop.created_at)}${stop.reason ? `: ${stop.reason}` : "."}`;
   return createCard(
     `Emergency stop on ${describeStopScope(stop)}`,
@@ -101,12 +114,9 @@ function createStopCard({ stop, is_partial: isPartial, unconfirmed_loops: unconf
         "warning",
         "Partial: the store does not have this stop yet, so it binds only the nodes that received it.",
       ),
-    unconfirmedLoops.length === 0
-      ? createNotice("success", "No loop is unconfirmed.")
-      : [
-          createNotice("warning", `Not confirmed by ${formatPlural(unconfirmedLoops.length, "loop")}:`),
-          createElement("p.bounded", { tabindex: 0 }, unconfirmedLoops.join(", ")),
-        ],
+    isFleetKnown
+      ? createConfirmationStatus(unconfirmedLoops)
+      : createNotice("warning", "This node has not loaded the fleet, so the unconfirmed loops are unknown."),
   );
 }
 
