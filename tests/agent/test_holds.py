@@ -274,3 +274,21 @@ async def test_hold_parameters_do_not_shrink_a_one_sided_probe():
     harness.service.assign_round([(PULSE_START, PULSE_END)])
     await sleep_until(HOLD_END + 5)
     assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]
+
+
+@use_virtual_time
+async def test_apply_may_record_and_mutate_its_argument():
+    harness = Harness()
+
+    def apply_values(actuation):
+        harness.plant.apply(actuation)
+        if actuation.token is not None:
+            harness.agent.record_parameters(actuation)
+        actuation.clear()
+
+    await harness.start_agent(apply=apply_values)
+    await harness.apply_tuned_value()
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    harness.service.assign_round(round_id=2, hold=(3000, 3100))
+    await sleep_until(3200)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED, NEUTRAL, TUNED]

@@ -3,18 +3,29 @@
 import asyncio
 import json
 import signal
+import ssl
 import subprocess
 import sys
 import time
 
 import optuna
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import TestServer
 
 import vantra
 from tests.agent.harness import HIGH, wait_until
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.integrations.optuna import wrap_objective
-from vantra.protocol.messages import Availability, ClockRequest, Hello, ReleaseLease, RoundReceived
+from vantra.cluster.certificates import create_authority, issue_node_certificate
+from vantra.protocol.messages import (
+    AGENT_PATH,
+    Availability,
+    ClockRequest,
+    Hello,
+    ReleaseLease,
+    RoundReceived,
+)
 
 TARGET = "optuna_tuner:create_agent"
 
@@ -72,6 +83,25 @@ async def test_refused_credential_is_logged_and_never_raised_into_the_tuner(live
     async with vantra.AsyncAgent("cooling-7", read=dict, credential="wrong") as agent, agent.trial():
         await wait_until(lambda: "the credential was refused" in caplog.text)
         assert not agent.is_connected
+
+
+async def test_agent_trusts_only_the_authority_in_ca_file(live, tmp_path):
+    authority = create_authority("trusted")
+    node = issue_node_certificate(authority, "node-0", [])
+    (tmp_path / "node.pem").write_bytes(node.certificate_pem + node.key_pem)
+    server_context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    server_context.load_cert_chain(tmp_path / "node.pem")
+    application = web.Application()
+    application.router.add_get(AGENT_PATH, live.serve_agent)
+    server = TestServer(application)
+    await server.start_server(ssl=server_context)
+    live.cleanup.push_async_callback(server.close)
+    for key_pair, expected_status in [(authority, "ok"), (create_authority("other"), "error")]:
+        (tmp_path / "ca.pem").write_bytes(key_pair.certificate_pem)
+        agent = vantra.AsyncAgent(
+            "cooling-7", f"https://127.0.0.1:{server.port}", read=dict, ca_file=tmp_path / "ca.pem"
+        )
+        assert (await agent.check_wiring())[0][:2] == (expected_status, "connection")
 
 
 async def test_disturbed_measurement_never_enters_the_study(live):

@@ -220,6 +220,8 @@ class AsyncAgent:
         Not needed with `read_parameters`.
         """
         tuner = self._machine.tuner
+        if self._machine.actuator.move and not tuner.running_trial_count:
+            return  # A call from within `apply`: a push must never become the values to restore.
         tuner.values = (tuner.values or {}) | convert_parameters(values)
         tuner.values_changed_at = self._clock.get_time()
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import copy
 import inspect
 import math
 import threading
@@ -54,7 +55,11 @@ def wrap_blocking_callback(
 
         def run_function() -> None:
             try:
-                future.set_result(function(*arguments, **keywords))
+                result = function(*arguments, **keywords)
+                if inspect.iscoroutine(result):
+                    result.close()
+                    raise WriteRejectedError("the callback returned a coroutine; use vantra.AsyncAgent")
+                future.set_result(result)
             except BaseException as error:
                 future.set_exception(error)
             finally:
@@ -98,7 +103,9 @@ class CallExecutor:
 
     def _execute_call(self, call: Call) -> None:
         try:
-            result = self._callbacks[call.kind](*call.arguments)
+            # `apply` may mutate its argument.
+            arguments = map(copy.copy, call.arguments) if call.kind is CallKind.APPLY else call.arguments
+            result = self._callbacks[call.kind](*arguments)
         except Exception as error:
             self._finish_call(call, None, error)
             return

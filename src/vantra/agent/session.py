@@ -57,7 +57,9 @@ class SessionRunner:
 
     async def run_sessions(self) -> None:
         backoff_seconds = MIN_BACKOFF_SECONDS
+        event_loop = asyncio.get_running_loop()
         while True:
+            started_at = event_loop.time()
             try:
                 connection = await self._connector.connect()
                 welcome_timeout = min(
@@ -66,7 +68,8 @@ class SessionRunner:
                 await self._run_session(connection, welcome_timeout)
             except OSError as error:
                 self._driver.log_warning(f"no session with a coordinator: {str(error) or 'timed out'}")
-            if self._machine.is_connected:
+            # Two agents of one loop displace each other, and must not do so in a tight cycle.
+            if self._machine.is_connected and event_loop.time() - started_at > MAX_BACKOFF_SECONDS:
                 backoff_seconds = MIN_BACKOFF_SECONDS
             self._machine.handle_disconnect()
             await asyncio.sleep(backoff_seconds * self._rng.uniform(0.25, 1.0))
