@@ -24,6 +24,7 @@ RESOURCE_KINDS = {
     "power_feed": ("feed", 6, "feed_draw", 400.0, 0.05, 0),
     "spine_switch": ("spine", 4, "queue_delay", 900.0, 0.3, 0),
 }
+CHANNEL_UNITS = {"supply_temp": "°C", "feed_draw": "kW", "queue_delay": "µs"}
 LOOP_PARAMETERS = {
     "cooling": {"setpoint": (16, 18, 22), "fan_speed": (40, 60, 90)},
     "power": {"cap_watts": (220, 300, 350)},
@@ -107,7 +108,13 @@ def _generate_fleet(rng: random.Random, options: GeneratorOptions) -> tuple[Docu
             candidates = [r for h in range(span) for r in hall_resources[kind, (hall + h) % hall_count]]
             resource_id = rng.choices(candidates, [weights[r] for r in candidates])[0]
             channels.append(
-                {"id": channel_id, "resources": [resource_id], "goal": "minimize", "lag_seconds": lag}
+                {
+                    "id": channel_id,
+                    "resources": [resource_id],
+                    "goal": "minimize",
+                    "lag_seconds": lag,
+                    "unit": CHANNEL_UNITS[channel_id],
+                }
             )
             models[loop_id][channel_id] = _generate_channel_model(rng, offset, sigma, lag)
         lag = 30 if loop_kind == "cooling" else 0
@@ -119,6 +126,7 @@ def _generate_fleet(rng: random.Random, options: GeneratorOptions) -> tuple[Docu
             {
                 "id": loop_id,
                 "kind": loop_kind,
+                "owner": f"{loop_kind}-team",
                 "resources": [channel["resources"][0] for channel in channels],
                 "fenced_actuator": rng.random() < 0.5,
                 "parameters": {

@@ -45,11 +45,13 @@ class History:
         self.actuations = deployment.actuations
         self.faults: list[FaultRow] = []
         self.clock_errors: dict[str, float] = defaultdict(float)  # Injected seconds, by host id.
+        self.clock_steps: list[tuple[float, str, float]] = []  # Time, host id and seconds.
         self.writes: list[AppliedWrite] = []
         self.readings: dict[str, list[tuple[float, dict[str, float | None]]]] = defaultdict(list)
         self.grants: dict[tuple[str, int], Grant] = {}  # By sender and token.
         self.stops: list[StopEpisode] = []
         self.map_reads: list[list[VerdictRow]] = []  # Each read started after the previous one ended.
+        self.restore_indexes: set[int] = set()  # Of the first map read after each restore.
         self._deployment = deployment
         self._experiments: dict[str, Experiment] = {}
         self._has_new_result = asyncio.Event()

@@ -22,7 +22,7 @@ MAX_WALL_CLOCK_STEP_SECONDS = 86400.0
 MAX_CLOCK_RATE_ERROR = 0.02
 MAX_MESSAGE_DELAY_SECONDS = 150.0
 TRIGGER_TIMEOUT_SECONDS = 3000.0
-STOP_POLL_SECONDS = 20.0
+POLL_SECONDS = 20.0
 
 WRITE_FAULTS: dict[str, WriteFault] = {
     Kind.WRITE_REJECT: "reject",
@@ -102,6 +102,8 @@ class ScheduleInjector:
         start = self._event_loop.now
         if fault.kind is Kind.EMERGENCY_STOP and isinstance(host, NodeHost):
             await self._run_emergency_stop(fault, host)
+        elif fault.kind is Kind.RESTORE:
+            await self._restore_backup(fault)
         else:
             with self._apply_fault(fault, host):
                 self._deployment.update_connectivity()
@@ -136,8 +138,10 @@ class ScheduleInjector:
                 self._deployment.store.is_full = True
                 undo.callback(setattr, self._deployment.store, "is_full", False)
             case Kind.CLOCK_STEP:
-                host.clock_offset += MAX_CLOCK_STEP_SECONDS * fault.severity**3
-                self._history.clock_errors[host.id] += MAX_CLOCK_STEP_SECONDS * severity**3
+                seconds = MAX_CLOCK_STEP_SECONDS * fault.severity**3
+                host.clock_offset += seconds
+                self._history.clock_errors[host.id] += abs(seconds)
+                self._history.clock_steps.append((self._event_loop.now, host.id, seconds))
             case Kind.CLOCK_RATE:
                 undo.callback(host.set_clock_rate, host.clock_rate)
                 host.set_clock_rate(1 + MAX_CLOCK_RATE_ERROR * fault.severity**3)
@@ -169,6 +173,15 @@ class ScheduleInjector:
             for member in self._deployment.store.members:
                 yield from ((host_id, member.id), (member.id, host_id))
 
+    async def _restore_backup(self, fault: Fault) -> None:
+        deployment = self._deployment
+        backup = await deployment.take_snapshot()
+        await asyncio.sleep(fault.duration_seconds)
+        while not all(node.is_running for node in deployment.nodes):
+            await asyncio.sleep(POLL_SECONDS)
+        await deployment.restore_backup(backup)
+        self._history.restore_indexes.add(len(self._history.map_reads))
+
     async def _run_emergency_stop(self, fault: Fault, node: NodeHost) -> None:
         """Stop the fleet, or one resource if `severity` is negative; follow the status; clear the stop."""
         deployment, event_loop = self._deployment, self._event_loop
@@ -184,7 +197,7 @@ class ScheduleInjector:
             for status in await deployment.retry_request(lambda node: node.stops.list_statuses()):
                 if status.stop.id == episode.id:
                     episode.reports.append((event_loop.now, status.unconfirmed_loops))
-            await asyncio.sleep(STOP_POLL_SECONDS)
+            await asyncio.sleep(POLL_SECONDS)
         episode.cleared_at = event_loop.now
 
         async def clear_stop(node: Coordinator) -> None:

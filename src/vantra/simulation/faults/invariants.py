@@ -71,6 +71,8 @@ class PromiseChecker:
             spans = [self.timeline.token_spans.get((verdict.sender, token)) for token in verdict.tokens]
             if not checker.has_complete_phases(verdict):
                 yield Violation("incomplete_phases", f"{pair}, pushes at {spans}")
+            if checker.has_stale_token(verdict):
+                yield Violation("stale_token", f"{pair}, pushes at {spans}")
             if checker.is_contaminated(verdict):
                 yield Violation("contaminated_verdict", f"{pair}, pushes at {spans}")
             for token in verdict.tokens:
@@ -84,7 +86,7 @@ class PromiseChecker:
             self.topology.settings,
         )
         if grant is None or not pulses:
-            return "unknown_token"
+            return "token_without_push"
         start, end = pulses[0][0], pulses[-1][1]
         renewals = [time for time in grant.times if time < end] + [end]
         if max(b - a for a, b in pairwise(renewals)) > settings.lease_seconds + settings.trial_seconds / 2:
@@ -111,7 +113,7 @@ class PromiseChecker:
         latest: dict[tuple[str, str], VerdictRow] = {}
         for index, rows in enumerate(self.history.map_reads):
             current = {(row.sender, row.receiver): row for row in rows}
-            for pair, earlier in latest.items():
+            for pair, earlier in () if index in self.history.restore_indexes else latest.items():
                 if (row := current.get(pair)) is None:
                     yield Violation("lost_verdict", f"{pair} is missing from read {index}")
                 elif row != earlier and (row.version <= earlier.version or row.token < earlier.token):

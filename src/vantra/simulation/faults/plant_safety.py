@@ -9,7 +9,7 @@ from operator import itemgetter
 from vantra.fleet.model import Channel, Loop
 from vantra.protocol.records import VoidReason
 from vantra.simulation.faults.history import StopEpisode
-from vantra.simulation.faults.injection import READ_FAULTS, WRITE_FAULTS
+from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, READ_FAULTS, WRITE_FAULTS
 from vantra.simulation.faults.invariants import PromiseChecker, Violation
 from vantra.simulation.faults.schedule import Kind
 from vantra.simulation.timeline import compute_peak_concurrency, has_overlap
@@ -68,13 +68,20 @@ class PlantSafetyChecker:
     def _has_write_fault(self, loop: Loop, start: float, end: float) -> bool:
         return self._promises.has_fault([loop.id], WRITE_FAULTS, start - MAX_APPLY_SECONDS, end)
 
+    def _compute_local_seconds(self, loop: Loop, start: float, end: float) -> float:
+        """An agent cannot tell a forward step of its monotonic clock from a suspension."""
+        steps = [s for time, host, s in self._history.clock_steps if host == loop.id and start <= time <= end]
+        has_rate_error = self._promises.has_fault([loop.id], [Kind.CLOCK_RATE], start, end)
+        return (end - start) * (1 + MAX_CLOCK_RATE_ERROR * has_rate_error) + sum(steps)
+
     def _check_writes(self) -> Iterator[Violation]:
         """A ramp is a staircase, and its first step of a fifth of a trial is applied at once."""
         written_at: dict[str, float] = {}
         step_seconds = self._settings.trial_seconds / 5
         for write in self._history.writes:
             loop = self._loops[write.loop]
-            seconds = min(write.time - written_at.get(loop.id, -math.inf), 2 * step_seconds)
+            previous_time = written_at.get(loop.id, -math.inf)
+            seconds = min(self._compute_local_seconds(loop, previous_time, write.time), 2 * step_seconds)
             written_at[loop.id] = write.time
             for name, parameter in loop.parameters.items():
                 value = write.actuation[name]

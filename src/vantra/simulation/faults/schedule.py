@@ -34,6 +34,7 @@ class Kind(StrEnum):
     SLOW_TRIAL = auto()
     OWNER_ABORT = auto()
     EMERGENCY_STOP = auto()
+    RESTORE = auto()  # At the fault's end, the cluster restarts from a backup taken at its start.
 
 
 class Target(StrEnum):
@@ -67,7 +68,8 @@ _KIND_TABLE = {
     Kind.CLOCK_STEP: (1, (*_LOOPS, Target.COORDINATOR, Target.LEADER)),
     Kind.CLOCK_RATE: (1, (*_LOOPS, Target.COORDINATOR, Target.LEADER)),
     Kind.WALL_CLOCK_STEP: (1, _COORDINATORS),
-    Kind.EMERGENCY_STOP: (1, (Target.COORDINATOR,)),
+    Kind.EMERGENCY_STOP: (2, (Target.COORDINATOR,)),
+    Kind.RESTORE: (1, (Target.LEADER,)),
 }
 # Within a guard time, within a lease, beyond a lease, and beyond a hold cap.
 _DURATION_RANGES = ((0.2, 8.0), (8.0, 90.0), (90.0, 300.0), (90.0, 300.0), (300.0, 2400.0))
@@ -103,6 +105,8 @@ def generate_schedule(seed: int) -> FaultSchedule:
     for _ in range(rng.randint(2, 8)):  # Faults come in bursts, so that they overlap.
         time = rng.uniform(0, 3 * round_seconds)
         faults += [_generate_fault(time + rng.uniform(0, 120), rng) for _ in range(rng.randint(1, 5))]
+    if any(fault.kind is Kind.EMERGENCY_STOP for fault in faults):  # A restore would roll the stop back.
+        faults = [fault for fault in faults if fault.kind is not Kind.RESTORE]
     watchdog_loops = tuple(loop.id for loop in scenario.fleet.loops if loop.parameters and rng.random() < 0.3)
     return FaultSchedule(seed, scenario, tuple(faults), rng.choice((3, 3, 3, 5)), watchdog_loops)
 

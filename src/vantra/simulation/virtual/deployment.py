@@ -6,6 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from vantra.coordinator.node import Coordinator
+from vantra.coordinator.restore import start_new_epoch
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.sweeps import ConflictError, Sweep
 from vantra.protocol.views import VerdictRow
@@ -19,7 +20,7 @@ from vantra.simulation.virtual.network import ANY_HOST, Network
 from vantra.simulation.virtual.node_host import SIMULATED_TIMING, NodeHost
 from vantra.simulation.virtual.snapshot import StoreSnapshot, restore_snapshot
 from vantra.simulation.virtual.store import StoreCluster
-from vantra.store.interface import StoreError, StoreUnavailableError
+from vantra.store.interface import Put, StoreError, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 
 Result = TypeVar("Result")
@@ -144,6 +145,20 @@ class Deployment:
     async def take_snapshot(self) -> StoreSnapshot:
         page = await self.store.data.get_range("")
         return StoreSnapshot(page.entries, page.revision, self._unix_offset + self.event_loop.now)
+
+    async def restore_backup(self, backup: StoreSnapshot) -> None:
+        """Restart every coordinator on a new store with the keys of `backup`, in a new token epoch."""
+        data = MemoryStore()
+        for entry in backup.entries:
+            await data.commit([], [Put(entry.key, entry.value)])
+        await start_new_epoch(
+            data, max(self._unix_offset, *(n.unix_offset for n in self.nodes)) + self.event_loop.now
+        )
+        self.store.data, self.store.compacted_revision = data, 0
+        for node in self.nodes:
+            node.kill_process()
+            node.start_process()
+        self.update_connectivity()
 
     async def list_targets(self, target: FaultTarget) -> list[str]:
         if target in ("coordinator", "store"):

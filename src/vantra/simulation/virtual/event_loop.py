@@ -196,7 +196,10 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
                     handle.context.run(handle.callback, *handle.arguments)
                 except Exception as error:
                     if process.is_alive:
-                        message = f"process {process.name!r} failed at {self.now:.3f} s: {error!r}"
+                        cause = error
+                        while isinstance(cause, ExceptionGroup):
+                            cause = cause.exceptions[0]
+                        message = f"process {process.name!r} failed at {self.now:.3f} s: {cause!r}"
                         raise SimulationError(message) from error
                 if process.after_callback is not None:
                     process.after_callback()

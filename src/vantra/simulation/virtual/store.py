@@ -45,10 +45,11 @@ class StoreCluster:
 
     async def run_compaction(self) -> None:
         while True:
-            revision = self.data.revision
+            data, revision = self.data, self.data.revision
             await asyncio.sleep(COMPACTION_INTERVAL_SECONDS)
-            await self.data.compact(revision)
-            self.compacted_revision = revision
+            if data is self.data:  # A restore replaces it.
+                await data.compact(revision)
+                self.compacted_revision = revision
 
     def update_leader(self) -> None:
         """Call after a fault starts or ends."""

@@ -1,0 +1,21 @@
+"""The quick subset of benchmarks/fault_schedules.py."""
+
+import pytest
+
+from vantra.simulation.faults.runner import run_schedule
+from vantra.simulation.faults.schedule import Kind, Target, generate_schedule
+
+SEEDS = range(20)
+
+
+@pytest.mark.parametrize("seed", SEEDS)
+def test_schedule_breaks_no_invariant_and_completes_its_sweep(seed):
+    result = run_schedule(generate_schedule(seed))
+    assert result.history.faults
+    assert result.violations == []
+
+
+def test_subset_covers_every_kind_and_target():
+    faults = [fault for seed in SEEDS for fault in generate_schedule(seed).faults]
+    assert {fault.kind for fault in faults} == set(Kind)
+    assert {fault.target for fault in faults} == set(Target)

@@ -1,0 +1,133 @@
+"""Each test runs one schedule with a guard, then without it, and expects its check to fail only then."""
+
+import math
+
+import numpy as np
+from msgspec.structs import replace
+
+from tests.simulation.schedules import (
+    create_coupling,
+    create_loop,
+    create_scenario,
+    get_final_map,
+    list_failed_checks,
+    run_faults,
+)
+from vantra.agent.hold import LocalHold
+from vantra.detection import cfar, phases
+from vantra.experiment.round_index import RoundIndex
+from vantra.experiment.trains import draw_schedules
+from vantra.leasing import rules
+from vantra.protocol.records import AppliedPulse, LeaseState, VoidReason
+from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, Kind, Target
+from vantra.simulation.scenario import Disturbance
+from vantra.simulation.scoring import exceeds_rate
+from vantra.simulation.sensor import DisturbanceSignal
+from vantra.store.memory import MemoryStore
+from vantra.store.receivers import RECEIVER_PREFIX
+
+PAUSED_SENDER = Fault(Kind.PAUSE, Target.LOOP, PUSH_TRIGGER, duration_seconds=1200)
+
+
+def test_without_quarantine_two_senders_push_at_once(monkeypatch):
+    assert run_faults(PAUSED_SENDER).violations == []
+
+    def free_expired_lease(lease):
+        return rules.void_lease(lease, VoidReason.LEASE_EXPIRED, lease.expires_at)
+
+    monkeypatch.setattr(rules, "expire_lease", free_expired_lease)
+    assert "overlapping_pushes" in list_failed_checks(run_faults(PAUSED_SENDER))
+
+
+def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(monkeypatch):
+    """The example of docs/simulation.md: the chiller pauses between its grant and its push."""
+    loops = [create_loop("chiller", channels=()), create_loop("rack", parameters={})]
+    scenario = create_scenario(loops, [create_coupling("chiller", "rack", 25)], min_effect=20)
+    fault = Fault(Kind.PAUSE, Target.LOOP, "LeaseGranted", duration_seconds=1200)
+    result = run_faults(fault, scenario=scenario)
+    assert (result.violations, get_final_map(result)) == ([], {("chiller", "rack"): True})
+    assert result.sweep.progress.voids[VoidReason.LEASE_EXPIRED] == 1
+
+    def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):
+        leases = []
+        for lease in context.leases:
+            if lease.token and (experiment := context.round_index.experiments.get(lease.experiment_id)):
+                pulses = tuple(AppliedPulse(p.start, p.start, p.end, p.end) for p in experiment.pulses)
+                leases.append(replace(lease, state=LeaseState.COMPLETED, pulses=pulses))
+        return list_pushes(observation, replace(context, leases=leases))
+
+    monkeypatch.setattr(phases, "list_pushes", assume_planned_pulses)
+    result = run_faults(fault, scenario=scenario)
+    assert get_final_map(result) == {("chiller", "rack"): False}
+    assert "token_without_push" in list_failed_checks(result)
+
+
+def test_without_phase_validation_a_verdict_cites_an_interrupted_hold(monkeypatch):
+    loops = [create_loop("a", channels=()), create_loop("b"), create_loop("c")]
+    scenario = create_scenario(loops, [], min_effect=20)
+    fault = Fault(Kind.PAUSE, Target.RECEIVER, "LeaseGranted", duration_seconds=150)
+    assert run_faults(fault, scenario=scenario).violations == []
+
+    monkeypatch.setattr(phases, "is_covered", lambda *arguments: True)
+    monkeypatch.setattr(phases, "has_complete_phases", lambda *arguments: True)
+    assert "incomplete_phases" in list_failed_checks(run_faults(fault, scenario=scenario))
+
+
+def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkeypatch):
+    commit = MemoryStore.commit
+
+    def run_with_delayed_write(has_compares):
+        """Each receiver's first write is delivered again after each of its later writes."""
+        first_writes, due_writes = {}, []
+
+        async def commit_with_duplicate(store, compares, operations):
+            if due_writes and not compares:  # With the next heartbeat, so that a reader comes first.
+                await commit(store, *due_writes.pop())
+            for operation in operations:
+                if operation.key.startswith(RECEIVER_PREFIX):
+                    if operation.key in first_writes:
+                        due_writes.append(first_writes[operation.key])
+                    first_writes.setdefault(operation.key, (compares if has_compares else [], [operation]))
+            return await commit(store, compares, operations)
+
+        monkeypatch.setattr(MemoryStore, "commit", commit_with_duplicate)
+        return run_faults(scenario=create_scenario(couplings=[], min_effect=20))
+
+    assert run_with_delayed_write(has_compares=True).violations == []
+    assert "lost_verdict" in list_failed_checks(run_with_delayed_write(has_compares=False))
+
+
+def test_without_local_hold_cap_a_faulty_coordinator_holds_a_loop_past_it(monkeypatch):
+    def extend_hold(index, loop_id, build_assignment=RoundIndex.build_assignment):
+        assignment = build_assignment(index, loop_id)
+        if assignment and assignment.hold:
+            return replace(assignment, hold=replace(assignment.hold, end=assignment.hold.start + 2000))
+        return assignment
+
+    monkeypatch.setattr(RoundIndex, "build_assignment", extend_hold)
+    scenario = create_scenario(couplings=[], min_effect=20)
+    assert "hold_over_cap" not in list_failed_checks(run_faults(scenario=scenario))
+
+    monkeypatch.setattr(LocalHold, "compute_deadline", lambda hold: math.inf)
+    assert "hold_over_cap" in list_failed_checks(run_faults(scenario=scenario))
+
+
+def test_without_randomization_a_periodic_job_exceeds_the_false_alarm_rate():
+    cell_count, cell_seconds, train_count, rate = 16, 30, 300, 0.01
+    rng = np.random.default_rng(0)
+    step_responses = np.triu(np.ones((cell_count + 1, cell_count + 2)), 1)
+    step_responses -= step_responses.mean(axis=1, keepdims=True)
+
+    def count_false_detections(choose_schedule):
+        count = 0
+        for index in range(train_count):
+            job = DisturbanceSignal(Disturbance("water", "periodic", 60, 5, 30), key=str(index))
+            readings = [job.compute_value(k * cell_seconds) + rng.normal() for k in range(cell_count + 2)]
+            steps = cfar.Steps(step_responses @ step_responses.T, step_responses @ readings)
+            count += cfar.evaluate_edges(choose_schedule(), steps, 1.0, rate, rng).is_detection
+        return count
+
+    random_count = count_false_detections(lambda: draw_schedules(cell_count, 1, rng)[0])
+    alternating_count = count_false_detections(lambda: np.arange(cell_count) % 2 == 0)
+    assert not exceeds_rate(random_count, train_count, rate)
+    assert exceeds_rate(alternating_count, train_count, rate)
