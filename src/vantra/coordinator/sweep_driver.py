@@ -41,6 +41,7 @@ logger = logging.getLogger(__name__)
 
 MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by more is skipped.
 PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
+FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
 SCHEDULE_ACTOR = "schedule"
 
 
@@ -81,6 +82,11 @@ class SweepDriver:
                 logger.debug("Repeating a step of the sweep driver after %r", errors)
                 if not task.cancelling():
                     await asyncio.sleep(RETRY_SECONDS)
+            except* Exception:
+                # A crash would repeat on every next leader, and take emergency stops and reads down with it.
+                logger.exception("A step of the sweep driver failed unexpectedly")
+                if not task.cancelling():
+                    await asyncio.sleep(FAILURE_RETRY_SECONDS)
 
     async def _run_step(self) -> None:
         services = self._services

@@ -27,7 +27,10 @@ from vantra.protocol.sweeps import SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 
 MIN_AMPLITUDE = 1 / 16
-FIRST_BACKOFF_SECONDS = 1800.0  # After the second consecutive failure; the first is retried at once.
+# A veto or a guardrail alarm tends to last. A crash or an expired lease says little about the next round.
+IMMEDIATE_REFUSAL_RETRIES = 1
+IMMEDIATE_VOID_RETRIES = 8
+FIRST_BACKOFF_SECONDS = 1800.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
 # Limits on the time without a plannable round, with and without an obstacle that may disappear.
 TRANSIENT_TIMEOUT_SECONDS = DAY_SECONDS
@@ -220,11 +223,11 @@ class SweepRules:
 
 
 def compute_retry_time(failures: Failures) -> float:
-    if failures.count < 2:
+    is_void = _classify_failure(failures.last_reason) is UndecidedReason.REPEATED_VOIDS
+    exponent = failures.count - 1 - (IMMEDIATE_VOID_RETRIES if is_void else IMMEDIATE_REFUSAL_RETRIES)
+    if exponent < 0:
         return -math.inf
-    return failures.last_time + min(
-        FIRST_BACKOFF_SECONDS * 2.0 ** min(failures.count - 2, 16), MAX_BACKOFF_SECONDS
-    )
+    return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
 
 
 def compute_round_limit(topology: Topology) -> int:
