@@ -8,7 +8,6 @@ from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
 from vantra.fleet.topology import Topology
-from vantra.fleet.validation import validate_fleet
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
 from vantra.store.fleets import FLEET_HEAD_KEY, HEAD_CODEC, FleetHead, FleetRecord, FleetRepository
@@ -84,12 +83,11 @@ class FleetRegistry(Observable[[]]):
     async def apply_fleet(
         self, fleet: Fleet, dry_run: bool = False, expected_version: int | None = None
     ) -> FleetUpdate:
-        """Save `fleet` as the next version, which replaces any pending one. Raises `FleetError`.
+        """Save the validated `fleet` as the next version, which replaces any pending one.
 
         The first version takes effect at once. The leader activates a later one when the affected leases
         have closed; the result has `is_pending` if that takes more than `ACTIVATION_TIMEOUT_SECONDS`.
         """
-        await self._run_blocking(validate_fleet, fleet)
         while True:
             head, guard = await self.repository.load_head()
             current = await self.resolve_head(head, guard)

@@ -1,0 +1,77 @@
+"""`vantra plan`: estimate a sweep, and export its bounds for a change review."""
+
+from pathlib import Path
+from typing import TYPE_CHECKING, Annotated
+
+import typer
+
+from vantra.cli.errors import CommandError
+
+if TYPE_CHECKING:
+    from vantra.protocol.sweeps import SweepPlan
+
+_MAX_LISTED_ITEMS = 10
+
+
+def register_commands(app: typer.Typer) -> None:
+    app.command("plan")(plan_sweep)
+
+
+def plan_sweep(
+    fleet_path: Annotated[Path, typer.Argument(metavar="FLEET", help="Fleet configuration, YAML or JSON.")],
+    output_path: Annotated[
+        Path | None,
+        typer.Option(
+            "--output", "-o", metavar="FILE", help="Write the plan for `vantra sweep start --plan`."
+        ),
+    ] = None,
+    as_json: Annotated[bool, typer.Option("--json", help="Print the whole plan as JSON.")] = False,
+    force: Annotated[bool, typer.Option("--force", help="Replace an existing output file.")] = False,
+) -> None:
+    """Estimate a sweep's cost without a cluster. Exit with status 1 if a setting cannot work."""
+    import msgspec
+
+    from vantra.fleet.loading import FleetError, load_fleet
+    from vantra.fleet.topology import Topology
+    from vantra.planning.sweep_review import build_sweep_plan
+
+    try:
+        topology = Topology(load_fleet(fleet_path))
+    except FleetError as error:
+        raise CommandError(str(error)) from None
+    if output_path and output_path.is_file():
+        if output_path.samefile(fleet_path):
+            raise CommandError(f"--output is {output_path}: must not be the fleet file")
+        if not force:
+            raise CommandError(f"{output_path} exists; choose another --output or pass --force")
+    plan = build_sweep_plan(topology)
+    document = msgspec.json.format(msgspec.json.encode(plan))
+    if output_path:
+        output_path.write_bytes(document + b"\n")
+    print(document.decode() if as_json else "\n".join(_format_summary(plan)))
+    if plan.problems:
+        problems = "".join(f"\n  {problem}" for problem in _shorten_list(plan.problems))
+        raise CommandError(f"these settings cannot work:{problems}")
+
+
+def _format_summary(plan: "SweepPlan") -> list[str]:
+    rows = {
+        "Loops": f"{len(plan.loops):,}",
+        "Pairs": f"{plan.pair_count:,}",
+        "Held loop-hours": f"about {plan.held_loop_hours:,.1f}",
+        "Sweep hours": f"about {plan.sweep_hours:,.1f}, without blackouts",
+        "Held at once": f"at most {plan.peak_held_fraction:.0%} of the loops",
+    }
+    if plan.loops:
+        loop = max(plan.loops, key=lambda entry: entry.expected_hold_seconds)
+        expected_hours, max_hours = loop.expected_hold_seconds / 3600, loop.max_hold_seconds / 3600
+        rows["Most-held loop"] = f"{loop.loop}: about {expected_hours:.1f} hours, at most {max_hours:.1f}"
+        rows["Pulses per loop"] = f"at most {max(entry.max_pulse_count for entry in plan.loops):,}"
+    rows["No guardrail on"] = ", ".join(_shorten_list(plan.resources_without_guardrail)) or "(none)"
+    return [f"{label:<17}{text}" for label, text in rows.items()]
+
+
+def _shorten_list(items: tuple[str, ...]) -> tuple[str, ...]:
+    if len(items) <= _MAX_LISTED_ITEMS:
+        return items
+    return *items[:_MAX_LISTED_ITEMS], f"and {len(items) - _MAX_LISTED_ITEMS:,} more (see --json)"

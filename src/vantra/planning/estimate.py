@@ -1,0 +1,194 @@
+"""Estimate a first sweep from the fleet alone.
+
+The detector's first requests give the push time that each channel needs. A loop holds while the senders of
+its busiest channel push one after another. Measured factors add what depends on the plant and the schedule;
+`benchmarks/hold_cost.py` prints the estimate beside the measured cost. See journal/sweep-estimate.md.
+"""
+
+import functools
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.experiment.demand import CHANNEL_DTYPE, REQUEST_DTYPE, compute_held_limit, decode_payload
+from vantra.experiment.trains import MIN_CELL_COUNT
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
+from vantra.fleet.topology import Topology
+from vantra.planning.sweep_ledger import DAY_SECONDS, compute_takeover_seconds
+
+# Held time per second of first-pass pulses and gaps: references, retests, confirmations and idle time.
+HOLD_FACTOR = 1.6
+# The fraction of its other resources' pushes that a loop cannot overlap with those of its busiest channel.
+SERIAL_FRACTION = 0.15
+# Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
+DURATION_FACTOR = 1.8
+FINAL_ROUND_COUNT = 10
+# A sender's pulses: typical, and the bound relative to that.
+TYPICAL_CONFIRMATION_PULSES = 12
+PULSE_BOUND_FACTOR = 20
+HOLD_BOUND_FACTOR = 3.0
+HOLD_BOUND_EXTRA_SECONDS = 4 * 3600.0
+# Lags are rounded to powers of this, which bounds the number of distinct channel costs.
+_LAG_STEP = 1.05
+
+
+class LoopEstimate(msgspec.Struct, frozen=True):
+    hold_seconds: float
+    max_hold_seconds: float  # Bounds for the whole sweep, with room for retries and a difficult plant.
+    max_pulse_count: int
+
+
+class SweepEstimate(msgspec.Struct, frozen=True):
+    held_loop_hours: float
+    sweep_hours: float
+    loops: dict[str, LoopEstimate]
+    problems: list[str]
+
+
+class _ChannelCost(NamedTuple):
+    push_seconds: float  # For one probe of one sender.
+    pulse_seconds: float
+    trial_seconds: float
+    settling_seconds: float
+
+
+def estimate_sweep(topology: Topology) -> SweepEstimate:
+    settings, model = topology.settings, _CostModel(topology)
+    loops, held_seconds, longest_seconds = {}, 0.0, 0.0
+    for loop in topology.loops.values():
+        hold_seconds, pulse_count = model.compute_hold_seconds(loop), model.pulse_counts[loop.id]
+        max_hold_seconds = hold_seconds and HOLD_BOUND_FACTOR * hold_seconds + HOLD_BOUND_EXTRA_SECONDS
+        loops[loop.id] = LoopEstimate(hold_seconds, max_hold_seconds, PULSE_BOUND_FACTOR * pulse_count)
+        held_seconds += hold_seconds if loop.parameters else 0.0
+        rest_seconds = settings.min_rest_seconds * hold_seconds / loop.get_max_hold_seconds(settings)
+        push_days = pulse_count / loop.max_pushes_per_day if loop.max_pushes_per_day else 0.0
+        longest_seconds = max(
+            longest_seconds, DURATION_FACTOR * (hold_seconds + rest_seconds), push_days * DAY_SECONDS
+        )
+    if longest_seconds:
+        round_ratio = 1 + settings.min_rest_seconds / settings.max_hold_seconds
+        longest_seconds = max(
+            longest_seconds, DURATION_FACTOR * round_ratio * held_seconds / compute_held_limit(topology)
+        )
+        longest_seconds += FINAL_ROUND_COUNT * settings.min_rest_seconds
+    return SweepEstimate(held_seconds / 3600, longest_seconds / 3600, loops, list(model.find_problems()))
+
+
+class _CostModel:
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        self._settings = msgspec.structs.replace(
+            topology.settings, exclusion_groups=(), max_held_fraction=1.0
+        )
+        self._settling_seconds: dict[str, float] = defaultdict(float)
+        costs_by_resource: dict[str, set[_ChannelCost]] = defaultdict(set)
+        for loop in topology.loops.values():
+            for channel in loop.channels:
+                cost = self._get_channel_cost(loop, channel)
+                self._settling_seconds[loop.id] = max(self._settling_seconds[loop.id], cost.settling_seconds)
+                for resource in loop.get_channel_resources(channel):
+                    costs_by_resource[resource].add(cost)
+        slowest_costs = {resource: max(costs) for resource, costs in costs_by_resource.items()}
+        self.pulse_counts: dict[str, int] = defaultdict(int)
+        self._send_seconds: dict[str, float] = defaultdict(float)  # Of a sender's first pass.
+        for loop in topology.loops.values():
+            if topology.list_receivers(loop.id):
+                cost = max(
+                    slowest_costs[resource] for resource in loop.resources if resource in slowest_costs
+                )
+                count = max(1, round(cost.push_seconds / cost.pulse_seconds))
+                phase_seconds = _compute_phase_seconds(loop, cost.trial_seconds)
+                pulse_seconds = max(cost.push_seconds / count + loop.compute_ramp_seconds(), phase_seconds)
+                self._send_seconds[loop.id] = loop.probe_count * count * (pulse_seconds + phase_seconds)
+                self.pulse_counts[loop.id] = loop.probe_count * count + TYPICAL_CONFIRMATION_PULSES
+        self._listening_seconds: dict[tuple[str, ...], float] = {}
+
+    def compute_hold_seconds(self, loop: Loop) -> float:
+        topology = self._topology
+        if not (sender_count := len(topology.list_senders(loop.id))) and not self._send_seconds[loop.id]:
+            return 0.0
+        channel_seconds = (self._sum_send_seconds(loop.get_channel_resources(x)) for x in loop.channels)
+        busiest_seconds = max([self._send_seconds[loop.id], *channel_seconds])
+        total_seconds = self._sum_send_seconds(tuple(topology.list_observed_resources(loop.id)))
+        # With few loops held at once, a sender and its receivers leave no room for parallel experiments.
+        crowding = min(1.0, 2 * sender_count / compute_held_limit(topology)) * (
+            1 - topology.settings.max_held_fraction
+        )
+        serial_fraction = SERIAL_FRACTION + (1 - SERIAL_FRACTION) * crowding
+        seconds = HOLD_FACTOR * (
+            busiest_seconds + serial_fraction * max(0.0, total_seconds - busiest_seconds)
+        )
+        hold_cap = loop.get_max_hold_seconds(self._settings)
+        overhead_seconds = self._settling_seconds[loop.id] + 2 * compute_takeover_seconds(
+            loop, self._settings
+        )
+        return seconds / max(1 - overhead_seconds / hold_cap, 0.25)
+
+    def find_problems(self) -> Iterator[str]:
+        min_pulse_count = MIN_CELL_COUNT // 2
+        for loop in self._topology.loops.values():
+            hold_cap, trial_seconds = (
+                loop.get_max_hold_seconds(self._settings),
+                loop.get_trial_seconds(self._settings),
+            )
+            lag_seconds = max((channel.lag_seconds for channel in loop.channels), default=0.0)
+            required_seconds = (
+                2 * compute_takeover_seconds(loop, self._settings)
+                + self._settling_seconds[loop.id]
+                + (MIN_CELL_COUNT + 2)
+                * _compute_phase_seconds(loop, max(trial_seconds, self._settings.trial_seconds))
+            )
+            if hold_cap < required_seconds:
+                yield (
+                    f"loop {loop.id!r}: max_hold_seconds is {hold_cap:g}, but a confirmation needs "
+                    f"{required_seconds:.0f} with trial_seconds {trial_seconds:g}, "
+                    f"lag_seconds {lag_seconds:g}, min_dwell_seconds {loop.min_dwell_seconds:g} "
+                    f"and a ramp of {loop.compute_ramp_seconds():g} s"
+                )
+            if self.pulse_counts[loop.id] and (loop.max_pushes_per_day or math.inf) < min_pulse_count:
+                yield (
+                    f"loop {loop.id!r}: max_pushes_per_day is {loop.max_pushes_per_day}, "
+                    f"but a confirmation needs {min_pulse_count} pulses in one hold"
+                )
+
+    def _get_channel_cost(self, loop: Loop, channel: Channel) -> _ChannelCost:
+        lag_seconds = channel.lag_seconds and _LAG_STEP ** round(math.log(channel.lag_seconds, _LAG_STEP))
+        return _compute_channel_cost(self._settings, loop.get_trial_seconds(self._settings), lag_seconds)
+
+    def _sum_send_seconds(self, resources: tuple[str, ...]) -> float:
+        if resources not in self._listening_seconds:
+            senders = set[str]().union(
+                *(self._topology.senders_by_resource[resource] for resource in resources)
+            )
+            self._listening_seconds[resources] = math.fsum(map(self._send_seconds.__getitem__, senders))
+        return self._listening_seconds[resources]
+
+
+def _compute_phase_seconds(sender: Loop, trial_seconds: float) -> float:
+    """Return the shortest pulse or gap that the equipment allows and a receiver can read."""
+    return max(trial_seconds + sender.compute_ramp_seconds(), sender.min_dwell_seconds)
+
+
+@functools.lru_cache(maxsize=4096)
+def _compute_channel_cost(settings: Settings, trial_seconds: float, lag_seconds: float) -> _ChannelCost:
+    """Read the detector's first request for a channel with one sender."""
+    sender = Loop("sender", ("resource",), parameters={"value": Parameter(-1.0, 0.0, 1.0)})
+    channel = Channel("channel", lag_seconds=lag_seconds)
+    receiver = Loop("receiver", ("resource",), (channel,), trial_seconds=trial_seconds)
+    topology = Topology(Fleet((Resource("resource"),), (sender, receiver), settings))
+    payload = decode_payload(summarize_demand(topology, open_pairs(topology, receiver.id, None, 1)).payload)
+    request, model = (
+        np.frombuffer(payload.requests, REQUEST_DTYPE)[0],
+        np.frombuffer(payload.channels, CHANNEL_DTYPE)[0],
+    )
+    return _ChannelCost(
+        float(request["seconds"]),
+        float(model["pulse_seconds"]),
+        trial_seconds,
+        float(model["settling_seconds"]),
+    )
