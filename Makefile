@@ -1,6 +1,8 @@
 PYTHON ?= python3
 VENV ?= .venv
 BIN := $(VENV)/bin
+TOOLS := $(CURDIR)/.tools
+export PATH := $(PATH):$(TOOLS)/usr/bin
 
 .PHONY: demo test lint
 
@@ -8,6 +10,7 @@ demo: $(VENV)/.runtime-installed
 	$(BIN)/vantra demo --exit $(DEMO_OPTIONS)
 
 test: lint
+	scripts/install-test-programs '$(TOOLS)'
 	$(BIN)/pytest --numprocesses auto --maxprocesses 8 $(PYTEST_OPTIONS)
 
 lint: $(VENV)/.test-installed

@@ -15,7 +15,7 @@ from vantra.cli.map_output import print_couplings
 from vantra.cli.output import print_fields
 from vantra.cli.scenario import report_score
 from vantra.cluster.initialization import CLIENT_DIRECTORY
-from vantra.simulation.live.demo import Demo, open_demo
+from vantra.simulation.live.demo import Demo, choose_process_counts, count_cores, open_demo
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.scoring import Score, score_directory
 
@@ -49,7 +49,8 @@ class DemoRun:
             f"Starting 3 etcd members, 3 coordinators and {len(self.scenario.fleet.loops):,} tuners "
             f"at {self.speed:g} times real time. The first run also compiles the planner and the detector."
         )
-        async with open_demo(self.scenario, working_directory, self.speed, self.seed) as demo:
+        counts = choose_process_counts(self.scenario, self.speed, count_cores())
+        async with open_demo(self.scenario, working_directory, self.speed, self.seed, counts) as demo:
             print_status(f"Live progress: {_format_web_url(demo)}")
             record_directory = self.output_directory or working_directory / "record"
             with open_progress_display(self.speed) as show_progress:

@@ -74,43 +74,38 @@ def choose_process_counts(scenario: Scenario, speed: float, core_count: int) -> 
     return ProcessCounts(workers_per_node, plant_count, math.ceil(host_count / plant_count))
 
 
+@dataclasses.dataclass(frozen=True)
 class Demo:
     """A running deployment whose agents are all connected. `open_demo` creates it."""
 
-    def __init__(
-        self,
-        cluster: LocalCluster,
-        client: ApiClient,
-        sweep: LiveSweep,
-        faults: ProcessFaults,
-        injector: FaultInjector,
-    ) -> None:
-        self.cluster = cluster
-        self.client = client
-        self._sweep = sweep
-        self._faults = faults
-        self._injector = injector
+    cluster: LocalCluster
+    client: ApiClient
+    plants: PlantGroup
+    faults: ProcessFaults
+    injector: FaultInjector
 
     async def run_sweep(
         self, output_directory: Path, report_progress: Callable[[LiveProgress], object]
     ) -> LiveProgress:
         """Run a sweep under the scenario's faults, and save its run record."""
-        await self._sweep.start_sweep()
+        sweep = LiveSweep(self.client, self.plants)
+        await sweep.start_sweep()
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._injector.run())
-            progress = await self._sweep.follow_sweep(report_progress)
-            self._injector.stop()
-        await self._sweep.save_record(output_directory, self._faults.expand_rows(self._injector.rows))
+            group.create_task(self.injector.run())
+            progress = await sweep.follow_sweep(report_progress)
+            self.injector.stop()
+        await sweep.save_record(output_directory, self.faults.expand_rows(self.injector.rows))
         return progress
 
 
 @asynccontextmanager
-async def open_demo(scenario: Scenario, directory: Path, speed: float, seed: int) -> AsyncIterator[Demo]:
+async def open_demo(
+    scenario: Scenario, directory: Path, speed: float, seed: int, counts: ProcessCounts
+) -> AsyncIterator[Demo]:
     """Run all processes, with their files in `directory`, until the block exits.
 
     Errors are raised in an `ExceptionGroup`. An unexpected exit of a process is a `LoadError`.
     """
-    counts = choose_process_counts(scenario, speed, count_cores())
     links = LinkProxies()
     has_partitions = any(fault.kind == "partition" for fault in scenario.plant.faults)
     route_link = links.route_link if has_partitions else None
@@ -150,10 +145,9 @@ async def open_demo(scenario: Scenario, directory: Path, speed: float, seed: int
         plants = await PlantGroup.connect(options.plant_addresses[0])
         resources.callback(plants.close)
         faults = ProcessFaults(cluster, load, plants, links)
-        sweep = LiveSweep(client, plants)
-        await sweep.wait_for_agents()
+        await LiveSweep(client, plants).wait_for_agents()
         injector = FaultInjector(scenario.plant.faults, faults, load.clock, seed)
-        yield Demo(cluster, client, sweep, faults, injector)
+        yield Demo(cluster, client, plants, faults, injector)
         supervisor.cancel()
 
 

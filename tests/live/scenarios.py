@@ -1,0 +1,27 @@
+"""A scenario that a sweep maps in few trials."""
+
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
+from vantra.simulation.scenario import ChannelModel, Coupling, PlantModel, Scenario
+
+GAIN = 1.0
+
+
+def build_scenario(faults=()):
+    """Return two loops on one resource: `sender` moves the channel of `receiver`, but not the reverse."""
+    loops = tuple(
+        Loop(
+            loop_id,
+            ("feed",),
+            (Channel("draw", goal="minimize"),),
+            {"cap": Parameter(0, 1, 2)},
+            fenced_actuator=True,
+        )
+        for loop_id in ("sender", "receiver")
+    )
+    plant = PlantModel(
+        {loop.id: {"draw": ChannelModel(sigma=0.01, offset=10)} for loop in loops},
+        (Coupling("sender", "cap", "feed", "receiver", "draw", "linear", GAIN),),
+        faults=tuple(faults),
+    )
+    settings = Settings(min_effect=20, false_alarm_rate=0.01, min_rest_seconds=30)
+    return Scenario(Fleet((Resource("feed"),), loops, settings), plant)
