@@ -1,9 +1,14 @@
 """Acknowledged writes survive crashes, and a minority of old or empty disks (P3)."""
 
+import shutil
+
 import pytest
 
 from tests.cluster.harness import create_node_cluster, wait_until
+from vantra.cluster.local import LocalCluster
 from vantra.cluster.membership import register_learner
+from vantra.cluster.raft_log import read_log_state
+from vantra.store.interface import Put
 
 
 async def list_voter_ids(cluster, index):
@@ -51,6 +56,26 @@ async def test_stale_majority_waits_for_newest_log(cluster, disk):
     await cluster.check_acknowledged_keys(0, 1, 2)
 
 
+async def test_stale_majority_loses_writes_without_supervisors(tmp_path):
+    async with LocalCluster(tmp_path, worker_count=0) as cluster:
+        store, disk = cluster.open_store(), cluster.configs[1].data_directory
+        for config in cluster.configs:
+            await wait_until(lambda config=config: read_log_state(config.data_directory / "etcd-0"))
+        cluster.members[2].kill()
+        cluster.members[1].kill()
+        old_disk = shutil.copytree(disk, tmp_path / "copy")
+        cluster.members[1].start()
+        await wait_until(lambda: store.commit([], [Put("acknowledged", b"")]))
+        for member in cluster.members:
+            member.kill()
+        shutil.rmtree(disk)
+        old_disk.rename(disk)
+        for member in cluster.members[1:]:
+            member.start()
+        new_store = cluster.open_store(1)
+        assert (await wait_until(lambda: new_store.get_range("acknowledged"))).entries == []
+
+
 async def test_operator_can_recover_without_lost_node(cluster):
     await cluster.kill_nodes(0, 1, 2)
     cluster.start_nodes(1, 2, options=["--assume-lost", "node-0"])
@@ -62,11 +87,14 @@ async def test_operator_can_recover_without_lost_node(cluster):
     await cluster.check_acknowledged_keys(0, 1, 2)
 
 
-async def test_whole_cluster_crash_during_rejoin(cluster):
+@pytest.mark.parametrize("disk", ["intact", "empty"])
+async def test_whole_cluster_crash_during_rejoin(cluster, disk):
     await cluster.kill_nodes(2)
     await cluster.write_keys()
     await wait_until(lambda: register_learner(cluster.configs[2], cluster.clients[0]))
     await cluster.kill_nodes(0, 1)
+    if disk == "empty":
+        cluster.replace_disk(1)
     cluster.start_nodes(0, 1, 2)
     await cluster.wait_for_voters(0, 1, 2)
     await cluster.check_acknowledged_keys(0, 1, 2)

@@ -6,7 +6,14 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from vantra.cluster.raft_log import LogPosition
-from vantra.cluster.recovery_rules import MemberState, NodeReport, find_start_blocker, get_quorum_size
+from vantra.cluster.recovery_rules import (
+    MemberRole,
+    MemberState,
+    NodeReport,
+    Start,
+    decide_start,
+    get_quorum_size,
+)
 
 positions = st.none() | st.builds(LogPosition, st.integers(2, 4), st.integers(1, 5))
 
@@ -17,7 +24,7 @@ def create_reports(*log_positions):
 
 def list_startable_names(reports, lost_names=()):
     waiting = [name for name, report in reports.items() if report and report.state is MemberState.WAITING]
-    return [name for name in waiting if find_start_blocker(name, reports, lost_names) is None]
+    return [name for name in waiting if isinstance(decide_start(name, reports, lost_names), Start)]
 
 
 @given(st.sampled_from([1, 3, 5, 7]), st.data())
@@ -35,6 +42,17 @@ def test_every_possible_election_includes_newest_log(member_count, data):
     assert (len(running) >= quorum_size) == (len(with_data) >= quorum_size)
     for voters in combinations(running, quorum_size):
         assert max(voters) == max(filter(None, logs))
+
+
+def test_membership_overrides_only_older_logs():
+    reports = create_reports(LogPosition(2, 9), None, LogPosition(2, 5))
+    reports["n0"].state = MemberState.VOTING
+    reports["n0"].member_id = 10
+    reports["n0"].members = {"n0": MemberRole(10), "n1": MemberRole(11)}
+    assert list_startable_names(reports) == ["n1"]
+    assert decide_start("n1", reports) == Start(("n0", "n1"))
+    reports["n2"].position = LogPosition(3, 10)
+    assert list_startable_names(reports) == ["n2"]
 
 
 def test_new_cluster_needs_every_node():

@@ -15,13 +15,15 @@ from vantra.cluster.member_disk import MemberDisk
 from vantra.cluster.membership import promote_learner, register_learner
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.raft_log import LogState, read_log_state
-from vantra.cluster.recovery_rules import MemberState, find_start_blocker
+from vantra.cluster.recovery_rules import MemberState, Start, decide_start
 from vantra.cluster.reports import ReportExchange
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import StoreError
 
 POLL_SECONDS = 0.2
 RESTART_DELAY_SECONDS = 1.0
+# A member reports its membership only after this time without a quorum, when it has replayed its log.
+ELECTION_TIMEOUT_SECONDS = 5.0
 
 logger = logging.getLogger(__name__)
 
@@ -77,56 +79,87 @@ class MemberSupervisor:
                 self._log_blocker("another node is rejoining")
             else:
                 reports = await self._exchange.collect_reports()
-                blocker = find_start_blocker(self._config.name, reports, self._lost_names)
-                if blocker is None:
-                    return self._start_voter("no waiting member has a newer log")
-                self._log_blocker(blocker)
+                decision = decide_start(self._config.name, reports, self._lost_names)
+                if isinstance(decision, Start):
+                    if decision.existing_members:
+                        self._disk.select_copy(self._disk.get_unused_copy())
+                    return self._start_voter("no waiting voter has a newer log", decision.existing_members)
+                self._log_blocker(decision.reason)
             await asyncio.sleep(POLL_SECONDS * random.uniform(0.5, 1.5))
 
-    def _start_voter(self, reason: str) -> ManagedProcess:
+    def _start_voter(self, reason: str, existing_members: Collection[str] | None = None) -> ManagedProcess:
         logger.info("starting the etcd member at %s: %s", self._report.position or "an empty log", reason)
-        self._process = create_member_process(self._config, self._executable, self._disk.get_current_copy())
-        self._process.start()
+        process = self._start_process(self._disk.get_current_copy(), existing_members)
         self._report.state = MemberState.VOTING
+        return process
+
+    def _start_process(self, copy: Path, existing_members: Collection[str] | None) -> ManagedProcess:
+        nodes = [node for node in self._config.cluster.nodes if node.name in (existing_members or ())]
+        self._process = create_member_process(
+            self._config,
+            self._executable,
+            copy,
+            peer_urls={node.name: node.etcd_peer_url for node in nodes},
+            extra_options={"initial-cluster-state": "existing" if existing_members else "new"},
+        )
+        self._process.start()
         return self._process
 
     async def _rejoin_cluster(self, peer: MemberClient) -> ManagedProcess:
         logger.info("the other members have a quorum; copying their data as a learner")
         learner_id = await register_learner(self._config, peer)
-        copy = await asyncio.to_thread(self._disk.prepare_new_copy)
-        self._process = create_member_process(
-            self._config, self._executable, copy, extra_options={"initial-cluster-state": "existing"}
-        )
-        self._process.start()
-        await promote_learner(learner_id, self._process, self._client, peer)
-        self._disk.adopt_copy(copy)
-        self._is_disk_verified = True
+        await asyncio.to_thread(self._disk.delete_other_copies)  # Left by interrupted attempts.
+        copy = self._disk.get_unused_copy()
+        process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
+        # The copy becomes current before the promotion, after which it acknowledges writes.
+        await promote_learner(learner_id, process, self._client, peer, lambda: self._disk.select_copy(copy))
         await self._read_log_state()
         self._report.state = MemberState.VOTING
-        return self._process
+        return process
 
     async def _monitor_member(self, process: ManagedProcess) -> None:
+        async with asyncio.TaskGroup() as group:
+            maintainer = SpaceMaintainer(self._config, self._client, self._disk, self._exchange)
+            maintenance = group.create_task(maintainer.run())
+            try:
+                await self._monitor_quorum(process)
+            except OSError as error:
+                logger.error("the etcd member's data is inaccessible: %s", error)
+            maintenance.cancel()
+
+    async def _monitor_quorum(self, process: ManagedProcess) -> None:
+        """Return when the member has to be started again."""
+        loop = asyncio.get_running_loop()
+        last_quorum_time = loop.time()
+        has_recovered = False
         while process.is_running:
             has_quorum = await self._client.has_quorum()
             if not self._report.has_history:
                 await self._read_log_state()
             if has_quorum:
-                self._is_disk_verified = True
-                self._lost_names = ()  # The operator's assertion covers one recovery.
-                self._last_blocker = ""
-                logger.info("the etcd member is up to date and voting")
-                async with asyncio.TaskGroup() as group:
-                    task = group.create_task(
-                        SpaceMaintainer(self._config, self._client, self._disk, self._exchange).run()
-                    )
-                    await process.wait_for_exit()
-                    task.cancel()
-            else:
-                await asyncio.sleep(POLL_SECONDS)
+                last_quorum_time, self._report.members = loop.time(), None
+                if not has_recovered:
+                    has_recovered = True
+                    await self._complete_recovery()
+            elif loop.time() - last_quorum_time > ELECTION_TIMEOUT_SECONDS:
+                await self._read_log_state()
+                self._report.members = await self._exchange.fetch_local_members()
+                role = (self._report.members or {}).get(self._config.name)
+                if role and role.is_learner and await find_quorum_member(self._peers):
+                    logger.warning("the etcd member's promotion was interrupted; it will rejoin")
+                    return
+            await asyncio.sleep(RESTART_DELAY_SECONDS if has_recovered else POLL_SECONDS)
         logger.error("the etcd member exited with code %s", process.exit_code)
 
+    async def _complete_recovery(self) -> None:
+        await asyncio.to_thread(self._disk.delete_other_copies)
+        self._is_disk_verified = True
+        self._lost_names = ()  # The operator's assertion covers one recovery.
+        self._last_blocker = ""
+        logger.info("the etcd member is up to date and voting")
+
     async def _stop_member(self) -> None:
-        self._report.state = MemberState.STOPPED
+        self._report.state, self._report.members = MemberState.STOPPED, None
         # A member that exited by itself may have done so because its disk was damaged or replaced.
         is_clean_stop = self._is_disk_verified and self._process is not None and self._process.is_running
         if self._process:

@@ -32,7 +32,7 @@ def lock_data_directory(directory: Path) -> Iterator[None]:
 
 
 class MemberDisk:
-    """Copies are the directories `etcd-N`. The file `member` names the one that last was a voter."""
+    """Copies are the directories `etcd-N`. The file `member` names the current one."""
 
     def __init__(self, config: NodeConfig) -> None:
         self._directory = config.data_directory
@@ -56,14 +56,16 @@ class MemberDisk:
             elif not path.exists() and self.has_free_space(2 * _RESERVE_BYTES):
                 write_atomically(path, os.urandom(_RESERVE_BYTES))  # Incompressible.
 
-    def prepare_new_copy(self) -> Path:
-        """Delete incomplete copies and return an unused path. The current copy stays."""
-        self._delete_other_copies()
-        return self._directory / f"etcd-{int(self.get_current_copy().name.removeprefix('etcd-')) + 1}"
+    def get_unused_copy(self) -> Path:
+        return self._directory / f"etcd-{max(self._list_copies(), default=0) + 1}"
 
-    def adopt_copy(self, copy: Path) -> None:
+    def select_copy(self, copy: Path) -> None:
         write_atomically(self._pointer_path, copy.name.encode())
-        self._delete_other_copies()
+
+    def delete_other_copies(self) -> None:
+        for path in self._list_copies().values():
+            if path != self.get_current_copy():
+                shutil.rmtree(path)
 
     def save_shutdown_record(self, log_state: LogState) -> None:
         """Record the log of an up-to-date member that has exited. Without a record, it is rebuilt."""
@@ -80,7 +82,6 @@ class MemberDisk:
             return False
         return is_equal
 
-    def _delete_other_copies(self) -> None:
-        for path in self._directory.glob("etcd-*"):
-            if path.name.removeprefix("etcd-").isdigit() and path != self.get_current_copy():
-                shutil.rmtree(path)
+    def _list_copies(self) -> dict[int, Path]:
+        suffixes = {path.name.removeprefix("etcd-"): path for path in self._directory.glob("etcd-*")}
+        return {int(suffix): path for suffix, path in suffixes.items() if suffix.isdigit()}

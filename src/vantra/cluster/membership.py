@@ -5,6 +5,7 @@ never changes, which `recovery_rules` relies on.
 """
 
 import asyncio
+from collections.abc import Callable
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
@@ -32,7 +33,11 @@ async def register_learner(config: NodeConfig, peer: MemberClient) -> int:
 
 
 async def promote_learner(
-    learner_id: int, process: ManagedProcess, learner: MemberClient, peer: MemberClient
+    learner_id: int,
+    process: ManagedProcess,
+    learner: MemberClient,
+    peer: MemberClient,
+    on_caught_up: Callable[[], None],
 ) -> None:
     """Return once the learner is a voter. The transfer may take any time while `peer` has a quorum."""
     loop = asyncio.get_running_loop()
@@ -48,6 +53,7 @@ async def promote_learner(
                 return
             target_index = target_index or (await peer.get_status()).raft_index
             if (await learner.get_status()).raft_applied_index >= target_index:
+                on_caught_up()
                 await peer.promote_member(learner_id)
                 return
         except StoreError:

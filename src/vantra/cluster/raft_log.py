@@ -9,7 +9,7 @@ from pathlib import Path
 import google_crc32c
 import msgspec
 
-_ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 2, 3, 4, 5
+_METADATA_RECORD, _ENTRY_RECORD, _STATE_RECORD, _CHECKSUM_RECORD, _SNAPSHOT_RECORD = 1, 2, 3, 4, 5
 _FRAME_HEADER_BYTES = 8
 _VARINT_WIRE_TYPE, _BYTES_WIRE_TYPE = 0, 2
 
@@ -22,6 +22,7 @@ class LogPosition(msgspec.Struct, frozen=True, order=True):
 
 
 class LogState(msgspec.Struct, frozen=True):
+    member_id: int
     position: LogPosition
     checksum: int  # Chained over every record, votes included.
 
@@ -31,7 +32,7 @@ def read_log_state(member_directory: Path) -> LogState | None:
     last_entry: LogPosition | None = None
     snapshots: list[LogPosition] = []
     checksums: list[int] = []
-    commit_index = 0
+    commit_index = member_id = 0
     for segment in sorted(member_directory.glob("member/wal/*.wal"), reverse=True):
         checksums.append(0)
         latest_records: dict[int, bytes] = {}
@@ -43,6 +44,8 @@ def read_log_state(member_directory: Path) -> LogState | None:
                 snapshots.append(LogPosition(term=fields.get(2, 0), index=fields.get(1, 0)))
         fields, _ = _decode_message(latest_records.get(_STATE_RECORD, b""))
         commit_index = max(commit_index, fields.get(3, 0))
+        fields, _ = _decode_message(latest_records.get(_METADATA_RECORD, b""))
+        member_id = fields.get(1, member_id)
         if _ENTRY_RECORD in latest_records:
             fields, _ = _decode_message(latest_records[_ENTRY_RECORD])
             last_entry = LogPosition(term=fields[2], index=fields[3])
@@ -51,7 +54,7 @@ def read_log_state(member_directory: Path) -> LogState | None:
     for snapshot in snapshots:
         if snapshot.index <= commit_index and (snapshot > position or snapshot.index > position.index):
             position = snapshot
-    return LogState(position, checksums[0]) if position.index else None
+    return LogState(member_id, position, checksums[0]) if position.index else None
 
 
 def _iterate_records(segment: bytes) -> Iterator[tuple[int, int, bytes]]:

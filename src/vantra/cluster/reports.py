@@ -9,9 +9,16 @@ import msgspec
 from aiohttp import web
 
 from vantra.cluster.config import NodeAddress, NodeConfig, create_mutual_context
-from vantra.cluster.recovery_rules import NodeReport
+from vantra.cluster.recovery_rules import MemberRole, NodeReport
+from vantra.store.etcd_gateway import Reply
 
 REPORT_TIMEOUT_SECONDS = 1.5
+
+
+class _PeerMember(msgspec.Struct, rename={"peer_urls": "peerURLs", "is_learner": "isLearner"}):
+    id: int
+    peer_urls: list[str]
+    is_learner: bool = False
 
 
 class ReportExchange:
@@ -51,13 +58,27 @@ class ReportExchange:
         reports = await asyncio.gather(*map(self._fetch_report, nodes))
         return {node.name: report for node, report in zip(nodes, reports, strict=True)}
 
+    async def fetch_local_members(self) -> dict[str, MemberRole] | None:
+        """Return the local member's view by node name. etcd's peer port serves it without a quorum."""
+        members = await self._fetch_json(f"{self._config.address.etcd_peer_url}/members", list[_PeerMember])
+        return {
+            node.name: MemberRole(member.id, member.is_learner)
+            for node in self._config.cluster.nodes
+            for member in members or ()
+            if node.etcd_peer_url in member.peer_urls
+        } or None
+
     async def _fetch_report(self, node: NodeAddress) -> NodeReport | None:
         if node.name == self._config.name:
             return self.local
+        return await self._fetch_json(
+            f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}", NodeReport
+        )
+
+    async def _fetch_json(self, url: str, reply_type: type[Reply]) -> Reply | None:
         try:
-            url = f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}"
             async with self._session.get(url) as response:
-                return msgspec.json.decode(await response.read(), type=NodeReport)
+                return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return None
 
