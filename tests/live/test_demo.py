@@ -1,5 +1,6 @@
 """`vantra demo` as a user runs it."""
 
+import asyncio
 import json
 import os
 import re
