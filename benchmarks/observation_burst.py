@@ -8,15 +8,18 @@ import random
 import sys
 import tempfile
 import time
+from collections import Counter
 from pathlib import Path
 
 import numpy as np
+import psutil
 import uvloop
 from msgspec.structs import replace
 
 from vantra.api.server import GC_THRESHOLDS, THREAD_SWITCH_SECONDS
 from vantra.clock import MonotonicClock
 from vantra.cluster.local import LocalCluster
+from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.lease_repository import LeaseRepository
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.statistics import VERDICT_SAVE
@@ -58,6 +61,13 @@ def build_observation(topology, hold):
     times = np.arange(hold.start + 7.5, hold.end, 15).tolist()
     readings = {c.id: np.random.normal(size=len(times)).tolist() for c in topology.loops[hold.loop].channels}
     return Observation(hold.loop, 1, hold.start, hold.end, times, [0.01] * len(times), readings)
+
+
+def get_cpu_seconds():
+    seconds = Counter(worker=time.process_time())
+    for child in psutil.Process().children():
+        seconds["etcd" if child.name() == "etcd" else "analysis"] += sum(child.cpu_times()[:2])
+    return seconds
 
 
 def summarize_milliseconds(samples):
@@ -131,12 +141,15 @@ async def measure_burst(node, topology, holds, round_id):
     node.statistics.add_listener(lambda name, seconds: name == VERDICT_SAVE and saves.append(seconds))
     await asyncio.sleep(1)
     idle = await measure_grants(node, grants, asyncio.create_task(asyncio.sleep(2)))
-    started_at, cpu_seconds = time.perf_counter(), time.process_time()
+    started_at, cpu_seconds = time.perf_counter(), get_cpu_seconds()
     busy = await measure_grants(node, grants, asyncio.create_task(submit_observations(requests)))
     return {
         "observations": len(saves),
         "seconds": round(time.perf_counter() - started_at, 1),
-        "cpu_ms_per_observation": round((time.process_time() - cpu_seconds) / len(holds) * 1000, 1),
+        "cpu_ms_per_observation": {
+            role: round(seconds / len(holds) * 1000, 1)
+            for role, seconds in (get_cpu_seconds() - cpu_seconds).items()
+        },
         "idle_grant_ms": idle,
         "busy_grant_ms": busy,
         "verdict_save_ms": summarize_milliseconds(saves),
@@ -159,6 +172,7 @@ async def run_benchmark(arguments, directory):
             random.Random(),
             get_unix_time=time.time,
             run_blocking=asyncio.to_thread,
+            analysis_process=None if arguments.thread else AnalysisProcess(),
         )
         task = asyncio.create_task(node.run())
         await node.wait_until_ready()
@@ -200,6 +214,7 @@ def main():
         "--workers", type=int, default=30, help="The worker gets one in this many observations."
     )
     parser.add_argument("--repeats", type=int, default=3)
+    parser.add_argument("--thread", action="store_true", help="Analyse in a thread, not a child process.")
     with tempfile.TemporaryDirectory() as directory:
         uvloop.run(run_benchmark(parser.parse_args(), Path(directory)))
 

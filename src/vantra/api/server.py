@@ -33,6 +33,7 @@ from vantra.api.routing import Services
 from vantra.api.settings import ServerSettings
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
+from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.stop_storage import DirectoryStopStorage
 from vantra.detection.analysis import compile_detector
@@ -90,6 +91,7 @@ def _create_services(settings: ServerSettings, store: Store) -> Services:
         random.Random(),
         get_unix_time=time.time,
         run_blocking=asyncio.to_thread,
+        analysis_process=AnalysisProcess(),
         stop_storage=DirectoryStopStorage(state_directory / "stops"),
         clock_domain=_read_clock_domain(settings),
     )

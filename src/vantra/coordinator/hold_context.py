@@ -5,7 +5,8 @@ from collections.abc import Sequence
 
 from vantra.clock import sleep_for
 from vantra.coordinator.batch_writer import BatchWriter
-from vantra.coordinator.lease_repository import INCIDENT_VERSION_KEY, RESOURCE_LOCK_PREFIX
+from vantra.coordinator.batching import BATCH_SIZE
+from vantra.coordinator.lease_repository import INCIDENT_VERSION_KEY, RESOURCE_LOCK_PREFIX, LeaseRepository
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.service_clock import ServiceClock
@@ -22,7 +23,7 @@ HOLD_PREFIX = "hold/"
 # A push that did not go as planned is reported to analyses for this long after its proof of neutral.
 CONTAMINATION_SECONDS = 3600.0
 REPORT_TIMEOUT_TRIALS = 4.0
-MAX_CONCURRENT_READS = 4
+MAX_CONCURRENT_READS = BATCH_SIZE
 MIN_POLL_SECONDS = 0.05  # Event-loop time.
 
 _INTERVAL_CODEC = Codec(tuple[float, float])
@@ -42,6 +43,7 @@ class HoldContextReader:
     ) -> None:
         self._index = index
         self._store = store
+        self._repository = LeaseRepository(store)
         self._leases = leases
         self._quarantines = quarantines
         self._clock = clock
@@ -90,7 +92,7 @@ class HoldContextReader:
         """Cache the closed leases, cancel overdue experiments and return the quarantined leases."""
         missing = {experiment.id: experiment for experiment in experiments}
         quarantined = {}
-        for record in await self._leases.repository.read_records(list(missing)):
+        for record in await self._repository.read_records(list(missing)):
             lease = (await self._leases.expire_if_due(record)).lease
             del missing[lease.experiment_id]
             if lease.state is LeaseState.QUARANTINED:
@@ -103,7 +105,7 @@ class HoldContextReader:
             for experiment in missing.values()
             if now > rules.compute_grant_window(experiment, self._settings)[1]
         ]
-        if await self._leases.repository.create_tombstones(tombstones):
+        if await self._repository.create_tombstones(tombstones):
             self._closed_leases.update((lease.experiment_id, lease) for lease in tombstones)
         return quarantined
 
@@ -151,7 +153,7 @@ class HoldContextReader:
         leases = {lease.experiment_id: lease for lease in self._quarantines.list_incidents(resources)}
         holders = sorted({lock.value.decode() for lock in locks if lock})
         holders = [name for name in holders if name not in leases and name not in self._index.experiments]
-        for record in await self._leases.repository.read_records(holders):
+        for record in await self._repository.read_records(holders):
             leases[record.lease.experiment_id] = (await self._leases.expire_if_due(record)).lease
         return [
             lease

@@ -6,6 +6,7 @@ from collections.abc import Callable
 from urllib.parse import quote
 
 from vantra.clock import Clock
+from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.connections import AgentConnection, Connections
 from vantra.coordinator.election import Election, Leadership
@@ -44,6 +45,7 @@ class Coordinator:
         run_blocking: RunBlocking = run_inline,
         stop_storage: StopStorage | None = None,
         clock_domain: str = "",
+        analysis_process: AnalysisProcess | None = None,
     ) -> None:
         """Create a coordinator, which does nothing until `run` is called.
 
@@ -96,6 +98,7 @@ class Coordinator:
             self.statistics,
             run_blocking,
             timing,
+            analysis_process,
         )
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)
         self._rng = rng

@@ -7,7 +7,9 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.batch_writer import BatchWriter
+from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore
 from vantra.coordinator.hold_context import HoldContextReader
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.outcomes import HoldReport, build_report_put
@@ -17,17 +19,20 @@ from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
-from vantra.detection.analysis import HoldContext, analyze_hold
+from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold
 from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.messages import ObservationProcessed
 from vantra.protocol.records import LeaseState, Observation, VoidReason
+from vantra.protocol.verdicts import ReceiverState
 from vantra.store.interface import Compare, Store
+from vantra.store.receivers import ReceiverRepository
 
 logger = logging.getLogger(__name__)
 
-# Enough to keep one core busy while others wait for the store, and few enough to leave the store's
-# connections to lease requests.
-MAX_CONCURRENT_SAVES = 8
+# One batch is loaded while a second is analysed and a third is saved.
+MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
+# In a smaller fleet, bursts are too short to repay the memory and start-up of an analysis process.
+MIN_LOOPS_FOR_PROCESS = 2000
 # How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
 MAX_OVERRUN_CAPS = 1.0
 
@@ -66,8 +71,12 @@ class ObservationRouter:
         statistics: Statistics,
         run_blocking: RunBlocking,
         timing: CoordinatorTiming,
+        analysis_process: AnalysisProcess | None,
     ) -> None:
-        self._store = store
+        self._store = BatchingStore(store)
+        self._receivers = ReceiverRepository(self._store)
+        self._analysis_process = analysis_process
+        self._analyses = Batcher(analysis_process.analyze_holds) if analysis_process else None
         self._services = services
         self._leases = leases
         self._quarantines = quarantines
@@ -82,7 +91,14 @@ class ObservationRouter:
         services.rounds.add_listener(lambda _: self._drop_finished_readers())
 
     async def run(self) -> None:
-        await self._writer.run()
+        try:
+            async with asyncio.TaskGroup() as group:
+                for service in (self._writer, self._store, self._analyses):
+                    if service:
+                        group.create_task(service.run())
+        finally:
+            if self._analysis_process:
+                await self._analysis_process.close()
 
     async def process_observation(self, loop_id: str, observation: Observation) -> ObservationProcessed:
         """Return once the result is saved, or the observation is known to be of no use."""
@@ -112,15 +128,14 @@ class ObservationRouter:
     async def _save_analysis(
         self, observation: Observation, context: HoldContext, round_guard: Compare
     ) -> None:
-        receivers, event_loop = self._services.receivers, asyncio.get_running_loop()
+        receivers, event_loop = self._receivers, asyncio.get_running_loop()
         completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
         report = HoldReport(observation.end - observation.start, observation.abort_reason, {})
         while True:
             stored, analysis = await receivers.load_receiver(observation.loop), None
             if stored.state:
-                async with self._analysis_lock:
-                    analysis = await self._run_blocking(analyze_hold, stored.state, observation, context)
-            if analysis is None or analysis.state is stored.state:  # Already counted, or outdated.
+                analysis = await self._analyze_hold(stored.state, observation, context)
+            if analysis is None or analysis.state == stored.state:  # Already counted, or outdated.
                 put = build_report_put(observation.round_id, observation.loop, report)
                 await self._store.commit([round_guard, Compare(put.key, 0)], [put])
                 return
@@ -139,6 +154,19 @@ class ObservationRouter:
             if await self._services.rounds.load_round(observation.round_id) is None:
                 self._statistics.counters["observations_discarded"] += 1
                 return
+
+    async def _analyze_hold(
+        self, state: ReceiverState, observation: Observation, context: HoldContext
+    ) -> HoldAnalysis:
+        is_large = observation.times and len(context.round_index.topology.loops) >= MIN_LOOPS_FOR_PROCESS
+        if (
+            is_large
+            and self._analyses
+            and (analysis := await self._analyses.submit_item((state, observation, context)))
+        ):
+            return analysis
+        async with self._analysis_lock:
+            return await self._run_blocking(analyze_hold, state, observation, context)
 
     def _get_reader(self, index: RoundIndex) -> HoldContextReader:
         if index.plan.id not in self._readers:

@@ -1,0 +1,130 @@
+"""Measures false detections and misses for each kind of signal. Exits with status 1 if a rate is exceeded.
+
+Every coupling is exactly `min_effect`, on one channel and one probe. With --null-confirmations, screening
+selects every pair and no confirmation train reaches the plant, which measures the confirmation alone.
+"""
+
+import argparse
+import itertools
+import math
+import os
+import sys
+import time
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+from threadpoolctl import threadpool_limits
+
+from vantra.detection.analysis import compile_detector
+from vantra.fleet.model import Settings
+from vantra.planning.round_planner import compile_planner
+from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
+from vantra.simulation.scenario import load_trace
+from vantra.simulation.scoring import exceeds_rate
+from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
+
+COUPLED_FRACTION = 0.03
+COLUMNS = (
+    "uncoupled",
+    "false",
+    "false_rate",
+    "coupled",
+    "miss_rate",
+    "undecided_coupled",
+    "undecided",
+    "hours_per_loop",
+    "cpu_seconds",
+)
+
+
+def run_fleet(kind: SignalKind, rate: float, loop_count: int, is_null: bool, seed: int) -> Counter[str]:
+    settings, started_at = Settings(false_alarm_rate=rate), time.process_time()
+    fraction = 1.0 if is_null else COUPLED_FRACTION
+    scenario = build_uniform_scenario(
+        kind, settings, loop_count, fraction, (3 if is_null else 1) * settings.min_effect, seed
+    )
+    sweep = (NullConfirmationSweep if is_null else IdealSweep)(scenario, seed)
+    verdicts = sweep.run_rounds()
+    coupled = set() if is_null else {(c.sender, c.receiver) for c in scenario.plant.couplings}
+    pair_count = loop_count * (loop_count - 1)
+    return Counter(
+        loops=loop_count,
+        uncoupled=pair_count - len(coupled),
+        false=sum(verdict.coupled for pair, verdict in verdicts.items() if pair not in coupled),
+        coupled=len(coupled),
+        cleared=sum(not verdicts[pair].coupled for pair in coupled & verdicts.keys()),
+        undecided_coupled=len(coupled - verdicts.keys()),
+        undecided=pair_count - len(verdicts),
+        held_hours=sweep.held_seconds / 3600,
+        cpu_seconds=time.process_time() - started_at,
+    )
+
+
+def report_counts(rate: float, name: str, counts: Counter[str]) -> bool:
+    """Print a row, and return whether it exceeds a rate. A coupling without a verdict counts as missed."""
+    miss_count = counts["cleared"] + counts["undecided_coupled"]
+    row = dict(counts) | {
+        "false_rate": f"{counts['false'] / counts['uncoupled']:.6f}",
+        "miss_rate": f"{miss_count / max(counts['coupled'], 1):.3f}",
+        "hours_per_loop": f"{counts['held_hours'] / counts['loops']:.1f}",
+        "cpu_seconds": round(counts["cpu_seconds"]),
+    }
+    is_exceeded = exceeds_rate(counts["false"], counts["uncoupled"], rate) or exceeds_rate(
+        miss_count, counts["coupled"], 1 - Settings().detection_probability
+    )
+    print(
+        rate,
+        name,
+        *(row[column] for column in COLUMNS),
+        "EXCEEDED" if is_exceeded else "ok",
+        sep=" | ",
+        flush=True,
+    )
+    return is_exceeded
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--pairs", type=int, default=1_000_000, help="Uncoupled pairs per rate.")
+    parser.add_argument("--rates", type=float, nargs="+", default=[0.01, 0.001, 0.0001])
+    parser.add_argument("--kinds", nargs="*", choices=SIGNAL_KINDS, default=list(SIGNAL_KINDS))
+    parser.add_argument("--traces", type=Path, help="A directory of *.dat files; each becomes a kind.")
+    parser.add_argument("--loops", type=int, default=30, help="Loops per fleet.")
+    parser.add_argument("--null-confirmations", action="store_true")
+    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    arguments = parser.parse_args()
+    kinds = {name: SIGNAL_KINDS[name] for name in arguments.kinds}
+    for path in sorted(arguments.traces.glob("*.dat")) if arguments.traces else ():
+        kinds[path.stem] = SignalKind(trace=load_trace(path))
+    fleet_pair_count = arguments.loops * (arguments.loops - 1) * (1 - COUPLED_FRACTION)
+    fleet_count = math.ceil(arguments.pairs / len(kinds) / fleet_pair_count)
+    threadpool_limits(1)
+    compile_detector()
+    compile_planner()
+    seeds, is_exceeded = itertools.count(arguments.first_seed), False
+    with ProcessPoolExecutor(arguments.processes) as pool:
+        futures = {
+            (rate, name): [
+                pool.submit(run_fleet, kind, rate, arguments.loops, arguments.null_confirmations, next(seeds))
+                for _ in range(fleet_count)
+            ]
+            for rate in arguments.rates
+            for name, kind in kinds.items()
+        }
+        print("rate", "kind", *COLUMNS, "result", sep=" | ")
+        for rate in arguments.rates:
+            totals = Counter()
+            for name in kinds:
+                counts = Counter()
+                for future in futures[rate, name]:
+                    counts.update(future.result())
+                totals.update(counts)
+                is_exceeded |= report_counts(rate, name, counts)
+            is_exceeded |= report_counts(rate, "all", totals)
+    return is_exceeded
+
+
+if __name__ == "__main__":
+    sys.exit(main())

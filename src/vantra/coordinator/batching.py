@@ -1,0 +1,116 @@
+"""Merges concurrent calls, so that a burst pays the fixed cost of a request once per batch."""
+
+import asyncio
+from collections import deque
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Generic, NamedTuple, TypeVar
+
+from vantra.store.interface import Compare, Delete, Entry, Put, Store, StoreError
+from vantra.store.limits import validate_transaction
+
+BATCH_SIZE = 16
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+class Batcher(Generic[Item, Result]):
+    """Processes one batch at a time. It never waits for a batch to fill."""
+
+    def __init__(self, process_batch: Callable[[list[Item]], Awaitable[Sequence[Result]]]) -> None:
+        self._process_batch = process_batch
+        self._queue: deque[tuple[Item, asyncio.Future[Result]]] = deque()
+        self._has_items = asyncio.Event()
+
+    async def submit_item(self, item: Item) -> Result:
+        future: asyncio.Future[Result] = asyncio.get_running_loop().create_future()
+        self._queue.append((item, future))
+        self._has_items.set()
+        return await future
+
+    async def run(self) -> None:
+        while True:
+            await self._has_items.wait()
+            batch = [self._queue.popleft() for _ in range(min(BATCH_SIZE, len(self._queue)))]
+            if not self._queue:
+                self._has_items.clear()
+            try:
+                results = await self._process_batch([item for item, _ in batch])
+            except StoreError as error:
+                for _, future in batch:
+                    if not future.cancelled():
+                        future.set_exception(error)
+                continue
+            for (_, future), result in zip(batch, results, strict=True):
+                if not future.cancelled():
+                    future.set_result(result)
+
+
+class _Transaction(NamedTuple):
+    compares: Sequence[Compare]
+    operations: Sequence[Put | Delete]
+
+
+def _merge_transactions(transactions: list[_Transaction]) -> _Transaction | None:
+    """Return one transaction with the effect of all, or None if they conflict or exceed a limit."""
+    compares: dict[Compare, None] = {}
+    operations: dict[str, Put | Delete] = {}
+    deleted_prefixes: tuple[str, ...] = ()
+    for transaction in transactions:
+        if any(x.key in operations or x.key.startswith(deleted_prefixes) for x in transaction.compares):
+            return None
+        compares.update(dict.fromkeys(transaction.compares))
+        for operation in transaction.operations:
+            if operations.setdefault(operation.key, operation) != operation:
+                return None
+            if isinstance(operation, Delete) and operation.is_prefix:
+                deleted_prefixes += (operation.key,)
+    merged = _Transaction(list(compares), list(operations.values()))
+    try:
+        validate_transaction(*merged)
+    except ValueError:
+        return None
+    return merged
+
+
+class BatchingStore:
+    """Implements `Store` while `run` runs. Not for grants: merged transactions share a revision."""
+
+    def __init__(self, store: Store) -> None:
+        self.get_range, self.watch = store.get_range, store.watch
+        self.compact, self.close = store.compact, store.close
+        self._store = store
+        self._reads = Batcher(self._read_batch)
+        self._commits = Batcher(self._commit_batch)
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._reads.run())
+            group.create_task(self._commits.run())
+
+    async def get(self, key: str, *, revision: int = 0) -> Entry | None:
+        return (await self.get_many([key], revision=revision))[0]
+
+    async def get_many(self, keys: Sequence[str], *, revision: int = 0) -> list[Entry | None]:
+        return await (
+            self._store.get_many(keys, revision=revision) if revision else self._reads.submit_item(keys)
+        )
+
+    async def commit(self, compares: Sequence[Compare], operations: Sequence[Put | Delete]) -> int | None:
+        validate_transaction(compares, operations)
+        return await self._commits.submit_item(_Transaction(compares, operations))
+
+    async def _read_batch(self, requests: list[Sequence[str]]) -> list[list[Entry | None]]:
+        unique_keys = list(dict.fromkeys(key for keys in requests for key in keys))
+        entries = dict(zip(unique_keys, await self._store.get_many(unique_keys), strict=True))
+        return [[entries[key] for key in keys] for keys in requests]
+
+    async def _commit_batch(self, transactions: list[_Transaction]) -> list[int | None]:
+        if len(transactions) == 1:
+            return [await self._store.commit(*transactions[0])]
+        if (merged := _merge_transactions(transactions)) and (revision := await self._store.commit(*merged)):
+            return [revision] * len(transactions)
+        middle = len(transactions) // 2
+        return await self._commit_batch(transactions[:middle]) + await self._commit_batch(
+            transactions[middle:]
+        )

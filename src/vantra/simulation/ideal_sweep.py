@@ -1,0 +1,139 @@
+"""A sweep of the real planner and detector in which every round goes exactly as planned.
+
+There are no agents, leases or faults, and tuners do not react, so it is several times cheaper than
+a simulation. It serves statistical tests of the detector.
+"""
+
+import itertools
+import math
+import random
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from vantra.detection.analysis import HoldContext, analyze_hold
+from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.topology import Topology
+from vantra.planning.round_planner import LoopConstraint, RoundPlanner, RoundRequest
+from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation
+from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
+from vantra.protocol.verdicts import ReceiverState, Verdict
+from vantra.simulation.plant import Plant
+from vantra.simulation.scenario import Scenario
+
+_Event = tuple[float, Callable[[float], None]]
+
+
+class IdealSweep:
+    """`scenario` must have no fenced actuator, because pushes carry no token."""
+
+    def __init__(self, scenario: Scenario, seed: int) -> None:
+        self.topology = Topology(scenario.fleet)
+        self.plant = Plant(scenario, seed)
+        self.states: dict[str, ReceiverState] = {}
+        self.constraints: dict[str, LoopConstraint] = {}
+        self.held_seconds = 0.0
+        self._planner = RoundPlanner(self.topology)
+        self._rng = random.Random(seed)
+        self._tokens = itertools.count(1)
+        self._sweep_id = self._round_id = 0
+        self._round_end = 0.0
+        self.start_sweep()
+
+    def start_sweep(self) -> None:
+        self._sweep_id += 1
+        topology = self.topology
+        self.states = {x: open_pairs(topology, x, self.states.get(x), self._sweep_id) for x in topology.loops}
+        self._demands = {x: summarize_demand(topology, state) for x, state in self.states.items()}
+
+    def run_rounds(self, max_round_count: int = 500) -> dict[tuple[str, str], Verdict]:
+        """Run until no round can be planned. Return the verdicts by (sender, receiver)."""
+        for _ in range(max_round_count):
+            if (plan := self.plan_round()) is None:
+                break
+            self.analyze_holds(self.execute_round(plan))
+        return {(v.sender, v.receiver): v for state in self.states.values() for v in state.verdicts}
+
+    def plan_round(self) -> RoundPlan | None:
+        self._round_id += 1
+        request = RoundRequest(
+            round_id=self._round_id,
+            sweep_id=self._sweep_id,
+            earliest_start=self._round_end + self.topology.settings.min_rest_seconds,
+            demands=self._demands,
+            constraints=self.constraints,
+            seed=self._rng.getrandbits(63),
+        )
+        return self._planner.plan_round(request)
+
+    def execute_round(self, plan: RoundPlan) -> list[tuple[Observation, HoldContext]]:
+        events: list[_Event] = []
+        observations = {hold.loop: self._schedule_hold(hold, events) for hold in plan.holds}
+        leases = {x.id: self._schedule_experiment(x, events) for x in plan.experiments}
+        for time, run_event in sorted(events, key=lambda event: event[0]):
+            run_event(time)
+        self._round_end, index, results = plan.end, RoundIndex(self.topology, plan), []
+        for hold in plan.holds:
+            reaching = [
+                leases[x.id] for x in index.list_reaching_experiments(hold.loop) if x.start < hold.end
+            ]
+            required = filter(None, map(observations.get, hold.required_loops))
+            context = HoldContext(index, reaching, {x.loop: (x.start, x.end) for x in required})
+            results.append((observations[hold.loop], context))
+        return results
+
+    def analyze_holds(self, results: Sequence[tuple[Observation, HoldContext]]) -> None:
+        for observation, context in results:
+            analysis = analyze_hold(self.states[observation.loop], observation, context)
+            self.states[observation.loop], self._demands[observation.loop] = analysis.state, analysis.demand
+
+    def list_applied_pulses(self, experiment: Experiment) -> Sequence[Pulse]:
+        return experiment.pulses
+
+    def _schedule_hold(self, hold: Hold, events: list[_Event]) -> Observation:
+        """Return the observation, whose readings are appended as `events` run."""
+        loop = self.topology.loops[hold.loop]
+        trial_seconds = loop.get_trial_seconds(self.topology.settings)
+        start = hold.start - self._rng.uniform(0, trial_seconds)
+        count = math.ceil((hold.end - hold.start) / trial_seconds - 0.5)
+        times = [hold.start + (index + 0.5) * trial_seconds for index in range(count)]
+        readings: dict[str, list[float]] = {channel.id: [] for channel in loop.channels}
+
+        def read_channels(time: float) -> None:
+            for channel_id, value in self.plant.read_channels(loop.id, time).items():
+                readings[channel_id].append(math.nan if value is None else value)
+
+        events.append((start, partial(self.plant.write_parameters, loop.id, loop.get_neutral_values())))
+        events += ((time, read_channels) for time in times)
+        events.append((hold.end, partial(self.plant.start_exploration, loop.id)))
+        self.held_seconds += hold.end - start
+        return Observation(loop.id, self._round_id, start, hold.end, times, [0.0] * count, readings)
+
+    def _schedule_experiment(self, experiment: Experiment, events: list[_Event]) -> Lease:
+        loop = self.topology.loops[experiment.sender]
+        for pulse in self.list_applied_pulses(experiment):
+            values = loop.compute_push_values(pulse.probe_index, experiment.amplitude)
+            events.append((pulse.start, partial(self.plant.write_parameters, loop.id, values)))
+            events.append(
+                (pulse.end, partial(self.plant.write_parameters, loop.id, loop.get_neutral_values()))
+            )
+        return Lease(
+            experiment.id,
+            loop.id,
+            LeaseState.COMPLETED,
+            next(self._tokens),
+            locks=loop.resources,
+            granted_at=experiment.start,
+            closed_at=experiment.end,
+            pulses=tuple(AppliedPulse(p.start, p.start, p.end, p.end) for p in experiment.pulses),
+        )
+
+
+class NullConfirmationSweep(IdealSweep):
+    """Confirmation trains never reach the plant, so every coupled verdict is a false alarm.
+
+    On a densely coupled plant, screening selects every pair. This is the worst case for P6.
+    """
+
+    def list_applied_pulses(self, experiment: Experiment) -> Sequence[Pulse]:
+        return () if experiment.train else experiment.pulses

@@ -1,0 +1,71 @@
+"""Fleets on one resource whose channels all have the same kind of noise or lag."""
+
+import itertools
+import random
+from collections.abc import Sequence
+from typing import Literal, NamedTuple
+
+from msgspec.structs import replace
+
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
+from vantra.simulation.ground_truth import compute_noise_unit
+from vantra.simulation.scenario import ChannelModel, Coupling, Disturbance, PlantModel, Scenario
+
+_BASE = ChannelModel(sigma=1.0, offset=100.0, own_gain=300.0)
+_SIDES: tuple[Literal["high", "low"], ...] = ("high", "low")
+
+
+class SignalKind(NamedTuple):
+    model: ChannelModel = _BASE
+    disturbances: tuple[Disturbance, ...] = ()
+    declared_lag_seconds: float = 0.0
+    trace: Sequence[float] = ()
+
+
+SIGNAL_KINDS = {
+    "white": SignalKind(),
+    "heavy_tails": SignalKind(replace(_BASE, tail_df=3.0)),
+    "autocorrelated": SignalKind(replace(_BASE, ar_sigma=2.0, ar_seconds=90.0)),
+    "random_walk": SignalKind(replace(_BASE, walk_sigma=1.0)),
+    "ramp_and_cycle": SignalKind(
+        replace(_BASE, ramp_per_hour=20.0, cycle_amplitude=5.0, cycle_seconds=900.0)
+    ),
+    "periodic_job": SignalKind(disturbances=(Disturbance("shared", "periodic", 300.0, 5.0, 60.0),)),
+    "bursts": SignalKind(disturbances=(Disturbance("shared", "burst", 900.0, 8.0, 60.0),)),
+    "level_shifts": SignalKind(disturbances=(Disturbance("shared", "step", 1200.0, 8.0),)),
+    "quantized": SignalKind(replace(_BASE, quantum=2.0, walk_sigma=0.05)),
+    "coarsely_quantized": SignalKind(replace(_BASE, quantum=7.0, walk_sigma=0.05)),
+    "missing_readings": SignalKind(replace(_BASE, dropout=0.2, nan_probability=0.1)),
+    "stuck_sensor": SignalKind(replace(_BASE, stuck_fraction=0.3)),
+    "slow": SignalKind(replace(_BASE, time_constant_seconds=90.0), declared_lag_seconds=90.0),
+    "undeclared_lag": SignalKind(replace(_BASE, time_constant_seconds=60.0, delay_seconds=30.0)),
+}
+
+
+def build_uniform_scenario(
+    kind: SignalKind, settings: Settings, loop_count: int, coupled_fraction: float, effect: float, seed: int
+) -> Scenario:
+    """Each coupling is `effect` noise units under one of the two probes, and 0 under the other."""
+    rng = random.Random(seed)
+    channels = (Channel("load", lag_seconds=kind.declared_lag_seconds),)
+    parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
+    loops = tuple(Loop(f"loop-{index}", ("shared",), channels, parameters) for index in range(loop_count))
+    model = replace(kind.model, trace="trace" if kind.trace else None)
+    gain = effect * compute_noise_unit(model, kind.disturbances, settings.trial_seconds)
+    pairs = list(itertools.permutations(loops, 2))
+    couplings = tuple(
+        Coupling(
+            sender.id,
+            "setpoint",
+            "shared",
+            receiver.id,
+            "load",
+            "linear",
+            rng.choice((-gain, gain)),
+            side=rng.choice(_SIDES),
+        )
+        for sender, receiver in rng.sample(pairs, round(coupled_fraction * len(pairs)))
+    )
+    models = {loop.id: {"load": replace(model, offset=model.offset * rng.uniform(1, 2))} for loop in loops}
+    plant = PlantModel(models, couplings, kind.disturbances)
+    return Scenario(Fleet((Resource("shared"),), loops, settings), plant, {"trace": kind.trace})

@@ -1,0 +1,75 @@
+import asyncio
+
+import pytest
+
+from vantra.coordinator.analysis_process import AnalysisProcess
+from vantra.coordinator.batching import BatchingStore
+from vantra.detection.analysis import analyze_hold
+from vantra.fleet.model import Settings
+from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
+from vantra.store.interface import Compare, Delete, Put
+from vantra.store.memory import MemoryStore
+
+
+@pytest.fixture
+async def store():
+    batching_store = BatchingStore(MemoryStore())
+    task = asyncio.create_task(batching_store.run())
+    yield batching_store
+    task.cancel()
+    await asyncio.wait([task])
+
+
+def create_keys(store, keys, value=b""):
+    return asyncio.gather(
+        *(store.commit([Compare(key, 0)], [Put(key, value), Put("head", b"")]) for key in keys)
+    )
+
+
+async def test_independent_transactions_share_a_revision(store):
+    (revision,) = set(await create_keys(store, "abc"))
+    entries = await asyncio.gather(*map(store.get, "cxa"))
+    assert [entry and (entry.key, entry.revision) for entry in entries] == [
+        ("c", revision),
+        None,
+        ("a", revision),
+    ]
+
+
+async def test_only_the_transactions_with_a_false_compare_fail(store):
+    await create_keys(store, "b")
+    assert [bool(revision) for revision in await create_keys(store, "abcc")] == [True, False, True, False]
+
+
+async def test_compare_sees_an_earlier_deletion_in_its_batch(store):
+    (revision,) = await create_keys(store, ["a/1"])
+    deletion = store.commit([], [Delete("a/", is_prefix=True)])
+    assert (await asyncio.gather(deletion, store.commit([Compare("a/1", revision)], [Put("b", b"")])))[
+        1
+    ] is None
+
+
+async def test_batch_over_the_size_limit_is_split(store):
+    assert all(await create_keys(store, "abcd", bytes(600_000)))
+
+
+async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_crash():
+    sweep = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["missing_readings"], Settings(), 5, 0.5, 8, 0), 0)
+    child, verdict_count = AnalysisProcess(), 0
+    try:
+        for plan in iter(sweep.plan_round, None):
+            results = sweep.execute_round(plan)
+            batch = [
+                (sweep.states[observation.loop], observation, context) for observation, context in results
+            ]
+            if plan.id == 2:
+                child.process.kill()
+                assert await child.analyze_holds(batch) == [None] * len(batch)
+            analyses = await child.analyze_holds(batch)
+            assert analyses == [analyze_hold(*arguments) for arguments in batch]
+            verdict_count += sum(len(analysis.new_verdicts) for analysis in analyses)
+            sweep.analyze_holds(results)
+    finally:
+        await child.close()
+    assert verdict_count >= 20

@@ -1,0 +1,124 @@
+"""P2 and P5: the observation that would decide a pair yields no verdict once a phase is defective."""
+
+import functools
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from vantra.detection.analysis import analyze_hold
+from vantra.fleet.model import Settings
+from vantra.protocol.records import Lease, LeaseState, VoidReason
+from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
+
+
+class DecisiveHold:
+    """The arguments of an analysis that yields a verdict, and the last lease behind that verdict."""
+
+    def __init__(self, state, observation, context, verdict):
+        self.state, self.observation, self.context, self.verdict = state, observation, context, verdict
+        self.leases = [lease for lease in context.leases if lease.sender == verdict.sender]
+        self.start, self.end = self.leases[0].granted_at, self.leases[-1].closed_at
+
+    def check_void(self, reason, observation=None, **context_fields):
+        analysis = analyze_hold(
+            self.state, observation or self.observation, replace(self.context, **context_fields)
+        )
+        assert self.verdict.sender in analysis.state.open_senders
+        assert self.verdict.sender not in {verdict.sender for verdict in analysis.state.verdicts}
+        assert reason in {analysis.voids.get(lease.experiment_id) for lease in self.leases}
+
+    def replace_readings(self, is_replaced, value=math.nan):
+        rows = zip(self.observation.times, self.observation.readings["load"], strict=True)
+        return replace(self.observation, readings={"load": [value if is_replaced(t) else x for t, x in rows]})
+
+
+@functools.cache
+def find_decisive_hold(is_coupled):
+    sweep = IdealSweep(build_uniform_scenario(SignalKind(), Settings(), 6, is_coupled, 8, 0), 0)
+    for plan in iter(sweep.plan_round, None):
+        results = sweep.execute_round(plan)
+        for observation, context in results:
+            state = sweep.states[observation.loop]
+            for verdict in analyze_hold(state, observation, context).new_verdicts:
+                if verdict.coupled == is_coupled and set(verdict.tokens) <= {x.token for x in context.leases}:
+                    return DecisiveHold(state, observation, context, verdict)
+        sweep.analyze_holds(results)
+    raise AssertionError("the sweep produced no such verdict")
+
+
+@pytest.fixture(params=[False, True], ids=["uncoupled", "coupled"])
+def hold(request):
+    return find_decisive_hold(request.param)
+
+
+@pytest.mark.parametrize("state", [state for state in LeaseState if state is not LeaseState.COMPLETED])
+def test_stale_token_yields_no_verdict(hold, state):
+    reason = VoidReason.LEASE_EXPIRED
+    leases = [
+        replace(x, state=state, void_reason=reason) if x in hold.leases else x for x in hold.context.leases
+    ]
+    hold.check_void(reason, leases=leases)
+
+
+def test_missing_lease_record_yields_no_verdict(hold):
+    hold.check_void(VoidReason.NOT_STARTED, leases=[x for x in hold.context.leases if x not in hold.leases])
+
+
+@pytest.mark.parametrize("is_closed", [False, True])
+def test_expired_lease_of_an_earlier_round_contaminates_until_its_proof(hold, is_closed):
+    state = LeaseState.VOIDED if is_closed else LeaseState.QUARANTINED
+    lease = Lease("0-0", "other", state, locks=("shared",), closed_at=hold.end if is_closed else None)
+    hold.check_void(VoidReason.CONTAMINATED, leases=[*hold.context.leases, lease])
+
+
+def test_expired_lease_on_another_resource_changes_nothing(hold):
+    lease = Lease("0-0", "other", LeaseState.QUARANTINED, locks=("elsewhere",))
+    context = replace(hold.context, leases=[*hold.context.leases, lease])
+    assert hold.verdict in analyze_hold(hold.state, hold.observation, context).new_verdicts
+
+
+@pytest.mark.parametrize("value", [math.nan, math.inf, 1e300])
+def test_push_without_a_usable_reading_yields_no_verdict(hold, value):
+    hold.check_void(
+        VoidReason.MISSING_PHASE, hold.replace_readings(lambda t: hold.start < t < hold.end, value)
+    )
+
+
+def test_missing_neutral_phase_yields_no_verdict(hold):
+    hold.check_void(VoidReason.MISSING_PHASE, hold.replace_readings(lambda t: t < hold.leases[-1].granted_at))
+    hold.check_void(VoidReason.MISSING_PHASE, hold.replace_readings(lambda t: t > hold.leases[0].closed_at))
+
+
+def test_stuck_sensor_yields_no_verdict(hold):
+    hold.check_void(VoidReason.MISSING_PHASE, hold.replace_readings(lambda _: True, 150.0))
+
+
+def test_receiver_that_was_not_neutral_throughout_yields_no_verdict(hold):
+    aborted = replace(hold.observation, abort_reason=VoidReason.OWNER_VETO)
+    hold.check_void(VoidReason.MISSING_PHASE, replace(aborted, start=hold.leases[-1].granted_at + 1))
+    hold.check_void(VoidReason.MISSING_PHASE, replace(aborted, end=hold.leases[0].closed_at - 1))
+
+
+def test_clock_error_longer_than_the_pulses_yields_no_verdict(hold):
+    errors = [hold.end - hold.start] * len(hold.observation.times)
+    hold.check_void(VoidReason.MISSING_PHASE, replace(hold.observation, time_errors=errors))
+
+
+@pytest.mark.parametrize("has_reported", [False, True])
+def test_confirmation_needs_every_loop_that_could_relay_the_push(has_reported):
+    hold = find_decisive_hold(True)
+    reported = dict(hold.context.reported_holds)
+    relay = next(loop_id for loop_id in reported if loop_id != hold.verdict.sender)
+    start, _ = reported.pop(relay)
+    if has_reported:
+        train_lease = next(lease for lease in hold.leases if lease.token == hold.verdict.token)
+        reported[relay] = (start, train_lease.closed_at - 1)
+    hold.check_void(VoidReason.REQUIRED_LOOP_NOT_HELD, reported_holds=reported)
+
+
+def test_repeated_or_outdated_observation_changes_nothing(hold):
+    counted_state = analyze_hold(hold.state, hold.observation, hold.context).state
+    for state in (counted_state, replace(hold.state, sweep_id=2)):
+        assert analyze_hold(state, hold.observation, hold.context).state is state
