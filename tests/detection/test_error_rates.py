@@ -1,0 +1,129 @@
+"""P6 and the detection probability, in whole sweeps on the simulated plant."""
+
+import math
+import random
+
+import msgspec
+import numpy as np
+import pytest
+
+from vantra.detection.cfar import Steps, evaluate_edges
+from vantra.experiment.trains import draw_schedules
+from vantra.fleet.model import Settings
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
+from vantra.simulation.plant import Plant
+from vantra.simulation.scenario import ChannelModel
+from vantra.simulation.scoring import exceeds_rate
+from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
+
+
+def check_rates(scenario, verdicts):
+    settings, loop_count = scenario.fleet.settings, len(scenario.fleet.loops)
+    gains = {(c.sender, c.receiver): c for c in scenario.plant.couplings}
+    detected = {pair for pair, verdict in verdicts.items() if verdict.coupled}
+    uncoupled_count = loop_count * (loop_count - 1) - len(gains)
+    assert not exceeds_rate(len(detected - gains.keys()), uncoupled_count, settings.false_alarm_rate)
+    assert not exceeds_rate(len(gains.keys() - detected), len(gains), 1 - settings.detection_probability)
+    for pair in detected & gains.keys():
+        verdict = verdicts[pair]
+        assert (
+            verdict.rise * verdict.fall < 0 and min(abs(verdict.rise), abs(verdict.fall)) > verdict.threshold
+        )
+        assert verdict.effect * gains[pair].compute_response((1, -1)[verdict.probe_index]) > 0
+
+
+@pytest.mark.parametrize("name", SIGNAL_KINDS)
+def test_rates_hold_at_exactly_min_effect(name):
+    scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), 12, 0.25, 2, 0)
+    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+@pytest.mark.parametrize(
+    ("model", "effect"),
+    [
+        pytest.param(ChannelModel(1, own_gain=1e5, time_constant_seconds=20), 3, id="large_own_response"),
+        pytest.param(ChannelModel(1, own_gain=300, time_constant_seconds=20), 500, id="strong_coupling"),
+        pytest.param(ChannelModel(1e-9, 1e-6, 1e-7), 3, id="small_unit"),
+        pytest.param(ChannelModel(1e9, 1e15, 1e11), 3, id="large_unit"),
+    ],
+)
+def test_rates_hold_at_extreme_scales(model, effect):
+    kind = SignalKind(model, declared_lag_seconds=model.time_constant_seconds)
+    scenario = build_uniform_scenario(kind, Settings(), 8, 0.5, effect, 0)
+    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+def test_later_sweep_finds_new_couplings_and_clears_resolved_ones():
+    first, second = (build_uniform_scenario(SignalKind(), Settings(), 10, 0.3, 2, seed) for seed in (0, 1))
+    sweep = IdealSweep(first, 0)
+    old_verdicts = sweep.run_rounds()
+    sweep.plant = Plant(second, 1)
+    sweep.start_sweep()
+    verdicts = sweep.run_rounds()
+    check_rates(second, verdicts)
+    assert all(
+        verdicts[x].version > old.version and verdicts[x].token > old.token for x, old in old_verdicts.items()
+    )
+
+
+def test_retried_confirmations_share_one_false_alarm_budget():
+    scenario = build_uniform_scenario(
+        SIGNAL_KINDS["periodic_job"], Settings(false_alarm_rate=0.05), 9, 1, 20, 0
+    )
+    verdicts = NullConfirmationSweep(scenario, 0).run_rounds()
+    assert not exceeds_rate(sum(verdict.coupled for verdict in verdicts.values()), 9 * 8, 0.05)
+
+
+@pytest.mark.parametrize(
+    "readings",
+    [[0] * 16, [0] * 15 + [1e6], [0, 0, 9, 9] * 4, [0] * 8 + [1] * 8, list(range(16)), [0, 0, 1, 0] * 4],
+    ids=["constant", "outlier", "periodic", "step", "ramp", "quantized"],
+)
+def test_threshold_holds_its_level_on_any_fixed_readings(readings):
+    rng = np.random.default_rng(0)
+    responses = np.triu(np.ones((17, 16)))
+    responses -= responses.mean(axis=1, keepdims=True)
+    steps = Steps(responses @ responses.T, responses @ readings)
+    results = [evaluate_edges(schedule, steps, 1.0, 0.05, rng) for schedule in draw_schedules(16, 1000, rng)]
+    assert not exceeds_rate(sum(result.is_detection for result in results), len(results), 0.05)
+
+
+@pytest.mark.parametrize(
+    ("model", "reason"),
+    [
+        (ChannelModel(1, 100, quantum=1000), UndecidedReason.STUCK_SENSOR),
+        (ChannelModel(1, 100, stuck_fraction=1), UndecidedReason.STUCK_SENSOR),
+        (ChannelModel(1, 100, dropout=1), UndecidedReason.MISSING_READINGS),
+    ],
+)
+def test_uninformative_sensor_neither_flags_nor_clears(model, reason):
+    sweep = IdealSweep(build_uniform_scenario(SignalKind(model), Settings(), 3, 0, 0, 0), 0)
+    assert not sweep.run_rounds()
+    assert [list(state.undecided.values()) for state in sweep.states.values()] == [[reason] * 2] * 3
+
+
+def test_sparse_readings_do_not_clear_couplings():
+    """A variance from a handful of readings must not be treated as known."""
+    scenario = build_uniform_scenario(
+        SignalKind(ChannelModel(1, dropout=0.7)), Settings(max_hold_seconds=400), 8, 1, 2, 0
+    )
+    verdicts = IdealSweep(scenario, 0).run_rounds(150)
+    assert not exceeds_rate(sum(not verdict.coupled for verdict in verdicts.values()), 8 * 7, 0.1)
+
+
+@pytest.mark.parametrize("seed", range(10))
+def test_corrupt_readings_cause_no_error_and_no_invalid_number(seed):
+    rng = random.Random(seed)
+    kind = rng.choice(list(SIGNAL_KINDS.values()))
+    sweep = IdealSweep(build_uniform_scenario(kind, Settings(), 4, 0.5, 6, seed), seed)
+    for _ in range(30):
+        results = sweep.execute_round(plan) if (plan := sweep.plan_round()) else []
+        for observation, _ in results:
+            values = rng.sample([math.nan, math.inf, 0.0, 1e-300, -1.0, 65535.0, 9e17, -9e17, 1e308], 2)
+            probability, readings = rng.choice([0, 0, 0.02, 0.5, 0.95, 1]), observation.readings["load"]
+            readings[:] = [rng.choice(values) if rng.random() < probability else x for x in readings]
+        sweep.analyze_holds(results)
+    for verdict in sweep.run_rounds(30).values():
+        assert all(math.isfinite(x) for x in msgspec.structs.astuple(verdict) if isinstance(x, float))
+        assert verdict.token > 0
