@@ -234,6 +234,8 @@ class MapReader:
         before = await self._snapshots.open_map(since)
         if before.is_live:
             raise ValueError(f"since is {since}: that sweep has not finished")
+        if sweep_id is None:  # An archive's revision is constant, so its comparison stays cached.
+            sweep_id = await self._snapshots.find_current_archive()
         after = await self._snapshots.open_map(sweep_id, start.revision)
         revisions, changes = self._changes
         if revisions != (before.revision, after.revision):

@@ -109,6 +109,14 @@ class MapSnapshots:
             None, revision or (await self._store.get_range(COUPLING_HEAD_KEY)).revision
         )
 
+    async def find_current_archive(self) -> int | None:
+        """Return the id of the finished sweep whose archive equals the live map, if there is one."""
+        fleet = await self._fleets.load_current()
+        sweep = (await SweepRepository(self._store).load_control())[0].sweep
+        return (
+            sweep.id if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version else None
+        )
+
     async def encode_archive(self) -> bytes:
         """Return the live map as an encoded `ArchivedMap`. No receiver may change meanwhile."""
         snapshot = await self.open_couplings(None)

@@ -2,8 +2,10 @@
 
 import asyncio
 from collections import Counter
+from contextlib import aclosing
 
-from vantra.coordinator.outcomes import RoundOutcome
+from vantra.clock import sleep_for
+from vantra.coordinator.outcomes import REPORT_PREFIX, RoundOutcome
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_context import (
     ClusterState,
@@ -20,15 +22,16 @@ from vantra.planning.sweep_ledger import (
 )
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.interface import Compare
+from vantra.store.mirror import follow_prefix
 from vantra.store.rounds import ROUND_COUNTER_KEY
 from vantra.store.sweeps import require_commit
 
 # Missing reports are awaited for half of the rest, which costs no time, within these bounds.
 MIN_REPORT_TIMEOUT_TRIALS = 4
 MAX_REPORT_TIMEOUT_SECONDS = 600.0
-# Event-loop seconds. The wait is also extended by this much while many reports are still arriving.
+# Event-loop seconds. The wait is also extended by this much while reports are still arriving.
 REPORT_GRACE_SECONDS = 5.0
-MAX_STRAGGLER_FRACTION = 0.005
+REPORT_GRACE_SECONDS_PER_LOOP = 0.001
 
 
 class SweepRounds:
@@ -116,26 +119,45 @@ class SweepRounds:
         return active_round
 
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
-        outcomes, clock, index = self._cluster.outcomes, self._services.clock, active_round.index
-        settings, grace_seconds = index.topology.settings, REPORT_GRACE_SECONDS * clock.speed
-        min_timeout = max(MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, grace_seconds)
+        missing_loops = set(active_round.index.holds)
+        await run_until_first_returns(
+            self._follow_reports(active_round.index.plan.id, missing_loops),
+            self._wait_for_report_timeout(active_round, missing_loops),
+        )
+        return await self._cluster.outcomes.read_outcome(active_round.index)
+
+    async def _follow_reports(self, round_id: int, missing_loops: set[str]) -> None:
+        """Remove each loop from `missing_loops` when its analysis is saved, until none is left."""
+        prefix = f"{REPORT_PREFIX}{round_id}-"
+        async with aclosing(follow_prefix(self._services.store, prefix)) as updates:
+            async for update in updates:
+                missing_loops.difference_update(change.key.removeprefix(prefix) for change in update.changes)
+                if not missing_loops:
+                    return
+
+    async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
+        clock, plan, settings = (
+            self._services.clock,
+            active_round.index.plan,
+            active_round.index.topology.settings,
+        )
+        min_timeout = max(
+            MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, REPORT_GRACE_SECONDS * clock.speed
+        )
         timeout = max(min_timeout, min(settings.min_rest_seconds / 2, MAX_REPORT_TIMEOUT_SECONDS))
         # After an outage, agents need time to reconnect and submit their observations again.
-        deadline = max(index.plan.end, clock.get_time()) + timeout
-        await run_until_first_returns(
-            outcomes.wait_for_reports(index, deadline), self._wait_for_cancellation(active_round)
-        )
+        deadline = max(plan.end, clock.get_time()) + timeout
+        await run_until_first_returns(clock.sleep_until(deadline), self._wait_for_cancellation(active_round))
         if active_round.cancelled_at is not None:
-            has_started = active_round.cancelled_at > index.plan.start - min_timeout
-            await outcomes.wait_for_reports(index, clock.get_time() + (min_timeout if has_started else 0.0))
-        previous_count = len(index.holds) + 1
-        while True:
-            outcome = await outcomes.read_outcome(index)
-            count = sum(map(self._cluster.presence.is_online, outcome.missing_loops))
-            if not MAX_STRAGGLER_FRACTION * len(index.holds) < count < previous_count:
-                return outcome
-            previous_count = count
-            await outcomes.wait_for_reports(index, clock.get_time() + grace_seconds)
+            if active_round.cancelled_at < plan.start - min_timeout:
+                return
+            await sleep_for(clock, min_timeout)
+        previous_count = len(missing_loops) + 1
+        while len(missing_loops) < previous_count and any(
+            map(self._cluster.presence.is_online, missing_loops)
+        ):
+            previous_count = len(missing_loops)
+            await asyncio.sleep(REPORT_GRACE_SECONDS + REPORT_GRACE_SECONDS_PER_LOOP * previous_count)
 
     async def _wait_for_cancellation(self, active_round: ActiveRound) -> None:
         while not (active_round.is_cancelled or active_round.is_finished):

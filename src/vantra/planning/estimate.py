@@ -22,9 +22,9 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweep_ledger import DAY_SECONDS, compute_takeover_seconds
 
 # Held time per second of first-pass pulses and gaps: references, retests, confirmations and idle time.
-HOLD_FACTOR = 1.6
+HOLD_FACTOR = 1.5
 # The fraction of its other resources' pushes that a loop cannot overlap with those of its busiest channel.
-SERIAL_FRACTION = 0.15
+SERIAL_FRACTION = 0.05
 # Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
 DURATION_FACTOR = 1.8
 FINAL_ROUND_COUNT = 10
@@ -35,6 +35,8 @@ HOLD_BOUND_FACTOR = 3.0
 HOLD_BOUND_EXTRA_SECONDS = 4 * 3600.0
 # Lags are rounded to powers of this, which bounds the number of distinct channel costs.
 _LAG_STEP = 1.05
+_MEAN_POWER = 4
+_MAX_WIDTH_RATIO = 1.5  # Of a pulse to the efficient width.
 
 
 class LoopEstimate(msgspec.Struct, frozen=True):
@@ -86,24 +88,32 @@ class _CostModel:
             topology.settings, exclusion_groups=(), max_held_fraction=1.0
         )
         self._settling_seconds: dict[str, float] = defaultdict(float)
-        costs_by_resource: dict[str, set[_ChannelCost]] = defaultdict(set)
+        costs_by_resource: dict[str, list[_ChannelCost]] = defaultdict(list)
         for loop in topology.loops.values():
             for channel in loop.channels:
                 cost = self._get_channel_cost(loop, channel)
                 self._settling_seconds[loop.id] = max(self._settling_seconds[loop.id], cost.settling_seconds)
                 for resource in loop.get_channel_resources(channel):
-                    costs_by_resource[resource].add(cost)
-        slowest_costs = {resource: max(costs) for resource, costs in costs_by_resource.items()}
+                    costs_by_resource[resource].append(cost)
+        # An experiment is sized for a power mean of its channels' requests, and for the slowest reader.
+        power_sums = {
+            r: sum(x.push_seconds**_MEAN_POWER for x in costs) for r, costs in costs_by_resource.items()
+        }
+        maxima = {
+            r: _ChannelCost(*map(max, zip(*costs, strict=True))) for r, costs in costs_by_resource.items()
+        }
         self.pulse_counts: dict[str, int] = defaultdict(int)
         self._send_seconds: dict[str, float] = defaultdict(float)  # Of a sender's first pass.
         for loop in topology.loops.values():
             if topology.list_receivers(loop.id):
-                cost = max(
-                    slowest_costs[resource] for resource in loop.resources if resource in slowest_costs
+                resources = [resource for resource in loop.resources if resource in maxima]
+                channel_count = sum(len(costs_by_resource[resource]) for resource in resources)
+                push_seconds = (sum(power_sums[r] for r in resources) / channel_count) ** (1 / _MEAN_POWER)
+                count = math.ceil(
+                    push_seconds / max(maxima[r].pulse_seconds for r in resources) / _MAX_WIDTH_RATIO
                 )
-                count = max(1, round(cost.push_seconds / cost.pulse_seconds))
-                phase_seconds = _compute_phase_seconds(loop, cost.trial_seconds)
-                pulse_seconds = max(cost.push_seconds / count + loop.compute_ramp_seconds(), phase_seconds)
+                phase_seconds = _compute_phase_seconds(loop, max(maxima[r].trial_seconds for r in resources))
+                pulse_seconds = max(push_seconds / count + loop.compute_ramp_seconds(), phase_seconds)
                 self._send_seconds[loop.id] = loop.probe_count * count * (pulse_seconds + phase_seconds)
                 self.pulse_counts[loop.id] = loop.probe_count * count + TYPICAL_CONFIRMATION_PULSES
         self._listening_seconds: dict[tuple[str, ...], float] = {}
