@@ -5,6 +5,7 @@ import json
 import os
 import subprocess
 import sys
+import time
 
 import pytest
 import yaml
@@ -12,6 +13,7 @@ import yaml
 from tests.api.harness import create_credential, serve_api
 from tests.api.sample_map import FLEET, MARKUP_OWNER, TOKEN, archive_map, build_loop, save_verdicts
 from vantra.api.credentials import Role
+from vantra.coordinator.restore import start_new_epoch
 
 
 @pytest.fixture
@@ -122,6 +124,19 @@ async def test_node_that_does_not_know_the_fleet_confirms_no_loop(server, run_co
         assert "treat every loop as unconfirmed" in output
         output = await run_command("stop", expected_code=3, VANTRA_ENDPOINTS=f"{restarted.url},{server.url}")
         assert "have not confirmed (4)" in output
+
+
+async def test_quarantine_is_listed_alerted_and_released(server, store, run_command):
+    await start_new_epoch(store, time.time() + 3600)  # A restore quarantines every sender.
+    quarantines = json.loads(await run_command("quarantine", "list", "--json"))
+    assert sorted(quarantine["loop"] for quarantine in quarantines) == ["a", "b", "c", "isolated"]
+    metrics = b"".join([chunk async for chunk in server.operator.stream_body("/metrics")])
+    assert b'vantra_quarantine_age_seconds{loop="isolated",resources="feed"' in metrics
+    await run_command("quarantine", "release", "isolated", "--reason", "read back as 18")
+    table = await run_command("quarantine", "list")
+    assert sorted(line.split()[0] for line in table.splitlines()[1:]) == ["a", "b", "c"]
+    [record] = (await server.operator.get("/v1/audit", limit=1))["items"]
+    assert (record["action"], record["detail"]) == ("release_quarantine", "read back as 18")
 
 
 async def test_failed_export_keeps_the_existing_file(server, run_command, tmp_path):

@@ -13,10 +13,21 @@ import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from tests.api.sample_map import EFFECTS, FORMULA_CHANNEL, MARKUP_OWNER, TOKEN, archive_map, save_verdicts
+from tests.api.harness import PartitionableStore
+from tests.api.sample_map import (
+    EFFECTS,
+    FORMULA_CHANNEL,
+    MARKUP_OWNER,
+    TOKEN,
+    archive_map,
+    build_loop,
+    save_verdicts,
+)
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 from vantra.api.routes.export import INCOMPLETE_MARKER, write_chunks
+from vantra.coordinator.map_export import STATES_PER_READ, MapExporter
+from vantra.store.interface import StoreUnavailableError
 
 PARSERS = {
     "csv": lambda data: list(csv.DictReader(io.StringIO(data.decode(), newline=""), strict=True)),
@@ -62,6 +73,22 @@ async def test_export_of_an_earlier_sweep_and_of_a_map_without_couplings(server)
     assert len(await parse_export(server, "csv", sweep=sweep_id)) == len(EFFECTS)
     assert await parse_export(server, "csv", coupled_only=True) == []
     assert await parse_export(server, "jsonl", coupled_only=True) == []
+
+
+async def test_store_failure_during_read_ahead_fails_the_export(server):
+    loops = [build_loop(f"loop-{index}", f"r{index // 4}") for index in range(3 * STATES_PER_READ)]
+    resources = [{"id": f"r{index}"} for index in range(len(loops) // 4)]
+    await server.operator.put("/v1/fleet", {"loops": loops, "resources": resources})
+    await save_verdicts(server, {})
+    store = PartitionableStore(server.services.store)
+    exporter = MapExporter(store, max_buffered_bytes=1)
+    batches = exporter.export_rows(await server.coordinator.services.snapshots.open_map(None), False)
+    assert await anext(batches)
+    store.is_connected.clear()
+    with pytest.raises(StoreUnavailableError):
+        async for _ in batches:
+            pass
+    assert exporter.buffered_bytes == 0
 
 
 @pytest.mark.parametrize("export_format", PARSERS)

@@ -1,6 +1,7 @@
 """The options and the API client that the operator commands share."""
 
 import functools
+import gc
 import inspect
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
@@ -16,6 +17,7 @@ if TYPE_CHECKING:
     from vantra.api.client import ApiClient
 
 _PANEL = "Connection"
+_GC_THRESHOLD = 200_000  # At the default, collections take half the time of parsing a large fleet.
 
 
 @dataclass(frozen=True)
@@ -91,6 +93,7 @@ def connect_command(command: Callable[..., Coroutine[Any, Any, None]]) -> Callab
 
         from vantra.api.errors import ApiError
 
+        gc.set_threshold(_GC_THRESHOLD)
         session = _create_session(**{name: arguments.pop(name) for name in session_parameters})
 
         async def run_with_client() -> None:

@@ -1,7 +1,9 @@
 """`vantra export`."""
 
+import os
 import sys
-from contextlib import AbstractContextManager, nullcontext
+from collections.abc import Iterator
+from contextlib import contextmanager
 from enum import StrEnum
 from pathlib import Path
 from typing import Annotated, BinaryIO
@@ -48,14 +50,20 @@ async def export_map(
         file.flush()
 
 
-def _open_output(path: Path | None) -> AbstractContextManager[BinaryIO]:
-    if path is None or str(path) == "-":
-        return nullcontext(sys.stdout.buffer)
-    if not path.parent.is_dir():
+@contextmanager
+def _open_output(path: Path | None) -> Iterator[BinaryIO]:
+    if path is None or str(path) in ("-", "/dev/stdout"):
+        yield sys.stdout.buffer
+    elif not path.parent.is_dir():
         raise CommandError(f"the directory of --output {path} does not exist")
-    if path.exists() and not path.is_file():  # A pipe or a device must not be replaced.
-        return path.open("wb")
-    return open_atomically(path.resolve())
+    elif path.exists() and not path.is_file():  # A pipe or a device must not be replaced.
+        with path.open("wb") as stream:
+            yield stream
+    else:
+        os.umask(umask := os.umask(0o077))
+        with open_atomically(path.resolve()) as file:
+            os.fchmod(file.fileno(), path.stat().st_mode if path.exists() else 0o666 & ~umask)
+            yield file
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -2,7 +2,6 @@
 
 import importlib
 import importlib.metadata
-import importlib.util
 import os
 import sys
 from typing import Annotated
@@ -51,8 +50,7 @@ def create_app() -> typer.Typer:
     )
     app.callback()(_parse_global_options)
     for name in _COMMAND_MODULES:
-        if importlib.util.find_spec(f"vantra.cli.{name}"):
-            importlib.import_module(f"vantra.cli.{name}").register_commands(app)
+        importlib.import_module(f"vantra.cli.{name}").register_commands(app)
     return app
 
 

@@ -12,7 +12,7 @@ from vantra.store.interface import Entry, Store
 from vantra.store.mirror import iterate_pages
 from vantra.store.receivers import RECEIVER_PREFIX
 
-ROWS_PER_BATCH = 200  # Each turn of the event loop is delayed by one batch.
+ROWS_PER_BATCH = 200  # The consumer can yield to the event loop only between batches.
 STATES_PER_READ = 128
 MAX_BUFFERED_BYTES = 384 * 2**20  # For all exports of one process.
 
@@ -40,7 +40,6 @@ class MapExporter:
                 if len(batch) >= ROWS_PER_BATCH:
                     yield batch
                     batch = []
-                    await asyncio.sleep(0)
         if batch:
             yield batch
 

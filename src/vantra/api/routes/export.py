@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
 from contextlib import aclosing, suppress
 from functools import partial
@@ -12,7 +13,7 @@ from aiohttp import HttpVersion11, web
 from vantra.api.errors import ApiError
 from vantra.api.export_formats import encode_csv, encode_graphml, encode_json_lines
 from vantra.api.routing import READERS, RequestContext, RouteTable
-from vantra.api.schemas import MAX_PAGE_SIZE, Input, SweepId
+from vantra.api.schemas import Input, SweepId
 from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView
 
 logger = logging.getLogger(__name__)
@@ -22,6 +23,9 @@ MEDIA_TYPES = {"csv": "text/csv", "jsonl": "application/jsonl", "graphml": "appl
 INCOMPLETE_MARKER = b"\n<EXPORT INCOMPLETE\n"
 # Covers a record's closing delimiter and line break in every format.
 _WITHHELD_BYTE_COUNT = 4
+# These bound how long an export delays each turn of the event loop.
+_TIME_SLICE_SECONDS = 0.001
+_PAGE_SIZE = 250
 
 Item = TypeVar("Item")
 
@@ -78,13 +82,15 @@ async def write_chunks(
     request: web.Request, response: web.StreamResponse, chunks: AsyncIterator[bytes]
 ) -> None:
     """Withhold the end of each chunk, so that output stops inside a record even if the process dies."""
-    withheld = b""
+    withheld, slice_end = b"", 0.0
     try:
         async for chunk in chunks:
             data = withheld + chunk
             withheld = data[-_WITHHELD_BYTE_COUNT:]
             await response.write(memoryview(data)[:-_WITHHELD_BYTE_COUNT])
-            await asyncio.sleep(0)  # `write` yields to other requests only if the client is slow.
+            if time.monotonic() >= slice_end:  # `write` itself yields only if the client is slow.
+                await asyncio.sleep(0)
+                slice_end = time.monotonic() + _TIME_SLICE_SECONDS
         await response.write_eof(withheld)
     except Exception as error:
         logger.warning("An export ended early: %r", error)
@@ -97,7 +103,7 @@ async def write_chunks(
 async def _iterate_pages(list_page: Callable[..., Awaitable[ResultPage[Item]]]) -> AsyncIterator[list[Item]]:
     cursor = None
     while True:
-        page = await list_page(cursor=cursor, limit=MAX_PAGE_SIZE)
+        page = await list_page(cursor=cursor, limit=_PAGE_SIZE)
         yield page.items
         if not (cursor := page.next_cursor):
             return
