@@ -77,7 +77,7 @@ class Coordinator:
             timing,
         )
         self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
-        self.outcomes = Outcomes(store, service_clock)
+        self.outcomes = Outcomes(store)
         self._guardrails = Guardrails(self.presence, service_clock)
         self.leases = Leases(
             LeaseRepository(store),

@@ -1,21 +1,17 @@
 """What happened in a round, gathered from lease records and from each hold's report."""
 
-import asyncio
 from collections import Counter
-from contextlib import aclosing, suppress
 
 import msgspec
 
 from vantra.coordinator.lease_repository import LeaseRepository
-from vantra.coordinator.service_clock import ServiceClock
 from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.records import LeaseState, VoidReason
 from vantra.store.codec import Codec
 from vantra.store.interface import Put, Store
-from vantra.store.mirror import follow_prefix, load_prefix
+from vantra.store.mirror import load_prefix
 
 REPORT_PREFIX = "report/"
-REPORT_IDLE_SECONDS = 2.0  # Event-loop time.
 
 
 class HoldReport(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -44,30 +40,8 @@ def build_report_put(round_id: int, loop_id: str, report: HoldReport) -> Put:
 
 
 class Outcomes:
-    def __init__(self, store: Store, clock: ServiceClock) -> None:
+    def __init__(self, store: Store) -> None:
         self._store = store
-        self._clock = clock
-
-    async def wait_for_reports(self, round_index: RoundIndex, deadline: float) -> None:
-        """Return when the analysis of every hold is saved, or at the service time `deadline`.
-
-        The deadline is extended for as long as reports keep arriving.
-        """
-        prefix = f"{REPORT_PREFIX}{round_index.plan.id}-"
-        missing_keys = {prefix + loop_id for loop_id in round_index.holds}
-        timeout_seconds = (deadline - self._clock.get_time()) / self._clock.speed
-        with suppress(TimeoutError):
-            async with (
-                asyncio.timeout(timeout_seconds) as timeout,
-                aclosing(follow_prefix(self._store, prefix)) as updates,
-            ):
-                async for update in updates:
-                    missing_keys.difference_update(change.key for change in update.changes)
-                    if not missing_keys:
-                        return
-                    if update.changes and not timeout.expired():
-                        idle_deadline = asyncio.get_running_loop().time() + REPORT_IDLE_SECONDS
-                        timeout.reschedule(max(timeout.when() or 0.0, idle_deadline))
 
     async def read_outcome(self, round_index: RoundIndex) -> RoundOutcome:
         prefix = f"{REPORT_PREFIX}{round_index.plan.id}-"
