@@ -17,10 +17,11 @@ from vantra.agent.hold import LocalHold
 from vantra.detection import cfar, phases
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_schedules
+from vantra.fleet.model import Channel
 from vantra.leasing import rules
 from vantra.protocol.records import AppliedPulse, LeaseState, VoidReason
 from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, Kind, Target
-from vantra.simulation.scenario import Disturbance
+from vantra.simulation.scenario import ChannelModel, Disturbance
 from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.sensor import DisturbanceSignal
 from vantra.store.memory import MemoryStore
@@ -41,12 +42,14 @@ def test_without_quarantine_two_senders_push_at_once(monkeypatch):
 
 def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(monkeypatch):
     """The example of docs/simulation.md: the chiller pauses between its grant and its push."""
-    loops = [create_loop("chiller", channels=()), create_loop("rack", parameters={})]
-    scenario = create_scenario(loops, [create_coupling("chiller", "rack", 25)], min_effect=20)
-    fault = Fault(Kind.PAUSE, Target.LOOP, "LeaseGranted", duration_seconds=1200)
-    result = run_faults(fault, scenario=scenario)
+    rack = create_loop("rack", parameters={}, channels=(Channel("temp", lag_seconds=30),))
+    loops, couplings = [create_loop("chiller", channels=()), rack], [create_coupling("chiller", "rack", 1.0)]
+    model = ChannelModel(sigma=0.1, offset=24, time_constant_seconds=30)
+    scenario = create_scenario(loops, couplings, model, min_effect=5)
+    faults = [Fault(Kind.PAUSE, Target.LOOP, "LeaseGranted", 600, earliest_time=600 * k) for k in range(12)]
+    result = run_faults(*faults, scenario=scenario)
     assert (result.violations, get_final_map(result)) == ([], {("chiller", "rack"): True})
-    assert result.sweep.progress.voids[VoidReason.LEASE_EXPIRED] == 1
+    assert result.sweep.progress.voids[VoidReason.LEASE_EXPIRED] > 0
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):
         leases = []
@@ -57,7 +60,7 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return list_pushes(observation, replace(context, leases=leases))
 
     monkeypatch.setattr(phases, "list_pushes", assume_planned_pulses)
-    result = run_faults(fault, scenario=scenario)
+    result = run_faults(*faults, scenario=scenario)
     assert get_final_map(result) == {("chiller", "rack"): False}
     assert "token_without_push" in list_failed_checks(result)
 
