@@ -201,3 +201,12 @@ async def test_completed_experiment_keeps_its_last_neutral_phase(is_crash):
     async with harness.agent.trial():
         assert harness.service.list_void_reasons() == [None]
         assert harness.plant.writes[-1][:2] == (pytest.approx(PULSE_END + 15, abs=0.1), TUNED)
+
+
+@use_virtual_time
+async def test_restart_after_the_cap_does_not_wait_for_the_dwell_time():
+    harness = await start_push(replace(LOOP, min_dwell_seconds=60))
+    harness.agent.terminate()
+    await sleep_until(5000)
+    await harness.start_agent()
+    assert harness.plant.get_value_at(5000) == TUNED

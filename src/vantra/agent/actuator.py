@@ -50,6 +50,7 @@ class Actuator:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.move: Move | None = None  # None while the tuner controls the actuator.
+        self.is_exclusive = False  # Whether the tuner is certain not to write.
         self.position: Values | None = None
         self.changed_at = -math.inf
         self.push_token: int | None = None
@@ -154,7 +155,7 @@ class Actuator:
             step_seconds = configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
             idle_seconds = context.now - self._written_at
             # After a pause, a watchdog or the fence may have moved the actuator.
-            is_outdated = self.position is None or idle_seconds > 2 * step_seconds
+            is_outdated = self.position is None or idle_seconds > 2 * step_seconds or not self.is_exclusive
             if is_outdated and context.has_readback and not self._has_read_position:
                 self._start_readback(move, is_verifying=False)
                 return

@@ -275,8 +275,10 @@ class LocalHold:
         if resolution_time > self._get_latest_exit_time():
             resolution_time = -math.inf
         deadline = min(self.deadline, max(self._exit_started_at, resolution_time) + timeout)
-        # A process that resumes after its cap still needs time for its last write.
-        deadline = max(deadline, self._exit_started_at + configuration.trial_seconds / 2)
+        # A process that resumes after its cap still needs time for its last move.
+        deadline = max(
+            deadline, self._exit_started_at + configuration.trial_seconds / 2 + configuration.ramp_seconds
+        )
         if self.marker and actuator.move and not context.is_due(deadline):
             is_at_cap = context.is_due(self.deadline - configuration.trial_seconds / 4)
             if is_at_cap and self._restore is None and self.marker.restore_values is not None:

@@ -328,7 +328,7 @@ class AgentMachine:
             self.recovery.is_state_unknown = False
         if had_control:
             self.settled_at = context.now + context.configuration.settling_seconds
-        self.blocks_trials = hold is not None or self.recovery.blocks_trials
+        self.blocks_trials = actuator.is_exclusive = hold is not None or self.recovery.blocks_trials
         self.sender.send_proven_releases()
         self._update_sampler(hold)
         if self.is_configured and not self.recovery.is_state_unknown:

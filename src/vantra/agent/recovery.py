@@ -44,7 +44,10 @@ class Recovery:
             if hold and not (restore_values and self._context.configuration.transition_seconds):
                 self._targets.append(hold.neutral_values)
         if restore_values:
-            self._actuator.changed_at = self._context.now
+            # The time of the last write is unknown. The dwell time starts now, but ends before the cap.
+            configuration = self._context.configuration
+            latest_time = hold.deadline - configuration.trial_seconds / 2 if hold else math.inf
+            self._actuator.changed_at = min(self._context.now, latest_time - marker.loop.min_dwell_seconds)
             self._targets.append(restore_values)
 
     def advance(self) -> None:
@@ -61,7 +64,7 @@ class Recovery:
             self.is_state_unknown = False
             actuator.release_control()
         has_push = actuator.push_token is not None or actuator.revoked_token is not None
-        if max(tuner.trial_started_at, tuner.values_changed_at) > self._started_at:
+        if max(tuner.trial_started_at, tuner.values_changed_at) >= self._started_at:
             # The tuner has resumed, so its pre-hold parameters are outdated.
             self._targets.clear()
             if actuator.move and not has_push and not self.is_state_unknown:
