@@ -1,0 +1,319 @@
+"""Each check fails on a history that breaks its promise, and accepts what the promise allows."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.verification.histories import COUPLED, UNCOUPLED, HistoryBuilder
+from verification.records import Actuation, AgentEvent, Injection, Scan
+
+CASES = []
+
+
+def expect_failures(*check_names):
+    """Register a change of the valid history, after which exactly `check_names` fail."""
+    return lambda change: CASES.append(pytest.param(change, set(check_names), id=change.__name__))
+
+
+@expect_failures()
+def change_nothing(history):
+    pass
+
+
+@expect_failures("P1 exclusive pushes", "P1 exclusive leases")
+def overlap_two_senders(history):
+    history.add_experiment("a", 30, 1420, 1480)
+    history.add_experiment("b", 40, 1470, 1530)
+
+
+def overlap_on_disjoint_resources(history, start):
+    history.scenario.loops["b"].resources = ["spine"]
+    history.add_experiment("a", 30, start, start + 20)
+
+
+@expect_failures("P1 exclusive pushes", "P1 exclusive leases", "P5 channels")
+def overlap_within_exclusion_group(history):
+    history.scenario.settings.exclusion_groups = [["feed", "spine"]]
+    overlap_on_disjoint_resources(history, 1320)
+
+
+@expect_failures("P1 exclusive leases")
+def grant_before_proof_of_neutral(history):
+    history.add_lease("a", 30, 1400, 1550)
+    history.add_lease("b", 40, 1500, 1560)
+
+
+@expect_failures("P1 pushes are leased")
+def push_without_grant(history):
+    history.add_push("a", 30, 1420, 1480)
+
+
+@expect_failures("P1 pushes are leased")
+def push_after_release(history):
+    history.add_lease("a", 30, 1400, 1410)
+    history.add_push("a", 30, 1420, 1480)
+
+
+@expect_failures("token order")
+def repeat_token(history):
+    history.add_lease("a", 20, 1400, 1410)
+
+
+@expect_failures("token order")
+def decrease_token(history):
+    history.add_lease("a", 15, 1400, 1410)
+
+
+@expect_failures("P2 cited tokens")
+def cite_expired_lease(history):
+    history.find_event("a", "ReleaseLease").time = 1181
+
+
+@expect_failures()
+def renew_lease_without_reply(history):
+    history.find_event("a", "ReleaseLease").time = 1181
+    history.add_message(1120, "a", "RenewLease", experiment_id="1-1090")
+
+
+@expect_failures("P2 cited tokens")
+def cite_voided_lease(history):
+    history.find_event("a", "ReleaseLease").message.void_reason = "late_push"
+
+
+@expect_failures("P2 cited tokens")
+def cite_revoked_lease(history):
+    history.add_message(1130, "a", "RevokeLease", experiment_id="1-1090")
+
+
+@expect_failures("P2 cited tokens")
+def cite_quarantined_lease(history):
+    history.add_request(1150, "GET /v1/quarantines", result=[{"token": 10}])
+
+
+@expect_failures("P2 cited tokens", "P5 phases", "P5 channels")
+def cite_token_of_other_sender(history):
+    history.change_coupled_verdict(tokens=(10, 20), token=20)
+
+
+@expect_failures("P3 durable verdicts", "P3 acknowledged verdicts", "P4 read order")
+def lose_newest_version(history):
+    history.add_pair_read(2000, replace(COUPLED, version=3))
+
+
+@expect_failures("P3 durable writes")
+def lose_acknowledged_write(history):
+    history.recording.audit_targets.clear()
+
+
+@expect_failures()
+def lose_write_with_unknown_outcome(history):
+    history.add_request(600, "POST /v1/credentials/revoke", {"subject": "lost"}, status=503)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def acknowledge_before_saving(history):
+    history.add_pair_read(1620, None)
+
+
+@expect_failures("P4 read order")
+def read_stale_node(history):
+    history.add_pair_read(1602, COUPLED)
+    history.add_pair_read(1604, None, node=1)
+
+
+@expect_failures()
+def read_older_state_concurrently(history):
+    history.add_pair_read(1602, COUPLED)
+    history.add_pair_read(1601, None, revision=1, node=1, seconds=20)
+
+
+@expect_failures("P4 read order")
+def scan_stale_node(history):
+    history.add_pair_read(1602, COUPLED)
+    history.scans = [Scan(900, 901, [1]), Scan(1604, 1605, [1]), Scan(1700, 1701, [5], [COUPLED, UNCOUPLED])]
+
+
+@expect_failures("P4 read order")
+def remove_verdict_between_scans(history):
+    history.scans = [Scan(1601, 1602, [5], [COUPLED]), Scan(1604, 1605, [6], removed=[COUPLED.pair])]
+
+
+@expect_failures("P4 read order")
+def decrease_revision(history):
+    history.add_pair_read(1400, None, revision=2, node=1)
+
+
+@expect_failures("P4 coupling lists")
+def omit_coupling_from_list(history):
+    history.add_pair_read(1700, COUPLED)
+    history.add_request(1800, "GET /v1/loop/couplings", {"id": "a"}, revision=5)
+
+
+@expect_failures("P4 version order")
+def change_content_of_version(history):
+    history.add_pair_read(1700, replace(COUPLED, effect=3))
+
+
+@expect_failures("P4 version order")
+def decrease_token_in_later_version(history):
+    history.add_experiment("a", 30, 1420, 1480)
+    history.add_pair_read(1602, replace(COUPLED, version=1, token=30, tokens=(30,)))
+
+
+@expect_failures("P4 snapshots")
+def mix_revisions_in_scan(history):
+    history.scans = [Scan(1700, 1701, [5, 6], [COUPLED, UNCOUPLED])]
+
+
+@expect_failures("P4 snapshots")
+def change_content_of_revision(history):
+    history.scans = [Scan(900, 901, [5]), Scan(1700, 1701, [5], [COUPLED, UNCOUPLED])]
+
+
+@expect_failures("P4 minority refusal")
+def answer_without_quorum(history):
+    history.injections = [Injection("partition", 1490, 1491, 1510, 1520, [0, 1, 2], removes_quorum=True)]
+
+
+@expect_failures("P5 phases")
+def end_receiver_hold_early(history):
+    history.find_actuation("c", 1600).time = 1362
+
+
+@expect_failures("P5 phases")
+def omit_closing_neutral_phase(history):
+    history.find_actuation("a", 1600).time = 1162
+
+
+@expect_failures("P5 phases")
+def apply_shorter_pulse_than_reported(history):
+    history.find_actuation("a", 1160).time = 1130
+
+
+@expect_failures("P5 channels")
+def drop_readings_of_push_phase(history):
+    history.observation.readings["load"] = [
+        None if 1100 <= t <= 1160 else 1 for t in history.observation.times
+    ]
+
+
+@expect_failures()
+def drop_one_reading(history):
+    history.observation.readings["load"][7] = None
+
+
+@expect_failures("P5 channels")
+def contaminate_mixed_channel(history):
+    overlap_on_disjoint_resources(history, 1320)
+
+
+@expect_failures("P5 verdict fields")
+def report_coupling_from_one_edge(history):
+    history.change_coupled_verdict(fall=-0.5)
+
+
+@expect_failures("P6 false alarms")
+def report_uncoupled_pair(history):
+    history.scenario.coupled_pairs.clear()
+
+
+@expect_failures("P7 hold caps")
+def exceed_hold_cap(history):
+    history.add_hold("a", 3000, 4801)
+
+
+@expect_failures("P7 hold caps", "completion")
+def stay_held_without_coordinators(history):
+    history.actuations.append(Actuation(3000, "a", "hold"))
+    history.injections = [Injection("kill-all", 3100, 3101, 8990, 8999, [0, 1, 2])]
+
+
+@expect_failures()
+def exceed_hold_cap_while_paused(history):
+    history.add_hold("a", 3000, 5010)
+    history.injections = [Injection("pause", 4000, 4001, 4999, 5000, loops=["a"])]
+
+
+@expect_failures("P7 rests")
+def shorten_rest(history):
+    history.add_hold("a", 2499, 2600)
+
+
+@expect_failures()
+def obey_stop(history):
+    history.add_stop(1580, released_at=2900)
+    history.add_message(1581, "a", "StopState", stop_ids=["x"])
+    history.add_hold("a", 3000, 3100)
+
+
+@expect_failures("emergency stops")
+def ignore_received_stop(history):
+    history.add_stop(1400, released_at=2900, is_partial=True)
+    history.add_message(1401, "a", "StopState", stop_ids=["x"])
+
+
+@expect_failures("emergency stops")
+def confirm_stop_while_held(history):
+    history.add_stop(1580, released_at=2900, unconfirmed_loops="ab")
+
+
+@expect_failures("emergency stops")
+def grant_during_stop(history):
+    history.add_stop(1200, released_at=2900)
+
+
+@expect_failures("emergency stops")
+def lose_partial_stop_in_restart(history):
+    history.add_stop(1700, released_at=2900, is_partial=True)
+    history.add_request(2000, "GET /v1/stops", result=[])
+
+
+def fail_node(history, read_seconds=3, write_seconds=3, grant_seconds=3, agent_seconds=3):
+    history.injections = [Injection("kill", 2000, 2000, 2010, 2012, [2])]
+    for time in range(2000 + read_seconds, 2012):
+        history.add_pair_read(time, COUPLED, node=0)
+    for time in range(2000, 2012):
+        history.add_pair_read(time, COUPLED, node=1)
+    for time in range(2000 + write_seconds, 2012):
+        history.add_request(time, "POST /v1/credentials/revoke", {"subject": "marker"})
+    for time in range(2000, 2000 + grant_seconds):
+        history.add_message(time, "b", "AcquireLease", experiment_id=f"2-{time}")
+    history.add_lease("b", 30, 2000 + grant_seconds, 2020)
+    history.events.append(AgentEvent(2002, "a", "closed"))
+    history.add_message(2000 + agent_seconds, "a", "Welcome")
+
+
+@expect_failures("HTTP statuses")
+def answer_with_internal_error(history):
+    history.add_request(700, "GET /v1/pair", status=500)
+
+
+@expect_failures("completion")
+def leave_pair_undecided(history):
+    history.final_verdicts.pop()
+
+
+@expect_failures("coverage")
+def record_no_request(history):
+    history.requests.clear()
+
+
+@pytest.mark.parametrize(("change_history", "expected_failures"), CASES)
+def test_history_fails_exactly_the_expected_checks(change_history, expected_failures):
+    history = HistoryBuilder()
+    change_history(history)
+    assert history.build_report().failed_checks == expected_failures
+
+
+@pytest.mark.parametrize("outage", ["read_seconds", "write_seconds", "grant_seconds", "agent_seconds"])
+@pytest.mark.parametrize(("seconds", "expected_failures"), [(4, set()), (6, {"failover"})])
+def test_each_outage_is_measured_and_limited(outage, seconds, expected_failures):
+    history = HistoryBuilder()
+    fail_node(history, **{outage: seconds})
+    report = history.build_report()
+    assert getattr(report.failovers[0], outage) == pytest.approx(seconds, abs=0.5)
+    assert report.failed_checks == expected_failures
+
+
+def test_every_check_has_a_violating_history():
+    covered_checks = {"failover"}.union(*(case.values[1] for case in CASES))
+    assert covered_checks == HistoryBuilder().build_report().violations.keys()

@@ -1,0 +1,93 @@
+"""What the agents sent and received, grouped by lease, observation and connection."""
+
+import dataclasses
+import math
+from array import array
+from collections import defaultdict
+from collections.abc import Iterable, Sequence
+
+from verification.plant_log import Interval
+from verification.records import AgentEvent, Message, Observation
+
+LEASE_MESSAGES = frozenset({"AcquireLease", "RenewLease", "LeaseGranted", "RevokeLease", "ReleaseLease"})
+CHECKED_MESSAGES = LEASE_MESSAGES | {"Welcome", "SubmitObservation", "ObservationProcessed", "StopState"}
+
+
+@dataclasses.dataclass(slots=True)
+class Lease:
+    loop: str
+    experiment_id: str
+    tokens: set[int] = dataclasses.field(default_factory=set)
+    acquire_times: list[float] = dataclasses.field(default_factory=list)
+    renew_times: list[float] = dataclasses.field(default_factory=list)
+    grant_times: list[float] = dataclasses.field(default_factory=list)  # Renewals too.
+    revoked_at: float = math.inf
+    released_at: float = math.inf
+    release: Message | None = None  # The first one.
+
+
+@dataclasses.dataclass(slots=True)
+class Submission:
+    service_end: float
+    reading_times: dict[str, Sequence[float]]  # By channel: the service times of its usable readings.
+    acknowledged_at: float = math.inf
+
+
+class AgentLog:
+    """Each loop's `events` must be in order."""
+
+    def __init__(self, events: Iterable[AgentEvent]) -> None:
+        self.leases: dict[tuple[str, str], Lease] = {}  # By loop and experiment id.
+        self.submissions: defaultdict[str, dict[int, Submission]] = defaultdict(dict)  # By loop and round id.
+        self.disconnections: defaultdict[str, list[Interval]] = defaultdict(list)  # Until the next Welcome.
+        self.stop_receipts: defaultdict[str, dict[str, float]] = defaultdict(dict)  # By stop id and loop.
+        self._connected_loops: set[str] = set()
+        for event in events:
+            if event.message:
+                self._add_message(event.loop, event.time, event.message)
+            elif event.event == "closed" and event.loop in self._connected_loops:
+                self._connected_loops.remove(event.loop)
+                self.disconnections[event.loop].append(Interval(event.time, math.inf))
+        self.leases_by_token = {(x.loop, token): x for x in self.leases.values() for token in x.tokens}
+
+    def _add_message(self, loop: str, time: float, message: Message) -> None:
+        if message.type in LEASE_MESSAGES and message.experiment_id:
+            key = loop, message.experiment_id
+            _update_lease(self.leases.setdefault(key, Lease(*key)), time, message)
+        elif message.type == "Welcome" and loop not in self._connected_loops:
+            self._connected_loops.add(loop)
+            if intervals := self.disconnections[loop]:
+                intervals[-1] = Interval(intervals[-1].start, time)
+        elif observation := message.observation:
+            self.submissions[loop].setdefault(observation.round_id, _summarize_observation(observation))
+        elif message.type == "ObservationProcessed" and message.round_id in self.submissions[loop]:
+            submission = self.submissions[loop][message.round_id]
+            submission.acknowledged_at = min(submission.acknowledged_at, time)
+        elif message.type == "StopState":
+            for stop_id in message.stop_ids:
+                self.stop_receipts[stop_id].setdefault(loop, time)
+
+
+def _update_lease(lease: Lease, time: float, message: Message) -> None:
+    match message.type:
+        case "AcquireLease":
+            lease.acquire_times.append(time)
+        case "RenewLease":
+            lease.renew_times.append(time)
+        case "LeaseGranted" if message.token is not None:
+            lease.grant_times.append(time)
+            lease.tokens.add(message.token)
+        case "RevokeLease":
+            lease.revoked_at = min(lease.revoked_at, time)
+        case "ReleaseLease" if lease.release is None:
+            lease.released_at, lease.release = time, message
+
+
+def _summarize_observation(observation: Observation) -> Submission:
+    return Submission(
+        observation.end,
+        {
+            channel: array("d", (t for t, x in zip(observation.times, values, strict=True) if x is not None))
+            for channel, values in observation.readings.items()
+        },
+    )

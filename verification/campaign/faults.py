@@ -1,0 +1,166 @@
+"""The faults of a campaign. Each takes the `Injector` and a node index, and returns after the repair."""
+
+import asyncio
+import errno
+import os
+import shutil
+import signal
+import time
+from collections.abc import Awaitable, Callable
+from functools import partial
+from pathlib import Path
+
+from verification.campaign.injector import Injector
+from verification.campaign.network import CLIENT
+
+RETEST_PAIR_COUNT = 100
+
+
+async def kill_node(injector: Injector, node: int) -> None:
+    deployment = injector.deployment
+    async with injector.record_fault(partial(deployment.signal_nodes, [node], signal.SIGKILL), [node]):
+        deployment.start_nodes([node])
+
+
+async def pause_node(injector: Injector, node: int) -> None:
+    signal_node = partial(injector.deployment.signal_nodes, [node])
+    async with injector.record_fault(partial(signal_node, signal.SIGSTOP), [node]):
+        signal_node(signal.SIGCONT)
+
+
+async def partition_node(
+    injector: Injector, node: int, *, inbound: bool = True, outbound: bool = True, from_clients: bool = True
+) -> None:
+    network = injector.deployment.network
+    assert network is not None
+    others = [x for x in injector.deployment.nodes if x != node] + [CLIENT] * from_clients
+
+    def cut_links() -> None:
+        network.drop_packets(others if inbound else [], [node])
+        network.drop_packets([node], others if outbound else [])
+
+    async with injector.record_fault(cut_links, [node], removes_quorum=True):
+        network.heal_links()
+
+
+async def replace_node(injector: Injector, node: int) -> None:
+    deployment = injector.deployment
+    async with injector.record_fault(partial(deployment.signal_nodes, [node], signal.SIGKILL), [node]):
+        shutil.rmtree(deployment.get_data_directory(node))
+        deployment.start_nodes([node])
+
+
+async def roll_back_disk(injector: Injector, node: int, *, kills_all: bool = False) -> None:
+    """Restart `node` from an earlier copy of its disk. With `kills_all`, no quorum is left to correct it."""
+    deployment = injector.deployment
+    data_directory, copy = deployment.get_data_directory(node), deployment.directory / "disk-copy"
+    deployment.signal_nodes([node], signal.SIGSTOP)
+    await asyncio.to_thread(shutil.copytree, data_directory, copy)
+    deployment.signal_nodes([node], signal.SIGCONT)
+    await asyncio.sleep(injector.fault_seconds)
+    nodes = deployment.nodes if kills_all else [node]
+    async with injector.record_fault(partial(deployment.signal_nodes, nodes, signal.SIGKILL), nodes):
+        await asyncio.to_thread(shutil.rmtree, data_directory)
+        await asyncio.to_thread(shutil.move, copy, data_directory)
+        deployment.start_nodes(nodes)
+
+
+async def fill_disks(injector: Injector, node: int, *, fills_all: bool = False) -> None:
+    nodes = injector.deployment.nodes if fills_all else [node]
+    paths = [injector.deployment.get_disk(x) / "filler" for x in nodes]
+
+    def allocate_files() -> None:
+        for path in paths:
+            _allocate_free_space(path)
+
+    async with injector.record_fault(allocate_files, nodes):
+        for path in paths:
+            await asyncio.to_thread(path.unlink)
+
+
+def _allocate_free_space(path: Path) -> None:
+    with path.open("wb") as file:
+        while free_bytes := shutil.disk_usage(path).free:
+            try:
+                os.posix_fallocate(file.fileno(), path.stat().st_size, max(1, free_bytes // 2))
+            except OSError as error:
+                if error.errno != errno.ENOSPC:
+                    raise
+
+
+async def kill_cluster(injector: Injector, node: int) -> None:
+    """Kill every node for longer than any hold may last."""
+    deployment = injector.deployment
+    kill_nodes = partial(deployment.signal_nodes, deployment.nodes, signal.SIGKILL)
+    hold_seconds = injector.scenario.settings.max_hold_seconds / deployment.speed
+    async with injector.record_fault(kill_nodes, deployment.nodes, extra_seconds=hold_seconds):
+        deployment.start_nodes(deployment.nodes)
+
+
+async def pause_tuners(injector: Injector, node: int) -> None:
+    """Pause a process of senders and receivers past their leases."""
+    _, process, loops = injector.deployment.get_tuner_process(node)
+    lease_seconds = injector.scenario.settings.lease_seconds / injector.deployment.speed
+    async with injector.record_fault(process.suspend, loops=loops, extra_seconds=lease_seconds):
+        process.resume()
+
+
+async def kill_tuners(injector: Injector, node: int) -> None:
+    name, process, loops = injector.deployment.get_tuner_process(node)
+    command = process.cmdline()
+    async with injector.record_fault(process.kill, loops=loops):
+        injector.deployment.start_process(name, command)
+        await injector.wait_for_agents()
+
+
+async def stop_and_restart(injector: Injector, node: int, *, has_quorum: bool = True) -> None:
+    """Create an emergency stop on `node`, then kill and restart the cluster before releasing it."""
+    deployment, stop_id = injector.deployment, f"stop-{time.time_ns()}"
+    other_nodes = [x for x in deployment.nodes if x != node]
+    await injector.wait_for_pushes()
+    if not has_quorum:
+        deployment.signal_nodes(other_nodes, signal.SIGKILL)
+    await injector.send_command(node, "POST /v1/stops", id=stop_id, reason="fault campaign")
+    await asyncio.sleep(injector.fault_seconds / 2)
+    kill_nodes = partial(deployment.signal_nodes, deployment.nodes if has_quorum else [node], signal.SIGKILL)
+    async with injector.record_fault(kill_nodes, deployment.nodes, waits_for_pushes=False):
+        deployment.start_nodes(deployment.nodes)
+    # A cluster that lost the stop would start its next round within this time.
+    await asyncio.sleep(injector.scenario.settings.min_rest_seconds / deployment.speed)
+    await injector.send_command(other_nodes[0], "POST /v1/stops/release", id=stop_id)
+
+
+async def retest_pairs(injector: Injector, node: int) -> None:
+    """Not a fault: it gives pairs a second version, which a stale read could revert."""
+    await injector.wait_for_status(lambda status: status["sweep"]["progress"]["uncoupled_count"] > 0)
+    page = await injector.client.send_request(node, "GET /v1/verdicts", limit=RETEST_PAIR_COUNT)
+    pairs = [[row["sender"], row["receiver"]] for row in page.result["items"]]
+    await injector.send_command(node, "POST /v1/sweeps/retest", pairs=pairs)
+
+
+Fault = Callable[[Injector, int], Awaitable[None]]
+
+# Each of these hits every node in turn, and therefore the planner and etcd's leader at least once.
+NODE_FAULTS: dict[str, Fault] = {
+    "kill": kill_node,
+    "pause": pause_node,
+    "partition": partition_node,
+    "partition-peers": partial(partition_node, from_clients=False),
+    "partition-inbound": partial(partition_node, outbound=False),
+    "partition-outbound": partial(partition_node, inbound=False, from_clients=False),
+    "replace": replace_node,
+    "rollback": roll_back_disk,
+    "full-disk": fill_disks,
+}
+FAULTS: dict[str, Fault] = {
+    "pause-tuners": pause_tuners,
+    "kill-tuners": kill_tuners,
+    "retest": retest_pairs,
+    **NODE_FAULTS,
+    "kill-all": kill_cluster,
+    "kill-all-rollback": partial(roll_back_disk, kills_all=True),
+    "full-disk-all": partial(fill_disks, fills_all=True),
+    "stop": stop_and_restart,
+    "stop-without-quorum": partial(stop_and_restart, has_quorum=False),
+}
+NAMESPACE_FAULTS = frozenset(name for name in FAULTS if name.startswith(("partition", "full-disk")))
