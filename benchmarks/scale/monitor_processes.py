@@ -8,7 +8,13 @@ from contextlib import suppress
 
 import psutil
 
-ROLES = {"api.server": "worker", "plant_server": "plant", "tuner_host": "tuners", "--data-dir=": "etcd"}
+ROLES = {
+    "api.server": "worker",
+    "analysis_process": "analysis",
+    "plant_server": "plant",
+    "tuner_host": "tuners",
+    "--data-dir=": "etcd",
+}
 
 
 def sample_processes(root: psutil.Process) -> dict[int, tuple[str, float, int]]:

@@ -1,7 +1,7 @@
 """Report latencies as the agents saw them, from the logs of `vantra load start --record-messages`.
 
-A request's latency runs from its first transmission to its answer, across retries and reconnections. An outage
-runs from the loss of a session to the next `Welcome`.
+A request's latency runs from its first transmission to its answer, across retries and reconnections. An
+outage runs from the loss of a session to the next `Welcome`.
 """
 
 import argparse

@@ -36,7 +36,8 @@ from vantra.simulation.tuner import TunerPolicy
 
 # Real seconds.
 REPORT_SECONDS = 0.5
-AGENT_START_INTERVAL_SECONDS = 0.01
+# Faster starts make TLS handshakes time out, which distributes the agents unevenly over the nodes.
+AGENT_START_INTERVAL_SECONDS = 0.025
 
 DEFAULT_MAX_APPLY_SECONDS = 60.0
 
