@@ -14,6 +14,7 @@ from vantra.protocol.verdicts import ReceiverState
 
 # A weaker suspect adds less noise than holding it would cost; relative to the weakest suspect.
 NOISY_EFFECT = 1.3
+MAX_STALLED_SENDERS = 2
 
 
 class Ledger:
@@ -65,6 +66,7 @@ class Ledger:
         tests = self.tests
         # A sender that stays unscreened while the others are retested may be what disturbs them.
         is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
+        is_stalled &= self.mark_senders(np.isinf(tests["error"])).sum(axis=1) <= MAX_STALLED_SENDERS
         is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_stalled[tests["channel"]])
         is_noisy = self.mark_senders(
             is_likely | screening.find_suspects(tests, NOISY_EFFECT * self.min_effects)

@@ -20,6 +20,7 @@ SLOW_PULSE_RATIO = 2.6
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64
+FIRST_PASS_RATIO = 1.5
 MAX_OPEN_RETESTS = 2
 MAX_PULSES_PER_PROBE = 6
 _PROBE_KEY_COUNT = 64
@@ -55,7 +56,7 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, I
     demand.requests = requests
     is_train = requests.cell_counts > 0
     first_counts = np.bincount(requests.senders, requests.is_first, loop_count)
-    is_first_pass = first_counts > np.bincount(requests.senders, minlength=loop_count) / 2
+    is_first_pass = first_counts > FIRST_PASS_RATIO * np.diff(fleet.senders.offsets)
     # A first pass has the same receivers for every probe, so two probes share one lease.
     variants = np.where(is_first_pass[requests.senders] & ~is_train, requests.probes // 2, requests.probes)
     widths = demand.channels["pulse_seconds"][requests.channels]

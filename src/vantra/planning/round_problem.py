@@ -32,7 +32,7 @@ MAX_ROUND_COUNT = 14
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
-FIRST_COLLISION_COST = 2.5
+FIRST_COLLISION_COST = 5.0
 COLLISION_COST = 50.0
 
 
