@@ -13,7 +13,7 @@ from vantra.store.mirror import load_prefix
 
 RETAINED_FULL_SWEEPS = 52
 RETAINED_OTHER_SWEEPS = 8
-MAX_HISTORY_BYTES = 2**30  # Before compression.
+MAX_HISTORY_BYTES = 2 * 2**30  # Before compression.
 
 _RECORD_PREFIX = "history/sweep/"
 _WEEK_SECONDS = 7 * 24 * 3600
