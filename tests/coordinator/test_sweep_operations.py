@@ -251,9 +251,19 @@ def test_cancelled_rounds_do_not_use_up_the_retries():
     async def run_test():
         await harness.finish_sweep()
         sweep = await harness.start_sweep()
-        for _ in range(80):
+        for _ in range(120):
             for method in ("sweeps.pause_sweep", "sweeps.resume_sweep"):
                 await asyncio.sleep(1)
                 await harness.call_service(method)
-        assert (await harness.finish_sweep(sweep)).progress.round_count > 80
+        assert (await harness.finish_sweep(sweep)).progress.round_count > 120
         await harness.assert_complete_map()
+
+
+def test_excluded_neighbor_is_the_reason_for_a_coupling_that_cannot_be_confirmed():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("sweeps.set_policy", SweepPolicy(excluded_loops=("c",)))
+        await harness.finish_sweep(timeout=DAY)
+        assert (await harness.read_reasons())["ab"] is UndecidedReason.LOOP_EXCLUDED

@@ -27,15 +27,22 @@ from vantra.protocol.sweeps import SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 
 MIN_AMPLITUDE = 1 / 16
-# A veto or a guardrail alarm tends to last. A crash or an expired lease says little about the next round.
-IMMEDIATE_REFUSAL_RETRIES = 1
-IMMEDIATE_VOID_RETRIES = 8
+# Retries without backoff. A veto or an alarm tends to last; a crash says little about the next round.
+DEFAULT_IMMEDIATE_RETRIES = 8
+IMMEDIATE_RETRIES = {
+    VoidReason.OWNER_VETO: 1,
+    VoidReason.GUARDRAIL_STALE: 1,
+    VoidReason.GUARDRAIL_PREEXISTING: 1,
+    VoidReason.LEASE_EXPIRED: 80,
+    VoidReason.AGENT_RESTARTED: 80,
+    VoidReason.NOT_STARTED: 80,
+}
 FIRST_BACKOFF_SECONDS = 1800.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
 # Limits on the time without a plannable round, with and without an obstacle that may disappear.
 TRANSIENT_TIMEOUT_SECONDS = DAY_SECONDS
 PERMANENT_TIMEOUT_SECONDS = 1800.0
-MIN_UNPRODUCTIVE_ROUND_LIMIT = 64
+MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
 
 _PERMANENT_REASONS = frozenset(
     {
@@ -223,8 +230,9 @@ class SweepRules:
 
 
 def compute_retry_time(failures: Failures) -> float:
-    is_void = _classify_failure(failures.last_reason) is UndecidedReason.REPEATED_VOIDS
-    exponent = failures.count - 1 - (IMMEDIATE_VOID_RETRIES if is_void else IMMEDIATE_REFUSAL_RETRIES)
+    if failures.last_reason is None:
+        return -math.inf
+    exponent = failures.count - 1 - IMMEDIATE_RETRIES.get(failures.last_reason, DEFAULT_IMMEDIATE_RETRIES)
     if exponent < 0:
         return -math.inf
     return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
