@@ -16,14 +16,17 @@ from verification.client import RecordingClient
 from verification.history import compact_logs, load_history, write_run_record
 from verification.plant_clock import measure_plant_clock
 from verification.recorder import Recorder, Workload
-from verification.records import REQUESTS_FILE
+from verification.records import REQUESTS_FILE, Request
 from verification.report import FAILOVER_SECONDS, check_history, format_report
 from verification.scenario import load_scenario
+
+DEFAULT_PLANT = "127.0.0.1:7500"
 
 app = typer.Typer(help=__doc__, add_completion=False, no_args_is_help=True, pretty_exceptions_enable=False)
 
 Directory = Annotated[Path, typer.Argument(exists=True, file_okay=False)]
 OutputOption = Annotated[Path, typer.Option("--output", help="A new directory for the history.")]
+PlantOption = Annotated[str, typer.Option(help="HOST:PORT of the first plant process.")]
 ReadRateOption = Annotated[float, typer.Option(min=1, help="Map reads started per second.")]
 
 
@@ -31,7 +34,7 @@ ReadRateOption = Annotated[float, typer.Option(min=1, help="Map reads started pe
 def record_history(
     scenario_directory: Directory,
     output_directory: OutputOption,
-    plant: Annotated[str, typer.Option(help="HOST:PORT of the first plant process.")] = "127.0.0.1:7500",
+    plant: PlantOption = DEFAULT_PLANT,
     read_rate: ReadRateOption = Workload.reads_per_second,
     scan_interval: Annotated[
         float, typer.Option(min=0, help="Seconds between paged reads of all verdicts.")
@@ -42,8 +45,7 @@ def record_history(
         raise typer.BadParameter(f"--output is {str(output_directory)!r}: it already holds a history")
     output_directory.mkdir(parents=True, exist_ok=True)
     scenario = load_scenario(scenario_directory)
-    host, _, port = plant.rpartition(":")
-    clock = measure_plant_clock(host, int(port))
+    clock = measure_plant_clock(plant)
 
     async def record_until_signal() -> None:
         interrupted = asyncio.Event()
@@ -55,6 +57,25 @@ def record_history(
             )
 
     asyncio.run(record_until_signal())
+
+
+@app.command("post")
+def post_request(
+    history_directory: Directory,
+    node: Annotated[int, typer.Argument(min=0, help="An index into VANTRA_ENDPOINTS.")],
+    path: str,
+    body: Annotated[str, typer.Argument(help="A JSON object.")] = "{}",
+    plant: PlantOption = DEFAULT_PLANT,
+) -> None:
+    """Send an operator's request, such as an emergency stop, and add it to a running recorder's history."""
+
+    async def send_request() -> Request:
+        async with RecordingClient(os.environ, measure_plant_clock(plant), history_directory) as client:
+            return await client.record_request(node, f"POST {path}", **msgspec.json.decode(body))
+
+    request = asyncio.run(send_request())
+    print(request.status, request.result)
+    raise typer.Exit(0 if request.is_successful else 1)
 
 
 @app.command("compact")

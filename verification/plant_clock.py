@@ -24,9 +24,10 @@ class PlantClock:
         return (time.monotonic() - self.monotonic_origin) * self.speed
 
 
-def measure_plant_clock(host: str, port: int) -> PlantClock:
-    """Read the first plant process's time, and keep the measurement with the shortest round trip."""
-    with socket.create_connection((host, port), TIMEOUT_SECONDS) as peer, peer.makefile("rb") as replies:
+def measure_plant_clock(address: str) -> PlantClock:
+    """Read the time of the plant at `address` (HOST:PORT); keep the shortest round trip."""
+    host, _, port = address.rpartition(":")
+    with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as peer, peer.makefile("rb") as replies:
 
         def call_plant(request_name: str) -> Any:
             payload = msgspec.msgpack.encode((0, [request_name]))

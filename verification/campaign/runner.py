@@ -56,7 +56,7 @@ async def _start_processes(deployment: Deployment, scenario_directory: Path) -> 
     deployment.start_load(scenario_directory)
     while True:
         try:
-            return measure_plant_clock("127.0.0.1", deployment.plant_port)
+            return measure_plant_clock(f"127.0.0.1:{deployment.plant_port}")
         except ConnectionRefusedError:
             await asyncio.sleep(POLL_SECONDS)
 
