@@ -24,3 +24,7 @@ A reply bounds the offset by its round trip. At 60 times real time, a 250 ms rou
 | Intersected with the earlier interval, widened at 500 ppm (chosen) | 0.17 | 0.56 | 1.1 | 0 |
 
 The true offset never left the chosen interval. A reply outside the interval shows that the assumed rate was wrong. The agent then adds the discrepancy to the readings since the previous reply, raises the rate bound and measures more often. A hold is measured just before its start and its end, so an idle agent needs no periodic exchange.
+
+## Failover
+
+The first version reconnected at once and abandoned a handshake after 2 s. With 12,500 of 40,000 agents on the killed node, that collapsed: each agent abandoned 4.3 handshakes, which the saturated nodes still processed, and agents were served again after 16 s (median) to 29 s. A slow handshake now continues for 15 s and is hedged with another node after 2 to 4 s. Agents with no lease, imminent experiment or guardrail check spread their first attempt over 3 s.

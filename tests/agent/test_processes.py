@@ -79,6 +79,26 @@ async def test_agent_leaves_a_node_that_stops_answering(live):
         first.transport.abort()
 
 
+async def test_slow_handshake_is_hedged_but_not_abandoned(live):
+    requests = []
+
+    async def serve_slowly(request):
+        requests.append(request)
+        if len(requests) > 1:
+            raise web.HTTPServiceUnavailable
+        await wait_until(lambda: len(requests) > 1)
+        return await live.serve_agent(request)
+
+    endpoints = []
+    for _ in range(2):
+        application = web.Application()
+        application.router.add_get(AGENT_PATH, serve_slowly)
+        endpoints.append(await live.start_server(application))
+    async with vantra.AsyncAgent("cooling-7", endpoints, read=dict) as agent:
+        await wait_until(lambda: agent.is_connected)
+    assert len({request.host for request in requests}) == len(requests) == 2
+
+
 async def test_refused_credential_is_logged_and_never_raised_into_the_tuner(live, caplog):
     async with vantra.AsyncAgent("cooling-7", read=dict, credential="wrong") as agent, agent.trial():
         await wait_until(lambda: "the credential was refused" in caplog.text)

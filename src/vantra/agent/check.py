@@ -34,10 +34,7 @@ async def check_wiring(
     storage: MarkerStorage,
     connector: Connector,
 ) -> list[CheckResult]:
-    try:
-        welcome, results = await _check_endpoints(loop_id, connector)
-    finally:
-        await connector.close()
+    welcome, results = await _check_endpoints(loop_id, connector)
     loop, settings = (welcome.loop, welcome.settings) if welcome else (Loop(loop_id, ()), Settings())
     context = Context(LoopConfiguration(loop, settings, limits), frozenset(callbacks), speed=1.0)
     if isinstance(storage, FileMarkerStorage):
@@ -53,13 +50,16 @@ async def check_wiring(
 async def _check_endpoints(loop_id: str, connector: Connector) -> tuple[Welcome | None, list[CheckResult]]:
     welcome = None
     errors = []
-    endpoint_count = connector.endpoint_count if isinstance(connector, WebSocketConnector) else 1
-    for _ in range(endpoint_count):
+    connectors = connector.split_by_endpoint() if isinstance(connector, WebSocketConnector) else [connector]
+    endpoint_count = len(connectors)
+    for endpoint_connector in connectors:
         try:
-            async with open_passive_session(connector, loop_id) as (_, welcome):
+            async with open_passive_session(endpoint_connector, loop_id) as (_, welcome):
                 pass
         except OSError as error:
             errors.append(str(error) or "a coordinator did not answer")
+        finally:
+            await endpoint_connector.close()
     results = [
         CheckResult("warning" if welcome else "error", "connection", text) for text in dict.fromkeys(errors)
     ]

@@ -82,7 +82,7 @@ class LocalHold:
         self._tuner = tuner
         self.round_id = round_id
         self.plan = plan
-        self._experiments = experiments
+        self.experiments = experiments
         self.phase = HoldPhase.SCHEDULED
         self.deadline = math.inf
         self.marker: HoldMarker | None = None  # Set when the agent first writes.
@@ -132,7 +132,7 @@ class LocalHold:
             if self._sender.neutral_phase_end is not None:
                 self._restore_time = min(self._sender.neutral_phase_end, self._get_latest_exit_time())
         else:
-            for experiment in self._experiments:
+            for experiment in self.experiments:
                 self._sender.skip_experiment(experiment, skip_reason)
             time = min(self._context.service_time, self.plan.end)
             self._outbox.add_observation(
@@ -183,7 +183,7 @@ class LocalHold:
             self._call = self._call or context.start_call(CallKind.CAN_PARTICIPATE)
             if context.is_call_pending(self._call):
                 return
-        self._loop = configuration.center_loop(self._tuner.hold_values, is_sender=bool(self._experiments))
+        self._loop = configuration.center_loop(self._tuner.hold_values, is_sender=bool(self.experiments))
         if reason := self._find_refusal():
             self.end_hold(reason)
             return
@@ -262,7 +262,7 @@ class LocalHold:
             self.phase = HoldPhase.HELD
             self._held_at = context.now
             self._observation_start = context.service_time + context.clock.compute_error(context.now)
-            self._sender.schedule_experiments(self._loop, self._experiments)
+            self._sender.schedule_experiments(self._loop, self.experiments)
         elif move.failure_count + move.mismatch_count >= MAX_ENTRY_FAILURE_COUNT:
             self.end_hold(VoidReason.ACTUATOR_ERROR)
 

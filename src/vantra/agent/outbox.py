@@ -47,6 +47,10 @@ class Outbox:
     def __len__(self) -> int:
         return len(self._entries) + len(self._unverified)
 
+    @property
+    def has_lease_release(self) -> bool:
+        return any(isinstance(e.message, ReleaseLease) and e.message.token for e in self._entries.values())
+
     def add_release(self, release: ReleaseLease) -> None:
         """Queue `release`. A queued release with the same token is sent again instead."""
         entry = self._entries.get(release.experiment_id)

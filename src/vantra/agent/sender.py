@@ -35,6 +35,10 @@ class Sender:
         self._violation: GuardrailViolation | None = None
         self._unproven_releases: dict[str, ReleaseLease] = {}
 
+    @property
+    def has_lease(self) -> bool:
+        return bool(self.push or self._unproven_releases) or self._outbox.has_lease_release
+
     def schedule_experiments(self, loop: Loop, experiments: tuple[Experiment, ...]) -> None:
         """`loop` has the hold's parameters as its neutral."""
         self._loop = loop

@@ -13,8 +13,12 @@ from vantra.clock import Clock
 from vantra.protocol.messages import AgentMessage, Hello, Rejected, Welcome
 
 HELLO_INTERVAL_SECONDS = 1.0
-MIN_WELCOME_TIMEOUT_SECONDS = 2.0
-MAX_WELCOME_TIMEOUT_SECONDS = 5.0
+WELCOME_TIMEOUT_SECONDS = 5.0
+# An agent that needs the service within the horizon fails over at once. The other agents of a
+# failed node spread their handshakes, so that they do not saturate the remaining nodes.
+URGENCY_HORIZON_SECONDS = 10.0
+URGENT_WELCOME_TIMEOUT_SECONDS = 2.5
+FAILOVER_SPREAD_SECONDS = 3.0
 MIN_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3.2
 
@@ -37,7 +41,7 @@ async def open_passive_session(
 async def send_request(connection: Connection, request: AgentMessage, reply_type: type[_Reply]) -> _Reply:
     """Send `request` once and return the next message of `reply_type`. Raises `OSError` on failure."""
     connection.send(request)
-    async with asyncio.timeout(MAX_WELCOME_TIMEOUT_SECONDS):
+    async with asyncio.timeout(WELCOME_TIMEOUT_SECONDS):
         while not isinstance(message := await connection.receive(), reply_type):
             if isinstance(message, Rejected):
                 raise ConnectionError(message.reason)
@@ -62,18 +66,31 @@ class SessionRunner:
             started_at = event_loop.time()
             try:
                 connection = await self._connector.connect()
-                welcome_timeout = min(
-                    MIN_WELCOME_TIMEOUT_SECONDS + backoff_seconds, MAX_WELCOME_TIMEOUT_SECONDS
-                )
-                await self._run_session(connection, welcome_timeout)
+                timeout = URGENT_WELCOME_TIMEOUT_SECONDS if self._is_urgent() else WELCOME_TIMEOUT_SECONDS
+                await self._run_session(connection, timeout + backoff_seconds)
             except OSError as error:
                 self._driver.log_warning(f"no session with a coordinator: {str(error) or 'timed out'}")
             # Two agents of one loop displace each other, and must not do so in a tight cycle.
             if self._machine.is_connected and event_loop.time() - started_at > MAX_BACKOFF_SECONDS:
                 backoff_seconds = MIN_BACKOFF_SECONDS
+            delay_seconds = backoff_seconds * self._rng.uniform(0.25, 1.0)
+            if self._machine.is_connected and not self._is_urgent():
+                delay_seconds = self._rng.uniform(0, FAILOVER_SPREAD_SECONDS)
             self._machine.handle_disconnect()
-            await asyncio.sleep(backoff_seconds * self._rng.uniform(0.25, 1.0))
+            await asyncio.sleep(delay_seconds)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def _is_urgent(self) -> bool:
+        """Return whether the agent has a lease, or an experiment or guardrail check within the horizon."""
+        machine, context = self._machine, self._machine.context
+        now = self._clock.get_time() + context.clock.offset
+        horizon = now + URGENCY_HORIZON_SECONDS * context.speed + context.configuration.settings.trial_seconds
+        window = machine.neighbors.find_window(now) if context.configuration.guardrails else None
+        return (
+            machine.sender.has_lease
+            or (window is not None and window[0] < horizon)
+            or any(e.start < horizon and e.end > now for hold in machine.holds for e in hold.experiments)
+        )
 
     async def _run_session(self, connection: Connection, welcome_timeout: float) -> None:
         machine = self._machine

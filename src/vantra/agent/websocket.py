@@ -21,8 +21,8 @@ from vantra.protocol.messages import (
 
 # aiohttp pings after this much silence and waits half as long for the pong: 3.75 s in total.
 HEARTBEAT_SECONDS = 2.5
-MIN_CONNECT_TIMEOUT_SECONDS = 2.0
-MAX_CONNECT_TIMEOUT_SECONDS = 16.0
+MIN_HEDGE_SECONDS = 2.0
+CONNECT_TIMEOUT_SECONDS = 15.0
 CLOSE_TIMEOUT_SECONDS = 1.0
 
 
@@ -95,44 +95,64 @@ class WebSocketConnector:
         self._endpoints = deque(parse_endpoints(endpoints))
         # A shuffle, unlike a random rotation, spreads a failed node's agents over all other nodes.
         random.SystemRandom().shuffle(self._endpoints)
-        self._headers = {"Authorization": f"Bearer {credential}"}
+        self._credential = credential
         self._ssl_context = ssl_context
         self._session = session
         self._owns_session = session is None
         self._heartbeat_seconds = heartbeat_seconds
-        self._timeout_count = 0
         self._connection: WebSocketConnection | None = None
 
-    @property
-    def endpoint_count(self) -> int:
-        return len(self._endpoints)
+    def split_by_endpoint(self) -> list["WebSocketConnector"]:
+        return [WebSocketConnector([url], self._credential, self._ssl_context) for url in self._endpoints]
 
     async def connect(self) -> WebSocketConnection:
-        self._endpoints.rotate()
-        endpoint = self._endpoints[0]
-        self._session = self._session or aiohttp.ClientSession()
-        # If every node timed out, they may be overloaded, and abandoned handshakes add to the load.
-        cycle_count = self._timeout_count // len(self._endpoints)
-        timeout = min(MIN_CONNECT_TIMEOUT_SECONDS * (1 + cycle_count), MAX_CONNECT_TIMEOUT_SECONDS)
+        """Return the first handshake that succeeds.
+
+        An overloaded node pays for a handshake even if it is abandoned. So a slow one continues,
+        and is hedged with another node after a random delay that grows with each pending one.
+        """
+        handshakes: list[asyncio.Task[WebSocketConnection]] = []
+        pending: set[asyncio.Task[WebSocketConnection]] = set()
         try:
-            async with asyncio.timeout(timeout):
+            while pending or len(handshakes) < len(self._endpoints):
+                timeout = None
+                if len(handshakes) < len(self._endpoints):
+                    self._endpoints.rotate()
+                    handshakes.append(asyncio.create_task(self._connect_endpoint(self._endpoints[0])))
+                    pending.add(handshakes[-1])
+                    timeout = MIN_HEDGE_SECONDS * len(pending) * random.SystemRandom().uniform(1, 2)
+                done, pending = await asyncio.wait(
+                    pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
+                )
+                for handshake in done:
+                    if handshake.exception() is None:
+                        handshakes.remove(handshake)
+                        self._connection = handshake.result()
+                        return self._connection
+            raise ConnectionError("; ".join(sorted(str(task.exception()) for task in handshakes)))
+        finally:
+            for handshake in handshakes:
+                if not handshake.cancel() and not handshake.cancelled() and handshake.exception() is None:
+                    handshake.result().close()
+
+    async def _connect_endpoint(self, endpoint: str) -> WebSocketConnection:
+        self._session = self._session or aiohttp.ClientSession()
+        try:
+            async with asyncio.timeout(CONNECT_TIMEOUT_SECONDS):
                 socket = await self._session.ws_connect(
                     endpoint + AGENT_PATH,
-                    headers=self._headers,
+                    headers={"Authorization": f"Bearer {self._credential}"},
                     ssl=self._ssl_context or True,
                     heartbeat=self._heartbeat_seconds,
                 )
         except TimeoutError as error:
-            self._timeout_count += 1
-            raise ConnectionError(f"{endpoint}: no handshake within {timeout:g} s") from error
+            raise ConnectionError(f"{endpoint}: no handshake within {CONNECT_TIMEOUT_SECONDS:g} s") from error
         except aiohttp.WSServerHandshakeError as error:
             cause = "the credential was refused" if error.status in (401, 403) else "the handshake failed"
             raise ConnectionError(f"{endpoint}: {cause} (HTTP {error.status})") from error
-        except aiohttp.ClientError as error:
+        except (aiohttp.ClientError, OSError) as error:
             raise ConnectionError(f"{endpoint}: {error}") from error
-        self._timeout_count = 0
-        self._connection = WebSocketConnection(socket, endpoint)
-        return self._connection
+        return WebSocketConnection(socket, endpoint)
 
     async def close(self) -> None:
         if self._connection:
