@@ -25,7 +25,7 @@ class Connection(Protocol):
 
 class Connector(Protocol):
     async def connect(self) -> Connection:
-        """Connect to a coordinator, trying a different one first on each call. Raises `OSError` on failure."""
+        """Connect, trying a different coordinator first on each call. Raises `OSError` on failure."""
 
     async def close(self) -> None:
         """Release the connector's resources."""
