@@ -126,6 +126,15 @@ async def test_rotation_revokes_only_the_old_credential(server, http):
     assert new["credential"] not in str(audit)
 
 
+async def test_misspelled_subject_is_not_reported_as_revoked(server, http):
+    signed_locally = {"credential": create_credential(Role.READER, "local")}
+    body = {"role": "reader", "subject": "local"}
+    with pytest.raises(ApiError, match="nothing was revoked"):
+        await server.operator.post("/v1/credentials/revoke", body | {"subject": "locla"})
+    await server.operator.post("/v1/credentials/revoke", body | {"force": True})
+    await wait_until(lambda: is_refused(http, signed_locally))
+
+
 async def test_operator_cannot_revoke_the_credential_in_use(server):
     with pytest.raises(ApiError, match="another operator credential") as error:
         await server.operator.post("/v1/credentials/revoke", {"role": "operator", "subject": "operator"})

@@ -14,10 +14,12 @@ from vantra.api.credentials import (
     verify_credential,
 )
 from vantra.api.errors import ApiError
-from vantra.store.interface import Compare, Entry, Put, Store
+from vantra.store.codec import Codec
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store
 from vantra.store.mirror import Mirror
 
 REVOCATION_PREFIX = "revocations/"
+SUBJECT_PREFIX = "subjects/"
 
 
 class Revocation(msgspec.Struct, frozen=True):
@@ -30,7 +32,7 @@ class Revocation(msgspec.Struct, frozen=True):
         return principal.generation < self.min_generation or principal.credential_id in self.credential_ids
 
 
-_decode_revocation = msgspec.msgpack.Decoder(Revocation).decode
+_CODEC = Codec(Revocation)
 
 
 class AccessControl:
@@ -38,7 +40,7 @@ class AccessControl:
         validate_signing_key(signing_key)
         self._store = store
         self._signing_key = signing_key
-        self._mirror = Mirror(store, REVOCATION_PREFIX, _decode_revocation, self._close_revoked_connections)
+        self._mirror = Mirror(store, REVOCATION_PREFIX, _CODEC.decode, self._close_revoked_connections)
         self._connections: dict[str, dict[Callable[[], None], Principal]] = {}
 
     @property
@@ -75,7 +77,13 @@ class AccessControl:
             issue_credential(self._signing_key, role, subject, _decode_entry(entry).min_generation)
             for subject, entry in zip(subjects, entries, strict=True)
         ]
+        puts = [Put(SUBJECT_PREFIX + _format_name(role, subject), b"") for subject in dict.fromkeys(subjects)]
+        for start in range(0, len(puts), MAX_TRANSACTION_OPERATIONS):
+            await self._store.commit([], puts[start : start + MAX_TRANSACTION_OPERATIONS])
         return [(verify_credential(self._signing_key, credential), credential) for credential in credentials]
+
+    async def has_issued_credential(self, role: Role, subject: str) -> bool:
+        return await self._store.get(SUBJECT_PREFIX + _format_name(role, subject)) is not None
 
     async def revoke_credentials(
         self, role: Role, subject: str, credential_id: str | None, audit_record: Put
@@ -90,7 +98,7 @@ class AccessControl:
             else:
                 new = Revocation(old.min_generation, tuple(sorted({*old.credential_ids, credential_id})))
             compare = Compare(key, entry.revision if entry else 0)
-            if await self._store.commit([compare], [Put(key, msgspec.msgpack.encode(new)), audit_record]):
+            if await self._store.commit([compare], [Put(key, _CODEC.encode(new)), audit_record]):
                 return
 
     def track_connection(self, principal: Principal, close: Callable[[], None]) -> None:
@@ -120,7 +128,7 @@ def _format_name(role: Role, subject: str) -> str:
 
 
 def _decode_entry(entry: Entry | None) -> Revocation:
-    return _decode_revocation(entry.value) if entry else Revocation()
+    return _CODEC.decode(entry.value) if entry else Revocation()
 
 
 def _reject_if_revoked(principal: Principal, revocation: Revocation) -> None:

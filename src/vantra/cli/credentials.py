@@ -47,9 +47,16 @@ async def revoke_credentials(
         str | None, typer.Option("--id", help="Revoke only this credential; see `vantra credentials show`.")
     ] = None,
     reason: Annotated[str, typer.Option(help="Text for the audit log.")] = "",
+    force: Annotated[bool, typer.Option("--force", help="Accept a subject unknown to the cluster.")] = False,
 ) -> None:
     """Revoke all credentials that a subject has so far, or one of them."""
-    body = {"role": role, "subject": subject, "credential_id": credential_id, "reason": reason}
+    body = {
+        "role": role,
+        "subject": subject,
+        "credential_id": credential_id,
+        "reason": reason,
+        "force": force,
+    }
     result = await session.client.post("/v1/credentials/revoke", body)
     scope = f"credential {credential_id}" if credential_id else "all credentials"
     session.print_result(result, lambda _: print(f"Revoked {scope} of {role} {subject!r}."))

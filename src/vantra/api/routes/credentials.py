@@ -36,6 +36,9 @@ class RevocationRequest(Input, frozen=True):
     subject: Identifier
     credential_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$", max_length=16)] | None = None
     reason: Reason = ""
+    force: Annotated[bool, msgspec.Meta(description="Accept a subject that the cluster does not know.")] = (
+        False
+    )
 
 
 @routes.register_route("GET", "/v1/identity", tuple(Role), requires_ready=False)
@@ -76,9 +79,22 @@ async def revoke_credentials(context: RequestContext, body: RevocationRequest) -
             f"revoking operator {body.subject!r} would revoke the credential of this request; "
             "issue another operator credential and send the request with that one",
         )
+    if not (body.force or await _is_known_subject(context, Role(body.role), body.subject)):
+        raise LookupError(
+            f"no credential is known for {body.role} {body.subject!r}, so nothing was revoked; "
+            "check the name, or use force for a credential that was signed locally"
+        )
     target = f"{body.role} {body.subject} ({body.credential_id or 'all'})"
     record = context.coordinator.audit.build_put(context.actor, "revoke_credentials", target, body.reason)
     await context.services.access.revoke_credentials(
         Role(body.role), body.subject, body.credential_id, record
     )
     return Acknowledgment()
+
+
+async def _is_known_subject(context: RequestContext, role: Role, subject: str) -> bool:
+    """`vantra init` signs credentials for the fleet's loops, and one named after each other role."""
+    is_initial = (
+        subject in context.coordinator.fleets.topology.loops if role is Role.LOOP else subject == role
+    )
+    return is_initial or await context.services.access.has_issued_credential(role, subject)

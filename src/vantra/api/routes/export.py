@@ -23,6 +23,7 @@ MEDIA_TYPES = {"csv": "text/csv", "jsonl": "application/jsonl", "graphml": "appl
 INCOMPLETE_MARKER = b"\n<EXPORT INCOMPLETE\n"
 # Covers a record's closing delimiter and line break in every format.
 _WITHHELD_BYTE_COUNT = 4
+_WRITE_BYTES = 2**20
 # These bound how long an export delays each turn of the event loop.
 _TIME_SLICE_SECONDS = 0.001
 _PAGE_SIZE = 250
@@ -82,16 +83,17 @@ async def write_chunks(
     request: web.Request, response: web.StreamResponse, chunks: AsyncIterator[bytes]
 ) -> None:
     """Withhold the end of each chunk, so that output stops inside a record even if the process dies."""
-    withheld, slice_end = b"", 0.0
+    pending, write_threshold, slice_end = bytearray(), _WITHHELD_BYTE_COUNT, 0.0
     try:
         async for chunk in chunks:
-            data = withheld + chunk
-            withheld = data[-_WITHHELD_BYTE_COUNT:]
-            await response.write(memoryview(data)[:-_WITHHELD_BYTE_COUNT])
+            pending += chunk
+            if len(pending) > write_threshold:
+                await response.write(memoryview(pending)[:-_WITHHELD_BYTE_COUNT])
+                pending, write_threshold = pending[-_WITHHELD_BYTE_COUNT:], _WRITE_BYTES
             if time.monotonic() >= slice_end:  # `write` itself yields only if the client is slow.
                 await asyncio.sleep(0)
                 slice_end = time.monotonic() + _TIME_SLICE_SECONDS
-        await response.write_eof(withheld)
+        await response.write_eof(bytes(pending))
     except Exception as error:
         logger.warning("An export ended early: %r", error)
         with suppress(OSError):
