@@ -22,16 +22,20 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweep_ledger import DAY_SECONDS, compute_takeover_seconds
 
 # Held time per second of first-pass pulses and gaps: references, retests, confirmations and idle time.
-HOLD_FACTOR = 1.5
-# The fraction of its other resources' pushes that a loop cannot overlap with those of its busiest channel.
-SERIAL_FRACTION = 0.05
+HOLD_FACTOR = 1.72
+# A channel with several resources forbids more pushes from overlapping, which adds idle time.
+MIXED_CHANNEL_FACTOR = 1.23
+# Drift makes repeated pulses less informative than the first request assumes.
+REPETITION_EXPONENT = 0.65
+# If a sender's receivers cannot all hold at once, it repeats its pushes for each group of them.
+GROUP_EXPONENT = 0.8
 # Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
-DURATION_FACTOR = 1.8
-FINAL_ROUND_COUNT = 10
+DURATION_FACTOR = 2.2
+FINAL_ROUND_COUNT = 6
 # A sender's pulses: typical, and the bound relative to that.
 TYPICAL_CONFIRMATION_PULSES = 12
 PULSE_BOUND_FACTOR = 20
-HOLD_BOUND_FACTOR = 3.0
+HOLD_BOUND_FACTOR = 4.0
 HOLD_BOUND_EXTRA_SECONDS = 4 * 3600.0
 # Lags are rounded to powers of this, which bounds the number of distinct channel costs.
 _LAG_STEP = 1.05
@@ -109,35 +113,35 @@ class _CostModel:
                 resources = [resource for resource in loop.resources if resource in maxima]
                 channel_count = sum(len(costs_by_resource[resource]) for resource in resources)
                 push_seconds = (sum(power_sums[r] for r in resources) / channel_count) ** (1 / _MEAN_POWER)
-                count = math.ceil(
-                    push_seconds / max(maxima[r].pulse_seconds for r in resources) / _MAX_WIDTH_RATIO
-                )
+                width = _MAX_WIDTH_RATIO * max(maxima[r].pulse_seconds for r in resources)
+                push_seconds *= max(1.0, push_seconds / width) ** REPETITION_EXPONENT
+                count = math.ceil(push_seconds / width)
                 phase_seconds = _compute_phase_seconds(loop, max(maxima[r].trial_seconds for r in resources))
                 pulse_seconds = max(push_seconds / count + loop.compute_ramp_seconds(), phase_seconds)
                 self._send_seconds[loop.id] = loop.probe_count * count * (pulse_seconds + phase_seconds)
+                # Equipment limits also stretch the short cells of confirmations.
+                self._send_seconds[loop.id] += (
+                    MIN_CELL_COUNT * (loop.compute_ramp_seconds() + loop.min_dwell_seconds) / 2
+                )
                 self.pulse_counts[loop.id] = loop.probe_count * count + TYPICAL_CONFIRMATION_PULSES
         self._listening_seconds: dict[tuple[str, ...], float] = {}
 
     def compute_hold_seconds(self, loop: Loop) -> float:
         topology = self._topology
-        if not (sender_count := len(topology.list_senders(loop.id))) and not self._send_seconds[loop.id]:
+        if not self._send_seconds[loop.id] and not topology.list_senders(loop.id):
             return 0.0
-        channel_seconds = (self._sum_send_seconds(loop.get_channel_resources(x)) for x in loop.channels)
-        busiest_seconds = max([self._send_seconds[loop.id], *channel_seconds])
-        total_seconds = self._sum_send_seconds(tuple(topology.list_observed_resources(loop.id)))
-        # With few loops held at once, a sender and its receivers leave no room for parallel experiments.
-        crowding = min(1.0, 2 * sender_count / compute_held_limit(topology)) * (
-            1 - topology.settings.max_held_fraction
-        )
-        serial_fraction = SERIAL_FRACTION + (1 - SERIAL_FRACTION) * crowding
-        seconds = HOLD_FACTOR * (
-            busiest_seconds + serial_fraction * max(0.0, total_seconds - busiest_seconds)
-        )
+        seconds = self._send_seconds[loop.id]
+        for resources in map(loop.get_channel_resources, loop.channels):
+            factor = MIXED_CHANNEL_FACTOR if len(resources) > 1 else 1.0
+            seconds = max(seconds, factor * self._sum_send_seconds(resources))
+        if topology.settings.max_held_fraction < 1:
+            group_count = len(topology.list_senders(loop.id)) / compute_held_limit(topology)
+            seconds *= max(1.0, group_count) ** GROUP_EXPONENT
         hold_cap = loop.get_max_hold_seconds(self._settings)
         overhead_seconds = self._settling_seconds[loop.id] + 2 * compute_takeover_seconds(
             loop, self._settings
         )
-        return seconds / max(1 - overhead_seconds / hold_cap, 0.25)
+        return HOLD_FACTOR * seconds / max(1 - overhead_seconds / hold_cap, 0.25)
 
     def find_problems(self) -> Iterator[str]:
         min_pulse_count = MIN_CELL_COUNT // 2

@@ -106,11 +106,14 @@ def summarize_loop_usage(
 
 
 class Failures(msgspec.Struct, frozen=True, gc=False):
-    """Consecutive rounds that failed."""
+    """Consecutive rounds that failed for the same reason."""
 
     count: int = 0
     last_time: float = 0.0
     last_reason: VoidReason | None = None
+
+    def add_failure(self, time: float, reason: VoidReason) -> "Failures":
+        return Failures(self.count + 1 if reason is self.last_reason else 1, time, reason)
 
 
 _NO_FAILURES = Failures()
@@ -133,11 +136,11 @@ class SweepAccount(msgspec.Struct, gc=False):
         if usage.hold_failure is None:
             self.hold_failures = _NO_FAILURES
         elif usage.hold_failure not in _EXTERNAL_REASONS and usage.hold_failure is not VoidReason.GUARDRAIL:
-            self.hold_failures = Failures(self.hold_failures.count + 1, usage.hold_end, usage.hold_failure)
+            self.hold_failures = self.hold_failures.add_failure(usage.hold_end, usage.hold_failure)
         if usage.completed_count:
             self.send_failures = _NO_FAILURES
         elif usage.send_failure is not None:
-            self.send_failures = Failures(self.send_failures.count + 1, usage.hold_end, usage.send_failure)
+            self.send_failures = self.send_failures.add_failure(usage.hold_end, usage.send_failure)
 
 
 class SweepLedger:
