@@ -8,6 +8,8 @@ from tests.cluster.harness import create_node_cluster, wait_until
 from vantra.cluster.local import LocalCluster
 from vantra.cluster.membership import register_learner
 from vantra.cluster.raft_log import read_log_state
+from vantra.cluster.recovery_rules import NodeReport
+from vantra.cluster.reports import ReportExchange
 from vantra.store.interface import Put
 
 
@@ -74,6 +76,21 @@ async def test_stale_majority_loses_writes_without_supervisors(tmp_path):
             member.start()
         new_store = cluster.open_store(1)
         assert (await wait_until(lambda: new_store.get_range("acknowledged"))).entries == []
+
+
+async def test_intact_disk_restores_quorum_of_surviving_member(cluster):
+    await cluster.kill_nodes(1, 2)
+    async with ReportExchange(cluster.configs[1], NodeReport()) as exchange:
+
+        async def fetch_reported_members():
+            report = (await exchange.collect_reports())["node-0"]
+            return report and report.members
+
+        assert len(await wait_until(fetch_reported_members)) == 3
+    cluster.start_nodes(1, 2)
+    await cluster.wait_for_voters(0, 1, 2)
+    assert "an empty log" not in cluster.read_log(1) + cluster.read_log(2)
+    await cluster.check_acknowledged_keys(0, 1, 2)
 
 
 async def test_operator_can_recover_without_lost_node(cluster):

@@ -6,6 +6,8 @@ import random
 from collections.abc import Collection
 from pathlib import Path
 
+import msgspec
+
 from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
@@ -84,7 +86,7 @@ class MemberSupervisor:
                     if decision.existing_members:
                         self._disk.select_copy(self._disk.get_unused_copy())
                     return self._start_voter("no waiting voter has a newer log", decision.existing_members)
-                self._log_blocker(decision.reason)
+                self._log_blocker(decision.reason, reports=msgspec.to_builtins(reports))
             await asyncio.sleep(POLL_SECONDS * random.uniform(0.5, 1.5))
 
     def _start_voter(self, reason: str, existing_members: Collection[str] | None = None) -> ManagedProcess:
@@ -172,9 +174,10 @@ class MemberSupervisor:
     async def _read_log_state(self) -> LogState | None:
         log_state = await asyncio.to_thread(read_log_state, self._disk.get_current_copy())
         self._report.position = log_state.position if log_state else None
+        self._report.member_id = log_state.member_id if log_state else 0
         return log_state
 
-    def _log_blocker(self, blocker: str) -> None:
+    def _log_blocker(self, blocker: str, **fields: object) -> None:
         if blocker != self._last_blocker:
-            logger.warning("the etcd member is waiting: %s", blocker)
+            logger.warning("the etcd member is waiting: %s", blocker, extra=fields)
         self._last_blocker = blocker

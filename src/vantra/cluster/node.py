@@ -110,7 +110,8 @@ async def _prepare_store(
                     await initialize_format(store)
                     continue
             except StoreError as error:
-                logger.info("waiting for the store: %s", error)
+                if exchange is None or staged_path.exists():  # Otherwise the member's supervisor logs why.
+                    logger.warning("waiting for the store: %s", error)
             await asyncio.sleep(POLL_SECONDS)
     finally:
         await store.close()

@@ -34,7 +34,7 @@ class MemberRole(msgspec.Struct, frozen=True):
     is_learner: bool = False
 
 
-class NodeReport(msgspec.Struct):
+class NodeReport(msgspec.Struct, omit_defaults=True):
     """What a node's supervisor tells the other supervisors."""
 
     state: MemberState = MemberState.STOPPED
