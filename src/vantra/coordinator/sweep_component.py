@@ -94,6 +94,9 @@ class ComponentRunner:
     async def count_round(self, finished_round: ActiveRound) -> None:
         if not finished_round.is_cancelled:
             await self._save_effort(replace(self.effort, round_count=self.effort.round_count + 1))
+            # Otherwise rounds that are refused at once would use up the limit within minutes.
+            if self.services.clock.get_time() < finished_round.index.plan.start:
+                await sleep_for(self.services.clock, REPLAN_INTERVAL_SECONDS)
         await self.receivers.synchronize_demands()
 
     def _find_window(self) -> tuple[tuple[float, float], bool]:

@@ -18,7 +18,6 @@ WEEK_SECONDS = 7 * DAY_SECONDS
 _EXTERNAL_REASONS = frozenset(
     {
         VoidReason.CANCELLED,
-        VoidReason.EMERGENCY_STOP,
         VoidReason.STORE_FULL,
         VoidReason.RESTORED,
         VoidReason.LEASE_DENIED,

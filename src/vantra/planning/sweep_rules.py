@@ -33,6 +33,7 @@ IMMEDIATE_RETRIES = {
     VoidReason.OWNER_VETO: 1,
     VoidReason.GUARDRAIL_STALE: 1,
     VoidReason.GUARDRAIL_PREEXISTING: 1,
+    VoidReason.EMERGENCY_STOP: 2,  # Repeats only while agents know a stop that the leader does not.
     VoidReason.LEASE_EXPIRED: 80,
     VoidReason.AGENT_RESTARTED: 80,
     VoidReason.NOT_STARTED: 80,
@@ -306,6 +307,6 @@ class OpenPairs:
 
 
 def _classify_failure(reason: VoidReason | None) -> UndecidedReason:
-    if reason is VoidReason.OWNER_VETO:
-        return UndecidedReason.OWNER_VETO
+    if reason is VoidReason.OWNER_VETO or reason is VoidReason.EMERGENCY_STOP:
+        return UndecidedReason(reason)
     return UndecidedReason.GUARDRAIL if is_guardrail_reason(reason) else UndecidedReason.REPEATED_VOIDS

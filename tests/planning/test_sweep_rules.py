@@ -1,0 +1,36 @@
+import pytest
+
+from tests.coordinator.sweep_harness import build_fleet, build_loop
+from vantra.fleet.topology import Topology
+from vantra.planning.sweep_ledger import LoopUsage, RoundUsage, SweepLedger
+from vantra.planning.sweep_rules import MAX_BACKOFF_SECONDS, FleetConditions, SweepRules
+from vantra.protocol.records import VoidReason
+from vantra.protocol.sweeps import SweepPolicy
+from vantra.protocol.verdicts import UndecidedReason
+
+
+@pytest.mark.parametrize(
+    ("failures", "expected"),
+    [
+        ([VoidReason.EMERGENCY_STOP], []),
+        ([VoidReason.EMERGENCY_STOP] * 3, [UndecidedReason.EMERGENCY_STOP]),
+        ([VoidReason.OWNER_VETO] * 2000, [UndecidedReason.OWNER_VETO]),
+        ([VoidReason.OWNER_VETO] * 5 + [None], []),
+        ([VoidReason.ACTUATOR_ERROR] * 9, [UndecidedReason.REPEATED_VOIDS]),
+        ([VoidReason.AGENT_RESTARTED] * 50 + [VoidReason.ACTUATOR_ERROR], []),
+        ([VoidReason.CANCELLED] * 100, []),
+    ],
+)
+def test_only_lasting_failures_cause_a_backoff_and_it_is_bounded(failures, expected):
+    topology, ledger = Topology(build_fleet([build_loop("a")])), SweepLedger(1)
+    for round_id, reason in enumerate(failures):
+        ledger.add_round(
+            RoundUsage(round_id, 1, 100.0, loops={"a": LoopUsage(100.0, 0.0, hold_failure=reason)})
+        )
+    rules, conditions = SweepRules(SweepPolicy(), ledger), FleetConditions({"a": 0.0})
+    constraints = rules.compute_constraints(topology, conditions, 101.0)
+    assert [obstacle.reason for obstacle in constraints.obstacles.get("a", ())] == expected
+    assert constraints.loops["a"].is_available == (not expected)
+    assert (
+        rules.compute_constraints(topology, conditions, 100.0 + MAX_BACKOFF_SECONDS).loops["a"].is_available
+    )
