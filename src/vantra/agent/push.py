@@ -53,8 +53,8 @@ class Push:
         self._applied_pulses: list[AppliedPulse] = []
         self._extra_error = 0.0
         self.finished_at: float | None = None  # Of the last edge.
-        if context.clock.compute_error(context.now) > self._tolerance / 10:
-            context.needs_clock_sync = True
+        # After a step of service time, the neighbors would not be watching their guardrails.
+        context.needs_clock_sync = True
 
     def abort(self, reason: VoidReason) -> None:
         if self.release is None:
