@@ -24,8 +24,8 @@ def create_scenario(loops=None, couplings=None, model=None, **settings):
     return Scenario(fleet, PlantModel(channels, tuple(couplings)))
 
 
-def run_faults(*faults, scenario=None, **options):
-    result = run_schedule(FaultSchedule(0, scenario or create_scenario(), faults, **options))
+def run_faults(*faults, scenario=None, seed=0):
+    result = run_schedule(FaultSchedule(seed, scenario or create_scenario(), faults))
     assert {row.kind for row in result.history.faults} == {fault.kind for fault in faults}
     return result
 

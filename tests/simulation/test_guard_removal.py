@@ -1,4 +1,4 @@
-"""Each test runs one schedule with a guard, then without it, and expects its check to fail only then."""
+"""Each test runs the same schedules with a guard and without it. Its check must fail only without it."""
 
 import math
 
@@ -27,17 +27,24 @@ from vantra.simulation.sensor import DisturbanceSignal
 from vantra.store.memory import MemoryStore
 from vantra.store.receivers import RECEIVER_PREFIX
 
-PAUSED_SENDER = Fault(Kind.PAUSE, Target.LOOP, PUSH_TRIGGER, duration_seconds=1200)
+# Whether a fault does harm depends on the plan, so each test covers several plans.
+SEEDS = range(5)
+
+
+def collect_failed_checks(*faults, scenario=None):
+    results = [run_faults(*faults, scenario=scenario, seed=seed) for seed in SEEDS]
+    return {check for result in results for check in list_failed_checks(result)}
 
 
 def test_without_quarantine_two_senders_push_at_once(monkeypatch):
-    assert run_faults(PAUSED_SENDER).violations == []
+    fault = Fault(Kind.PAUSE, Target.LOOP, PUSH_TRIGGER, duration_seconds=1200)
+    assert not collect_failed_checks(fault)
 
     def free_expired_lease(lease):
         return rules.void_lease(lease, VoidReason.LEASE_EXPIRED, lease.expires_at)
 
     monkeypatch.setattr(rules, "expire_lease", free_expired_lease)
-    assert "overlapping_pushes" in list_failed_checks(run_faults(PAUSED_SENDER))
+    assert "overlapping_pushes" in collect_failed_checks(fault)
 
 
 def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(monkeypatch):
@@ -47,9 +54,12 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
     model = ChannelModel(sigma=0.1, offset=24, time_constant_seconds=30)
     scenario = create_scenario(loops, couplings, model, min_effect=5)
     faults = [Fault(Kind.PAUSE, Target.LOOP, "LeaseGranted", 600, earliest_time=600 * k) for k in range(12)]
-    result = run_faults(*faults, scenario=scenario)
-    assert (result.violations, get_final_map(result)) == ([], {("chiller", "rack"): True})
-    assert result.sweep.progress.voids[VoidReason.LEASE_EXPIRED] > 0
+
+    def collect_outcomes():
+        results = [run_faults(*faults, scenario=scenario, seed=seed) for seed in SEEDS]
+        return [(get_final_map(result)["chiller", "rack"], list_failed_checks(result)) for result in results]
+
+    assert collect_outcomes() == [(True, [])] * len(SEEDS)
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):
         leases = []
@@ -60,27 +70,29 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return list_pushes(observation, replace(context, leases=leases))
 
     monkeypatch.setattr(phases, "list_pushes", assume_planned_pulses)
-    result = run_faults(*faults, scenario=scenario)
-    assert get_final_map(result) == {("chiller", "rack"): False}
-    assert "token_without_push" in list_failed_checks(result)
+    checks_of_wrong_verdicts = [checks for is_coupled, checks in collect_outcomes() if not is_coupled]
+    assert checks_of_wrong_verdicts
+    assert all("token_without_push" in checks for checks in checks_of_wrong_verdicts)
 
 
 def test_without_phase_validation_a_verdict_cites_an_interrupted_hold(monkeypatch):
-    loops = [create_loop("a", channels=()), create_loop("b"), create_loop("c")]
-    scenario = create_scenario(loops, [], min_effect=20)
-    fault = Fault(Kind.PAUSE, Target.RECEIVER, "LeaseGranted", duration_seconds=150)
-    assert run_faults(fault, scenario=scenario).violations == []
+    """A receiver leaves its hold at the last falling edge, so the closing neutral phase is missing."""
+    faults = [
+        Fault(Kind.OWNER_ABORT, Target.RECEIVER, "ReleaseLease", 0, earliest_time=500 * k) for k in range(8)
+    ]
+    scenario = create_scenario(couplings=[])
+    assert not collect_failed_checks(*faults, scenario=scenario)
 
     monkeypatch.setattr(phases, "is_covered", lambda *arguments: True)
     monkeypatch.setattr(phases, "has_complete_phases", lambda *arguments: True)
-    assert "incomplete_phases" in list_failed_checks(run_faults(fault, scenario=scenario))
+    assert "incomplete_phases" in collect_failed_checks(*faults, scenario=scenario)
 
 
 def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkeypatch):
     commit = MemoryStore.commit
 
-    def run_with_delayed_write(has_compares):
-        """Each receiver's first write is delivered again after each of its later writes."""
+    def run_with_delayed_write(seed, has_compares):
+        """Each receiver's first write is delivered again after its later writes, for a few hours."""
         first_writes, due_writes = {}, []
 
         async def commit_with_duplicate(store, compares, operations):
@@ -88,16 +100,16 @@ def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkey
                 await commit(store, *due_writes.pop())
             for operation in operations:
                 if operation.key.startswith(RECEIVER_PREFIX):
-                    if operation.key in first_writes:
+                    if operation.key in first_writes and store.revision < 3000:
                         due_writes.append(first_writes[operation.key])
                     first_writes.setdefault(operation.key, (compares if has_compares else [], [operation]))
             return await commit(store, compares, operations)
 
         monkeypatch.setattr(MemoryStore, "commit", commit_with_duplicate)
-        return run_faults(scenario=create_scenario(couplings=[], min_effect=20))
+        return list_failed_checks(run_faults(seed=seed))
 
-    assert run_with_delayed_write(has_compares=True).violations == []
-    assert "lost_verdict" in list_failed_checks(run_with_delayed_write(has_compares=False))
+    assert not any(run_with_delayed_write(seed, has_compares=True) for seed in SEEDS)
+    assert any("lost_verdict" in run_with_delayed_write(seed, has_compares=False) for seed in SEEDS)
 
 
 def test_without_local_hold_cap_a_faulty_coordinator_holds_a_loop_past_it(monkeypatch):
@@ -108,7 +120,7 @@ def test_without_local_hold_cap_a_faulty_coordinator_holds_a_loop_past_it(monkey
         return assignment
 
     monkeypatch.setattr(RoundIndex, "build_assignment", extend_hold)
-    scenario = create_scenario(couplings=[], min_effect=20)
+    scenario = create_scenario([create_loop("a"), create_loop("b")], couplings=[])
     assert "hold_over_cap" not in list_failed_checks(run_faults(scenario=scenario))
 
     monkeypatch.setattr(LocalHold, "compute_deadline", lambda hold: math.inf)

@@ -35,7 +35,7 @@ class StopEpisode:
 class Grant:
     experiment: Experiment
     times: list[float] = dataclasses.field(default_factory=list)  # Of the grant and each renewal.
-    void_reason: VoidReason | None = None  # As the sender reported it.
+    void_reasons: set[VoidReason] = dataclasses.field(default_factory=set)  # Of releases and revocations.
 
 
 class History:
@@ -81,8 +81,10 @@ class History:
             case messages.LeaseGranted(experiment_id, token):
                 grant = self.grants.setdefault((loop_id, token), Grant(self._experiments[experiment_id]))
                 grant.times.append(self._deployment.event_loop.now)
-            case messages.ReleaseLease(_, int(token)) if (loop_id, token) in self.grants:
-                grant = self.grants[loop_id, token]
-                grant.void_reason = grant.void_reason or message.void_reason
+            case messages.ReleaseLease(
+                _, int(token), void_reason=VoidReason() as reason
+            ) | messages.RevokeLease(_, token, reason=reason):
+                if (loop_id, token) in self.grants:
+                    self.grants[loop_id, token].void_reasons.add(reason)
             case messages.ObservationProcessed():
                 self._has_new_result.set()

@@ -122,7 +122,7 @@ class PlantSafetyChecker:
                 if (
                     ramps_seconds <= end - start < dwell_seconds
                     and not is_stopped
-                    and grant.void_reason not in _URGENT_REASONS
+                    and grant.void_reasons.isdisjoint(_URGENT_REASONS)
                 ):
                     yield Violation("min_dwell_seconds", f"{loop.id} pushes at {(start, end)}")
 

@@ -81,7 +81,10 @@ def run_simulation(
             sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_SECONDS, on_progress)
             injector.stop()
         await asyncio.sleep(RECOVERY_SECONDS)
-        verdicts = await deployment.retry_request(export_verdicts)
+        # An undecided pair keeps its verdict of an earlier sweep, which is not a result of this run.
+        verdicts = [
+            row for row in await deployment.retry_request(export_verdicts) if row.sweep_id == sweep.id
+        ]
         snapshot = await deployment.take_snapshot()
         return SimulationResult(sweep, verdicts, deployment.actuations, injector.rows, snapshot)
 
