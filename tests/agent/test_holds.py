@@ -80,8 +80,8 @@ async def test_rest_applies_after_start_and_after_each_hold():
     for round_id, hold in enumerate([(500, 600), (1000, 1100), (1500, 1600), (2030, 2100)]):
         harness.service.assign_round(round_id=round_id, hold=hold)
     await sleep_until(2200)
-    reasons = [observation.abort_reason for observation in harness.service.list_observations()]
-    assert reasons == [VoidReason.LOCAL_LIMIT, None, VoidReason.LOCAL_LIMIT, None]
+    reasons = sorted((x.round_id, x.abort_reason) for x in harness.service.list_observations())
+    assert reasons == list(enumerate([VoidReason.LOCAL_LIMIT, None, VoidReason.LOCAL_LIMIT, None]))
     assert harness.plant.writes[-2].time - harness.plant.writes[-3].time >= 900
     assert harness.service.list_messages(messages.Availability)[0].rest_seconds >= 900
 

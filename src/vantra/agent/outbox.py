@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import zlib
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -16,6 +17,10 @@ OBSERVATION_RETRY_SECONDS = 20.0
 MAX_RETRY_SECONDS = 120.0
 # An observation can be measured again, and the service requests a release that it still needs.
 MAX_ATTEMPT_COUNT = 30
+# Most holds of a round end together. Their observations are spread over this many event-loop seconds, so that
+# they delay neither the restoring writes nor the last lease releases.
+OBSERVATION_SPREAD_SECONDS = 2.0
+MAX_SPREAD_REST_FRACTION = 0.1
 
 
 @dataclass(slots=True)
@@ -66,7 +71,15 @@ class Outbox:
             self._context.needs_clock_sync = True
         else:
             message = SubmitObservation(observation)
-            self._entries[observation.round_id] = _Entry(message, OBSERVATION_RETRY_SECONDS)
+            entry = self._entries[observation.round_id] = _Entry(message, OBSERVATION_RETRY_SECONDS)
+            if observation.abort_reason is None:
+                entry.next_time = self._context.now + self._compute_observation_delay(observation.loop)
+
+    def _compute_observation_delay(self, loop_id: str) -> float:
+        context = self._context
+        rest_seconds = context.configuration.settings.min_rest_seconds
+        max_seconds = min(OBSERVATION_SPREAD_SECONDS * context.speed, MAX_SPREAD_REST_FRACTION * rest_seconds)
+        return max_seconds * zlib.crc32(loop_id.encode()) / 2**32
 
     def verify_observations(self, discrepancy: float) -> None:
         """Apply the result of a clock measurement to the observations that wait for one."""
