@@ -25,8 +25,6 @@ LAG_SAMPLE_SECONDS = 0.05
 LAG_WINDOW_SECONDS = 2.0
 
 INITIAL_MEASUREMENT_COUNT = 20
-# A full collection stops the event loop for longer than an accelerated trial, so it must be rare.
-GC_THRESHOLDS = (20_000, 50, 1000)
 
 SettingsT = TypeVar("SettingsT")
 
@@ -48,6 +46,15 @@ class LagMonitor:
             self._delays.append(time.monotonic() - expected_time)
 
 
+def collect_new_garbage() -> None:
+    """Examine each object only once, since a full collection takes longer than an accelerated trial.
+
+    A cycle that survives one call, such as that of a connection, is never freed.
+    """
+    gc.collect()
+    gc.freeze()
+
+
 async def synchronize_clock(clock: PlantClock, reference: ClientConnection, measurement_count: int) -> None:
     for _ in range(measurement_count):
         requested_at = clock.local_clock.get_time()
@@ -60,5 +67,5 @@ def run_child(settings_type: type[SettingsT], run: Callable[[SettingsT], Corouti
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     with suppress(ValueError, OSError):  # macOS refuses an unlimited soft limit.
         resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
-    gc.set_threshold(*GC_THRESHOLDS)
+    gc.disable()
     uvloop.run(run(msgspec.msgpack.decode(Path(sys.argv[1]).read_bytes(), type=settings_type)))

@@ -5,7 +5,6 @@ acknowledged only after they have it, so a slow shard delays a push visibly inst
 """
 
 import asyncio
-import gc
 from collections import defaultdict
 from collections.abc import Callable, Mapping
 from pathlib import Path
@@ -20,6 +19,7 @@ from vantra.simulation.live.child import (
     INITIAL_MEASUREMENT_COUNT,
     PEER_START_TIMEOUT_SECONDS,
     LagMonitor,
+    collect_new_garbage,
     run_child,
     synchronize_clock,
 )
@@ -73,7 +73,7 @@ class PlantServer:
                 if index != settings.shard_index:
                     self._peers[index] = await ClientConnection.connect(address, PEER_START_TIMEOUT_SECONDS)
             await self._synchronize_clock(INITIAL_MEASUREMENT_COUNT)
-            gc.freeze()
+            collect_new_garbage()
             self._is_ready.set_result(None)
             await asyncio.gather(self._lag_monitor.run(), self._run_maintenance())
 
@@ -83,6 +83,7 @@ class PlantServer:
             self._plant.expire_pushes(self._clock.get_time())
             self._forward_changes()
             self._actuation_log.flush()
+            collect_new_garbage()
             await self._synchronize_clock(1)
 
     async def _synchronize_clock(self, measurement_count: int) -> None:

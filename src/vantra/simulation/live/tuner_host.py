@@ -1,7 +1,6 @@
 """A process that runs many simulated tuners, each with its own agent and connection."""
 
 import asyncio
-import gc
 import os
 import random
 from contextlib import nullcontext
@@ -23,6 +22,7 @@ from vantra.simulation.live.child import (
     INITIAL_MEASUREMENT_COUNT,
     PEER_START_TIMEOUT_SECONDS,
     LagMonitor,
+    collect_new_garbage,
     run_child,
     synchronize_clock,
 )
@@ -88,7 +88,6 @@ class TunerHost:
             for agent, tuner in zip(self._agents, self._settings.tuners, strict=True):
                 group.create_task(self._run_tuner(agent, tuner))
                 await asyncio.sleep(AGENT_START_INTERVAL_SECONDS)
-            gc.freeze()
             await self._report_status()
 
     def _create_agent(self, tuner: TunerSettings) -> AsyncAgent:
@@ -139,6 +138,7 @@ class TunerHost:
             )
             await self._connection.send_request(report, Results)
             await synchronize_clock(self._plant_clock, self._connection, 1)
+            collect_new_garbage()
             await asyncio.sleep(REPORT_SECONDS)
 
 
