@@ -15,10 +15,10 @@ from vantra.protocol.messages import AgentMessage, Hello, Rejected, Welcome
 HELLO_INTERVAL_SECONDS = 1.0
 WELCOME_TIMEOUT_SECONDS = 5.0
 # An agent that needs the service within the horizon fails over at once. The other agents of a
-# failed node spread their handshakes, so that they do not saturate the remaining nodes.
+# failed node wait briefly, so that its handshake is not queued behind theirs.
 URGENCY_HORIZON_SECONDS = 10.0
 URGENT_WELCOME_TIMEOUT_SECONDS = 2.5
-FAILOVER_SPREAD_SECONDS = 3.0
+FAILOVER_SPREAD_SECONDS = 0.4
 MIN_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3.2
 
@@ -75,7 +75,7 @@ class SessionRunner:
                 backoff_seconds = MIN_BACKOFF_SECONDS
             delay_seconds = backoff_seconds * self._rng.uniform(0.25, 1.0)
             if self._machine.is_connected and not self._is_urgent():
-                delay_seconds = self._rng.uniform(0, FAILOVER_SPREAD_SECONDS)
+                delay_seconds = self._rng.uniform(MIN_BACKOFF_SECONDS, FAILOVER_SPREAD_SECONDS)
             self._machine.handle_disconnect()
             await asyncio.sleep(delay_seconds)
             backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
