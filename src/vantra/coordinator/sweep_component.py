@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 DELIVERY_SECONDS = 1.0
 DELIVERY_SECONDS_PER_LOOP = 1 / 8000
 MIN_DELIVERY_TRIALS = 1
+# Event-loop seconds by which an agent may end a hold late. In real time, the planner's own margin covers it.
+SCHEDULING_DELAY_SECONDS = 1.0
 # While more than this fraction of loops is offline, planning waits as long as more of them connect.
 MAX_OFFLINE_FRACTION = 0.02
 CONNECTION_INTERVAL_SECONDS = 3.0  # Event-loop time.
@@ -161,6 +163,7 @@ class ComponentRunner:
             demands=demands,
             constraints=constraints.loops,
             blocked_resources=constraints.blocked_resources,
+            hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
             seed=self.rng.getrandbits(63),
         )
         while plan := await self.services.run_blocking(self.component.planner.plan_round, request):

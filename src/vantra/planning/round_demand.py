@@ -12,6 +12,7 @@ from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_request import LoopConstraint, RoundRequest
 
 UNLIMITED_PULSES = 1 << 30
+MAX_HOLD_SLACK_FRACTION = 0.025
 
 
 class Requests(NamedTuple):
@@ -49,7 +50,8 @@ class RoundDemand:
         window = request.latest_end - self.ready_at[is_available].max(initial=request.earliest_start)
         self.window_cells = window / fleet.cell_seconds
         budgets = np.minimum([c.remaining_hold_seconds for c in constraints], window)
-        seconds = np.maximum(np.minimum(fleet.max_hold_seconds, budgets) - margins, 0.0)
+        slack = np.minimum(request.hold_slack_seconds, MAX_HOLD_SLACK_FRACTION * fleet.max_hold_seconds)
+        seconds = np.maximum(np.minimum(fleet.max_hold_seconds - slack, budgets) - margins, 0.0)
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available
         self.pulse_limits = np.array(
             [

@@ -25,4 +25,5 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     demands: Mapping[str, ReceiverDemand]
     constraints: Mapping[str, LoopConstraint] = msgspec.field(default_factory=dict)
     blocked_resources: frozenset[str] = frozenset()
+    hold_slack_seconds: float = 0.0  # Kept free below each cap, for scheduling delays.
     seed: int = 0
