@@ -37,6 +37,8 @@ logger = logging.getLogger(__name__)
 DELIVERY_SECONDS = 1.0
 DELIVERY_SECONDS_PER_LOOP = 1 / 8000
 MIN_DELIVERY_TRIALS = 1
+# Event-loop seconds by which an agent may end a hold late. In real time, the planner's own margin covers it.
+SCHEDULING_DELAY_SECONDS = 1.0
 # While more than this fraction of loops is offline, planning waits as long as more of them connect.
 MAX_OFFLINE_FRACTION = 0.02
 CONNECTION_INTERVAL_SECONDS = 3.0  # Event-loop time.
@@ -94,6 +96,9 @@ class ComponentRunner:
     async def count_round(self, finished_round: ActiveRound) -> None:
         if not finished_round.is_cancelled:
             await self._save_effort(replace(self.effort, round_count=self.effort.round_count + 1))
+            # Otherwise rounds that are refused at once would use up the limit within minutes.
+            if self.services.clock.get_time() < finished_round.index.plan.start:
+                await sleep_for(self.services.clock, REPLAN_INTERVAL_SECONDS)
         await self.receivers.synchronize_demands()
 
     def _find_window(self) -> tuple[tuple[float, float], bool]:
@@ -158,6 +163,7 @@ class ComponentRunner:
             demands=demands,
             constraints=constraints.loops,
             blocked_resources=constraints.blocked_resources,
+            hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
             seed=self.rng.getrandbits(63),
         )
         while plan := await self.services.run_blocking(self.component.planner.plan_round, request):
