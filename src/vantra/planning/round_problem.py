@@ -14,7 +14,7 @@ from vantra.planning.round_arrays import (
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_jobs import REFERENCE_FRACTION, Jobs, compute_settling_cells
-from vantra.planning.round_schedule import Problem
+from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
 # Cost of delaying a job by one round, relative to its cost alone: for any job, and for one on the
 # busiest lock. They trade held time against the duration of the sweep.
@@ -29,6 +29,7 @@ SPARE_ROUND_COUNT = 4
 WAIT_FRACTION = 0.0
 TAIL_FRACTION = 1.5
 MAX_ROUND_COUNT = 14
+DEFERRAL_RATIO = 1.15
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
@@ -159,7 +160,7 @@ def build_problem(
     job_indexes, loops, befores, afters = _list_participants(fleet, demand, requests, request_jobs, jobs)
     if not len(loops):
         return None
-    costs = np.bincount(job_indexes, befores + afters, job_count)
+    costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
     lock_lengths = _compute_lock_lengths(fleet, demand, requests, request_jobs, jobs, lock_keys)
@@ -183,7 +184,7 @@ def build_problem(
         lengths=jobs.lengths,
         earliest_starts=job_befores,
         latest_starts=horizon - job_afters,
-        standalone_costs=costs.astype(float),
+        standalone_costs=DEFERRAL_RATIO * costs,
         delay_costs=(
             DELAY_COST * costs
             + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3

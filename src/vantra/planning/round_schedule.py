@@ -111,7 +111,7 @@ def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> flo
     """Occupy (`change` 1) or free (-1) the job's cells. Return its cost apart from holds."""
     round_index, start = schedule.rounds[job], schedule.starts[job]
     if round_index == UNSCHEDULED:
-        return float(1.2 * problem.standalone_costs[job] + problem.delay_costs[job] * problem.round_count)
+        return float(problem.standalone_costs[job] + problem.delay_costs[job] * problem.round_count)
     end, quiet, exposures = start + problem.lengths[job], problem.quiet_resources, schedule.exposures
     for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
         lock = problem.locks.values[entry]
