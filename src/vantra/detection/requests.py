@@ -127,10 +127,9 @@ def build_payload(ledger: Ledger) -> bytes:
 
     channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
     for index, model in enumerate(models):
-        lag = get_coupling_lag(model)
         channels[index] = (
             compute_settling_seconds(model),
-            lag.delay + lag.time_constant,
+            get_coupling_lag(model).delay + pulses[index, 1],
             pulses[index, 0],
             noise.is_calibrated(model.noise),
         )

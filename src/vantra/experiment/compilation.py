@@ -15,3 +15,8 @@ def compile_kernel(function: Kernel) -> Kernel:
     kernels, or use tuples or constants, that another file can change.
     """
     return cast(Kernel, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+
+
+def compile_in_place_kernel(function: Kernel) -> Kernel:
+    """Compile a kernel that allocates nothing, without the reference counting of its array arguments."""
+    return cast(Kernel, numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))

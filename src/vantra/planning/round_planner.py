@@ -1,18 +1,18 @@
-"""Plan the next round: schedule all known work over several rounds, and issue only the first."""
+"""Plan the next round from the receivers' requests."""
 
 import numpy as np
 from msgspec.structs import replace
 
 from vantra.experiment.trains import draw_pulses
 from vantra.fleet.topology import Topology
-from vantra.planning.round_arrays import IntArray, RaggedArray, gather_rows, reduce_groups
+from vantra.planning.round_arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_jobs import Jobs, group_requests, shape_jobs
 from vantra.planning.round_problem import build_problem
 from vantra.planning.round_request import LoopConstraint, RoundRequest
-from vantra.planning.round_schedule import NO_HOLD, Problem
-from vantra.planning.round_search import search_schedule
+from vantra.planning.round_schedule import NO_HOLD, UNSCHEDULED
+from vantra.planning.round_search import compile_planner, search_schedule
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan, TrainDesign
 
 __all__ = ["LoopConstraint", "RoundPlanner", "RoundRequest", "compile_planner", "shift_round"]
@@ -34,13 +34,10 @@ class RoundPlanner:
         if problem is None:
             return None
         schedule = search_schedule(problem, rng)
-        round_index = int(np.argmax(schedule.held_counts > 0))
-        is_selected = schedule.rounds == round_index
+        is_selected = schedule.starts != UNSCHEDULED
         is_served = is_selected[request_jobs]
         requests, request_jobs = requests.select_rows(is_served), request_jobs[is_served]
-        hold_cells = self._add_calibration_holds(
-            demand, requests, schedule.holds[:, round_index].astype(np.int64)
-        )
+        hold_cells = self._add_calibration_holds(demand, requests, schedule.holds)
         loops = np.flatnonzero(hold_cells[:, 0] != NO_HOLD)
         times = hold_cells[loops] * fleet.cell_seconds
         origin = float(np.ceil((demand.ready_at[loops] - times[:, 0]).max()))
@@ -67,6 +64,12 @@ class RoundPlanner:
         is_uncalibrated = ~demand.channels["is_calibrated"][channels]
         owners, neighbors = gather_rows(demand.required_neighbors, channels[is_uncalibrated])
         receiver_holds = holds[requests.receivers[rows[is_uncalibrated]][owners]]
+        # On a single resource, a neighbor that holds at all does so for the same experiments.
+        is_mixed = np.diff(self._fleet.channel_resources.offsets)[channels[is_uncalibrated]] > 1
+        is_needed = (is_mixed | ~requests.is_first[rows[is_uncalibrated]])[owners] | (
+            holds[neighbors, 0] == NO_HOLD
+        )
+        neighbors, receiver_holds = neighbors[is_needed], receiver_holds[is_needed]
         starts = reduce_groups(np.minimum, neighbors, receiver_holds[:, 0], holds[:, 0])
         ends = reduce_groups(np.maximum, neighbors, receiver_holds[:, 1], holds[:, 1])
         is_extended = (starts != NO_HOLD) & (ends - starts <= demand.cap_cells)
@@ -151,33 +154,3 @@ def shift_round(plan: RoundPlan, seconds: float) -> RoundPlan:
     return replace(
         plan, start=plan.start + seconds, end=plan.end + seconds, holds=holds, experiments=experiments
     )
-
-
-def compile_planner() -> None:
-    """Compile or load the planner's kernels by scheduling a problem with one job."""
-    zero, one, cost = np.zeros(1, np.int64), np.ones(1, np.int64), np.ones(1)
-    row = RaggedArray(np.arange(2), zero)
-    problem = Problem(
-        one,
-        zero,
-        zero,
-        zero,
-        cost,
-        cost,
-        row,
-        one,
-        row,
-        np.zeros(1, np.float32),
-        row,
-        zero,
-        zero,
-        one,
-        row,
-        one,
-        1,
-        1,
-        1,
-        1,
-        1,
-    )
-    search_schedule(problem, np.random.default_rng(0))

@@ -25,11 +25,12 @@ PADDING_CELLS = 0.0
 PADDING_TIME_CONSTANTS = 2.5
 SPREAD_FRACTION = 0.4
 TRAIN_DELAY_RATIO = 0.3
-SPARE_ROUND_COUNT = 4
-WAIT_FRACTION = 0.0
+CRITICAL_POWER = 3
+FIRST_VALUE = 1.0
+START_COST = 0.5
+FIRST_ROUND = 1.0
 TAIL_FRACTION = 1.5
-MAX_ROUND_COUNT = 14
-DEFERRAL_RATIO = 1.15
+
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
@@ -106,7 +107,7 @@ def _list_participants(
 
 def _list_quiet_resources(
     fleet: FleetArrays, requests: Requests, request_jobs: IntArray, jobs: Jobs, lock_keys: IntArray
-) -> tuple[RaggedArray, NDArray[np.float32]]:
+) -> tuple[RaggedArray, NDArray[np.float64]]:
     """Return the other resources of each job's mixed channels, and the cost per cell of a push there."""
     mixed = np.flatnonzero((np.diff(fleet.channel_resources.offsets) > 1)[requests.channels])
     owners, resources = gather_rows(fleet.channel_resources, requests.channels[mixed])
@@ -118,7 +119,7 @@ def _list_quiet_resources(
     costs = np.ceil(np.bincount(inverse, ratios * jobs.lengths[request_jobs[rows]]))
     is_other = ~np.isin(keys, lock_keys)
     job_indexes, resources = np.divmod(keys[is_other], lock_count)
-    return group_values(job_indexes, resources, len(jobs.senders)), costs[is_other].astype(np.float32)
+    return group_values(job_indexes, resources, len(jobs.senders)), costs[is_other].astype(float)
 
 
 def _compute_lock_lengths(
@@ -170,40 +171,41 @@ def build_problem(
     job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros(job_count, np.int64))
     horizon = int(max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (job_befores + job_afters).max()))
     # Few loops hold at a time after the first pass, so those that are rested need not wait for the others.
-    waits = (demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds
-    is_sparse = not (np.bitwise_count(jobs.probe_masks) > 1).mean() > 0.03
-    waits = round_up(waits - waits.max() * (WAIT_FRACTION if is_sparse else 1.0)).clip(min=0)
-    ready_starts = reduce_groups(np.maximum, job_indexes, befores + waits, job_befores)
-    if is_sparse:
+    is_first = np.bitwise_count(jobs.probe_masks) > 1
+    earliest_starts = job_befores
+    if is_first.mean() <= 0.03 or fleet.held_limit < loop_count / 2:
+        waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
+        earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, job_befores)
         horizon = int(
-            max(min(horizon * TAIL_FRACTION, demand.window_cells), (job_befores + job_afters).max())
+            min(horizon + waits.max() * (TAIL_FRACTION - 0.5), demand.window_cells + waits.max() - 1)
         )
-    quiet_resources, quiet_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
+        horizon = max(horizon, (earliest_starts + job_afters)[costs > 0].min())
+    elif not demand.channels["is_calibrated"].any():
+        horizon = max(int(horizon * FIRST_ROUND), (job_befores + job_afters).max())
+    urgencies = (
+        DELAY_COST * costs
+        + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** CRITICAL_POWER
+    )
+    urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_DELAY_RATIO, 1.0)
+    quiet_resources, collision_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
     order = np.argsort(loops, kind="stable")
     return Problem(
         lengths=jobs.lengths,
-        earliest_starts=job_befores,
+        earliest_starts=earliest_starts,
         latest_starts=horizon - job_afters,
-        standalone_costs=DEFERRAL_RATIO * costs,
-        delay_costs=(
-            DELAY_COST * costs
-            + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3
-        )
-        * np.where(jobs.train_cell_counts > 0, TRAIN_DELAY_RATIO, 1.0),
-        ready_starts=ready_starts,
+        values=costs * np.where(is_first, FIRST_VALUE, 1.0) + urgencies,
+        delay_costs=START_COST * urgencies / horizon,
         locks=group_values(lock_jobs, locks, job_count),
-        lock_lengths=lock_lengths,
         quiet_resources=quiet_resources,
-        quiet_costs=quiet_costs,
         participants=group_values(job_indexes, loops, job_count),
+        lock_lengths=lock_lengths,
+        collision_costs=collision_costs,
         participant_jobs=job_indexes,
         befores=befores,
         afters=afters,
         participations=group_values(loops[order], order, loop_count),
         cap_cells=demand.cap_cells,
         lock_count=lock_count,
-        horizon=horizon,
-        round_count=min(int(1.3 * loads.max() / horizon) + SPARE_ROUND_COUNT, MAX_ROUND_COUNT),
         held_limit=fleet.held_limit,
         push_limit=fleet.settings.max_concurrent_pushes or job_count,
     )

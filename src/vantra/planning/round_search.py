@@ -2,22 +2,41 @@
 
 import numpy as np
 
-from vantra.planning.round_schedule import Problem, Schedule, anneal_schedule, create_schedule, insert_jobs
+from vantra.planning.round_arrays import RaggedArray
+from vantra.planning.round_schedule import (
+    UNSCHEDULED,
+    Problem,
+    Schedule,
+    anneal_schedule,
+    create_schedule,
+    insert_jobs,
+)
 
 # Effort is counted in moves, not seconds, so that a plan is reproducible from its seed.
-MOVES_PER_JOB = 4
-MAX_MOVE_COUNT = 12_000
-# Relative to the moved job's standalone cost.
-INITIAL_TEMPERATURE = 0.05
-MAX_DISPLACED_JOBS = 3
+MOVES_PER_JOB = 100
+MAX_MOVE_COUNT = 300_000
+# Relative to the moved job's value.
+INITIAL_TEMPERATURE = 0.08
+MAX_DISPLACED_JOBS = 2
 
 
 def search_schedule(problem: Problem, rng: np.random.Generator) -> Schedule:
     schedule = create_schedule(problem)
-    jobs = rng.permutation(np.flatnonzero(problem.standalone_costs))
-    insert_jobs(problem, schedule, jobs[np.argsort(-problem.delay_costs[jobs], kind="stable")])
-    moved = np.zeros((MAX_DISPLACED_JOBS + 2, 3), np.int64)
+    jobs = np.flatnonzero((problem.values > 0) & (problem.earliest_starts <= problem.latest_starts))
+    by_urgency = rng.permutation(jobs)
+    by_urgency = by_urgency[np.argsort(-problem.delay_costs[by_urgency], kind="stable")]
+    insert_jobs(problem, schedule, by_urgency)
+    moved = np.zeros((MAX_DISPLACED_JOBS + 2, 2), np.int64)
     pass_count = min(MOVES_PER_JOB, MAX_MOVE_COUNT // len(jobs))
-    for temperature in np.linspace(0.0, INITIAL_TEMPERATURE, pass_count)[::-1]:
-        anneal_schedule(problem, schedule, np.sort(jobs), rng.random((len(jobs), 4)), temperature, moved)
+    for temperature in np.linspace(0.0, INITIAL_TEMPERATURE * min(1.0, pass_count / 50), pass_count)[::-1]:
+        anneal_schedule(problem, schedule, jobs, rng.random((len(jobs), 4)), temperature, moved)
+    insert_jobs(problem, schedule, by_urgency[schedule.starts[by_urgency] == UNSCHEDULED])
     return schedule
+
+
+def compile_planner() -> None:
+    """Compile or load the planner's kernels by scheduling a problem with one job."""
+    zero, one, cost = np.zeros(1, np.int64), np.ones(1, np.int64), np.ones(1)
+    row = RaggedArray(np.arange(2), zero)
+    by_job, by_entry = (one, zero, zero, cost, cost, row, row, row), (one, cost, zero, zero, one)
+    search_schedule(Problem(*by_job, *by_entry, row, one, 1, 1, 1), np.random.default_rng(0))
