@@ -20,12 +20,18 @@ def store():
 
 
 @pytest.fixture
-async def server(tmp_path, store):
-    """A worker with the sample map. `server.services.store` can be partitioned."""
+async def empty_server(tmp_path, store):
+    """A worker without a fleet. Its `services.store` can be partitioned."""
     async with serve_api(tmp_path / "node-0", PartitionableStore(store)) as server:
-        await server.operator.put("/v1/fleet", FLEET)
-        await save_verdicts(server, EFFECTS)
         yield server
+
+
+@pytest.fixture
+async def server(empty_server):
+    """A worker with the sample map."""
+    await empty_server.operator.put("/v1/fleet", FLEET)
+    await save_verdicts(empty_server, EFFECTS)
+    return empty_server
 
 
 @pytest.fixture

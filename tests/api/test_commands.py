@@ -55,6 +55,7 @@ async def test_map_as_table_and_json(run_command):
 async def test_map_views(server, run_command):
     await archive_map(server)
     await save_verdicts(server, {("a", "b"): 2.0})
+    await archive_map(server)
     expected_texts = {
         "pair a b": str(TOKEN),
         "pair b a": "0.2 °C or more",

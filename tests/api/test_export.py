@@ -75,7 +75,8 @@ async def test_export_of_an_earlier_sweep_and_of_a_map_without_couplings(server)
     assert await parse_export(server, "jsonl", coupled_only=True) == []
 
 
-async def test_store_failure_during_read_ahead_fails_the_export(server):
+async def test_store_failure_during_read_ahead_fails_the_export(empty_server):
+    server = empty_server
     loops = [build_loop(f"loop-{index}", f"r{index // 4}") for index in range(3 * STATES_PER_READ)]
     resources = [{"id": f"r{index}"} for index in range(len(loops) // 4)]
     await server.operator.put("/v1/fleet", {"loops": loops, "resources": resources})

@@ -1,0 +1,45 @@
+# Exporting 2.7 million verdicts
+
+## Problem
+
+A full export must take at most 30 s, come from one snapshot, and never look complete when it is not. All figures
+are from a 32-vCPU machine shared with other jobs, so each has its load average.
+
+## Roofline
+
+CPU per verdict in one process, at load 59: decompress 1.2 µs, decode 0.7, build the row 0.8, encode JSON 1.4.
+That is 11 s for the map, before reading 335 MB from etcd and writing 1,444 MB.
+
+## Reading the snapshot
+
+| Design | Result |
+| --- | --- |
+| Fetch every state, then encode, so that a slow client cannot outlast compaction | No byte within 30 s; the client timed out (load about 70). |
+| A task reads ahead into a bounded buffer while rows are encoded; two yields per 200 rows | JSON Lines: 19 s alone (load 35); 51 s and 18 s beside 100 readers (load 25 to 40). |
+| The same, yielding after 1 ms of work | 17.4 s and 16.8 s beside 100 readers (load 27 to 50). |
+
+We kept the last. The rows were not run alternately, and the noise exceeds the difference between the last two: a
+later run of the kept design took 28 s at load 30. The reason for a time slice is that a busy worker's turns are
+long, so the export should need few of them.
+
+## Encoding CSV
+
+| Encoder | µs per row, three runs (load about 60) |
+| --- | --- |
+| `csv.writer` | 13.3, 15.8, 14.9 |
+| Numbers through msgspec's JSON encoder, then four `bytes.replace` passes | 5.6, 5.9, 4.9 |
+| Each row as a JSON array, with text cells as pre-quoted `Raw` bytes (kept) | 4.6, 4.8, 3.2 |
+
+The `csv` module alone would take 36 s or more. In a quieter run the kept encoder took 2.6 µs. Encoding the `tokens`
+column separately took 2.1 µs there, which saves about 1 s per export and did not justify a second pass.
+
+Writing 1 MiB blocks instead of each batch, with both versions exporting at the same time: 25.2, 25.8 and 23.5 s
+against 27.0, 28.7 and 25.0 s. Beside 100 readers, CSV still misses the target on this machine: 32 s at load 30,
+and 37, 50 and 61 s at load 42 to 46.
+
+## Broken streams
+
+A missing final HTTP chunk is an error to the HTTP client, but `curl > file` keeps the bytes, and JSON Lines or CSV
+cut between two records parses. The server therefore withholds the last 4 bytes of each write, so that a failure
+leaves an unterminated record. In CSV that needs a quoted last cell: reordering the columns broke this once, and the
+test caught it.
