@@ -32,7 +32,7 @@ async def test_sign_in_requires_a_reader_credential_and_readers_have_no_actions(
     await expect(voids).to_have_text(["Lease expired", "7", "0"])
     await expect(page.get_by_role("button")).to_have_text(["Sign out"])
 
-    await server.operator.post("/v1/credentials/revoke", {"role": "reader", "subject": "test"})
+    await server.operator.post("/v1/credentials/revoke", {"role": "reader", "subject": "test", "force": True})
     await expect(page.locator("h1")).to_have_text("Sign in")
 
 
