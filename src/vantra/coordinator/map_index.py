@@ -1,11 +1,13 @@
 """The coupled verdicts of a map in memory, ranked, and readable at recent revisions."""
 
+import asyncio
 import heapq
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 
 from sortedcontainers import SortedKeyList
 
+from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow
 from vantra.store.interface import CompactedError
@@ -32,6 +34,7 @@ class CouplingIndex:
             self.rows.setdefault(verdict.receiver, {})[verdict.sender] = verdict
         self._undo_log: deque[tuple[int, str, dict[str, Verdict]]] = deque()
         self._counts: OrderedDict[Hashable, tuple[int, int]] = OrderedDict()
+        self._scan_lock = asyncio.Lock()
 
     def replace_row(self, receiver: str, couplings: Sequence[Verdict], revision: int) -> None:
         old_row = self.rows.pop(receiver, {})
@@ -56,17 +59,29 @@ class CouplingIndex:
             rows[receiver] = old_row
         return rows
 
-    def count_matches(self, cache_key: Hashable, is_match: Callable[[Verdict], bool], revision: int) -> int:
+    async def count_matches(
+        self,
+        cache_key: Hashable,
+        is_match: Callable[[Verdict], bool],
+        revision: int,
+        run_blocking: RunBlocking,
+    ) -> int:
         """Count at `revision`. A repeated `cache_key` only examines the rows that have changed."""
-        counted_revision, count = self._counts.pop(cache_key, (-1, 0))
-        if counted_revision < self._oldest_revision:
-            count = sum(map(is_match, self.ranked))
-        else:
-            count += self._count_increase(is_match, counted_revision)
+        if not self._has_count(cache_key):
+            async with self._scan_lock:
+                if not self._has_count(cache_key):
+                    counted_revision, couplings = self.revision, list(self.ranked)
+                    count = await run_blocking(lambda: sum(map(is_match, couplings)))
+                    self._counts[cache_key] = counted_revision, count
+        counted_revision, count = self._counts.pop(cache_key)
+        count += self._count_increase(is_match, counted_revision)
         self._counts[cache_key] = self.revision, count
         if len(self._counts) > MAX_CACHED_COUNTS:
             self._counts.popitem(last=False)
         return count - self._count_increase(is_match, revision)
+
+    def _has_count(self, cache_key: Hashable) -> bool:
+        return cache_key in self._counts and self._counts[cache_key][0] >= self._oldest_revision
 
     def _count_increase(self, is_match: Callable[[Verdict], bool], revision: int) -> int:
         return sum(

@@ -76,10 +76,11 @@ class MapReader:
         is_match = map_views.build_predicate(snapshot.fleet.topology, selection)
         matches: Iterable[Verdict]
         if (candidates := _list_candidates(snapshot, selection)) is None:
-            matches = filter(is_match, snapshot.view_couplings().iterate_ranked(start.after))
-            count = snapshot.index.count_matches(
-                (snapshot.fleet.version, selection), is_match, snapshot.revision
+            cache_key = snapshot.fleet.version, selection
+            count = await snapshot.index.count_matches(
+                cache_key, is_match, snapshot.revision, self._run_blocking
             )
+            matches = filter(is_match, snapshot.view_couplings().iterate_ranked(start.after))
         else:
             ranked = sorted(filter(is_match, candidates), key=compute_rank_key)
             matches = ranked[bisect_right(ranked, start.after, key=compute_rank_key) if start.after else 0 :]

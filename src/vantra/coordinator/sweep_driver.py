@@ -66,7 +66,9 @@ class SweepDriver:
         self._cluster.quarantines.add_listener(self._notify_component)
         self._cluster.stops.add_listener(self._notify_components)
         try:
-            await run_until_first_returns(self._receivers.run(), self._run_steps())
+            await run_until_first_returns(
+                self._receivers.run(), self._rounds.reports.run(), self._run_steps()
+            )
         finally:
             self._cluster.presence.remove_listener(self._notify_component)
             self._cluster.quarantines.remove_listener(self._notify_component)

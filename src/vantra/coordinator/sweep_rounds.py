@@ -2,16 +2,16 @@
 
 import asyncio
 from collections import Counter
-from contextlib import aclosing
 
 from vantra.clock import sleep_for
-from vantra.coordinator.outcomes import REPORT_PREFIX, RoundOutcome
+from vantra.coordinator.outcomes import RoundOutcome
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_context import (
     ClusterState,
     SweepContext,
     run_until_first_returns,
 )
+from vantra.coordinator.sweep_reports import ReportTracker
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.planning.sweep_ledger import (
     DAY_SECONDS,
@@ -22,7 +22,6 @@ from vantra.planning.sweep_ledger import (
 )
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.interface import Compare
-from vantra.store.mirror import follow_prefix
 from vantra.store.rounds import ROUND_COUNTER_KEY
 from vantra.store.sweeps import require_commit
 
@@ -37,6 +36,7 @@ REPORT_GRACE_SECONDS_PER_LOOP = 0.001
 class SweepRounds:
     def __init__(self, services: SweepServices, cluster: ClusterState, fence: Compare) -> None:
         self.ledger = SweepLedger(0)
+        self.reports = ReportTracker(services.store)
         self._services = services
         self._cluster = cluster
         self._fence = fence
@@ -121,19 +121,10 @@ class SweepRounds:
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
         missing_loops = set(active_round.index.holds)
         await run_until_first_returns(
-            self._follow_reports(active_round.index.plan.id, missing_loops),
+            self.reports.wait_for_reports(active_round.index.plan.id, missing_loops),
             self._wait_for_report_timeout(active_round, missing_loops),
         )
         return await self._cluster.outcomes.read_outcome(active_round.index)
-
-    async def _follow_reports(self, round_id: int, missing_loops: set[str]) -> None:
-        """Remove each loop from `missing_loops` when its analysis is saved, until none is left."""
-        prefix = f"{REPORT_PREFIX}{round_id}-"
-        async with aclosing(follow_prefix(self._services.store, prefix)) as updates:
-            async for update in updates:
-                missing_loops.difference_update(change.key.removeprefix(prefix) for change in update.changes)
-                if not missing_loops:
-                    return
 
     async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
         clock, plan, settings = (
