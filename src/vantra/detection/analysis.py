@@ -1,5 +1,6 @@
 """Apply one hold's observation to its receiver's state."""
 
+import copy
 import itertools
 import math
 import zlib
@@ -10,12 +11,13 @@ import numpy as np
 from vantra.detection import budget, cfar, noise, phases, screening, sensor
 from vantra.detection.decisions import Decisions
 from vantra.detection.design import Design
-from vantra.detection.evidence import encode_evidence
+from vantra.detection.evidence import NoiseModel, encode_evidence
 from vantra.detection.exposure import Exposure, assess_exposure
-from vantra.detection.lag_estimation import get_coupling_lag, score_lags
+from vantra.detection.lag_estimation import get_coupling_lag, is_lag_final, is_lag_longer
+from vantra.detection.lag_fit import score_lags
 from vantra.detection.ledger import Ledger
-from vantra.detection.measurement import Estimate, measure_channel
-from vantra.detection.phases import CompletedPush, HoldContext
+from vantra.detection.measurement import Estimate, Measurement, Readings, measure_channel, select_readings
+from vantra.detection.phases import CompletedPush, HoldContext, Push
 from vantra.detection.receiver import summarize_demand
 from vantra.detection.regression import fit_regression
 from vantra.experiment.trains import recover_schedule
@@ -75,9 +77,17 @@ class _HoldAnalyzer:
             ):
                 self.voids[push.experiment.id] = VoidReason.MISSING_PHASE
         senders = [ledger.sender_indexes[p.sender] for p in self.pushes if p.sender in ledger.sender_indexes]
+        has_open_pairs = ledger.is_open.any()
+        has_own_push = any(push.sender == ledger.loop.id for push in self.pushes)
         for channel, model in enumerate(ledger.evidence.channels):
-            if self.is_required[channel, senders].any() or not noise.is_calibrated(model.noise):
-                self._analyze_channel(channel)
+            is_needed = self.is_required[channel, senders].any() or not noise.is_calibrated(model.noise)
+            is_measured = has_open_pairs and is_needed
+            if is_measured or (has_own_push and not is_lag_final(model)):
+                resources = ledger.loop.get_channel_resources(ledger.loop.channels[channel])
+                pushes = [push for push in self.pushes if not push.resources.isdisjoint(resources)]
+                readings = select_readings(model, self.observation, pushes, ledger.trial_seconds)
+                if not self._discard_outdated_evidence(channel) and is_measured:
+                    self._analyze_channel(channel, pushes, readings)
         for sender in self.measured_senders | self.empty_senders:
             pair = ledger.evidence.pairs[sender]
             pair.experiment_count += 1
@@ -106,14 +116,51 @@ class _HoldAnalyzer:
             ledger.settings,
         )
 
-    def _analyze_channel(self, channel: int) -> None:
+    def _discard_outdated_evidence(self, channel: int) -> bool:
+        """Restart the tests that assumed a wrong lag. False-alarm budgets and effort counts remain."""
+        tests, model = self.ledger.tests, self.ledger.evidence.channels[channel]
+        lag, trial_seconds = get_coupling_lag(model), self.ledger.trial_seconds
+        seconds = lag.time_constant + lag.delay
+        if is_lag_longer(seconds, model.min_lag_seconds, trial_seconds):
+            is_discarded = tests["channel"] == channel
+            model.noise, model.min_lag_seconds, model.cleared_min_effect = NoiseModel(), seconds, 0.0
+        elif is_lag_longer(model.max_lag_seconds, seconds, trial_seconds):
+            # Effects were overstated, which makes no clearance wrong.
+            is_discarded = (tests["channel"] == channel) & screening.find_suspects(
+                tests, self.ledger.min_effects
+            )
+        else:
+            return False
+        model.max_lag_seconds = seconds
+        for name, value in (
+            ("error", math.inf),
+            ("look_error", math.inf),
+            ("look_count", 0),
+            ("is_cleared", 0),
+        ):
+            tests[name][is_discarded] = value
+        self.decisions.reopen_pairs(np.unique(tests["sender"][is_discarded]).tolist(), model.configuration.id)
+        return bool(is_discarded.any())
+
+    def _measure_channel(self, channel: int, pushes: list[Push], readings: Readings) -> Measurement:
+        model, trial_seconds = self.ledger.evidence.channels[channel], self.ledger.trial_seconds
+        exposure = self._build_exposure(channel)
+        previous_noise = copy.copy(model.noise)
+        measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
+        # A quantized sensor's stuck runs are recognized only once its noise is known.
+        if model.quantum and sensor.find_stuck_readings(model, readings.values).any():
+            readings = select_readings(model, self.observation, pushes, trial_seconds)
+            model.noise = previous_noise
+            measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
+        lag = get_coupling_lag(model)
+        model.min_lag_seconds = min(model.min_lag_seconds, lag.time_constant + lag.delay)
+        model.max_lag_seconds = max(model.max_lag_seconds, lag.time_constant + lag.delay)
+        return measurement
+
+    def _analyze_channel(self, channel: int, pushes: list[Push], readings: Readings) -> None:
         ledger, model = self.ledger, self.ledger.evidence.channels[channel]
-        resources = ledger.loop.get_channel_resources(ledger.loop.channels[channel])
-        pushes = [push for push in self.pushes if not push.resources.isdisjoint(resources)]
         baseline_count = model.baseline_count
-        measurement = measure_channel(
-            model, self.observation, pushes, self._build_exposure(channel), ledger.trial_seconds
-        )
+        measurement = self._measure_channel(channel, pushes, readings)
         # An undithered quantizer repeats its error for as long as the baseline stays the same.
         is_repetition = model.baseline_count == baseline_count and sensor.is_coarse(model)
         if measurement.is_stuck or is_repetition:
@@ -218,7 +265,7 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
     ledger = Ledger(topology, state)
     analyzer = _HoldAnalyzer(ledger, state, observation, context)
     channel_ids = [model.configuration.id for model in ledger.evidence.channels]
-    if state.open_senders and observation.times and channel_ids == [c.id for c in ledger.loop.channels]:
+    if observation.times and channel_ids == [c.id for c in ledger.loop.channels]:
         analyzer.analyze_channels()
     decisions = analyzer.decisions
     verdicts = {verdict.sender: verdict for verdict in (*state.verdicts, *decisions.verdicts)}
@@ -240,4 +287,4 @@ def compile_detector() -> None:
     """Compile or load the detector's kernels, so that the first observation does not wait for them."""
     values = np.arange(1.0, 9.0)
     fit_regression(values, values, values[None], np.ones(1), np.zeros((2, len(values))))
-    score_lags(values, values, np.empty((0, 2)), values, values)
+    score_lags(values, values, np.empty((0, 2)), values, values, 1.0, 1.0)

@@ -58,8 +58,11 @@ class Decisions:
         ledger.is_open[sender] = False
         pair.tokens = []
 
-    def reopen_pairs(self, senders: list[int]) -> None:
-        """Resume work on pairs that this sweep cleared; each verdict stands until it is replaced."""
+    def reopen_pairs(self, senders: list[int], channel_id: str | None = None) -> None:
+        """Resume work on pairs that this sweep cleared, or found coupled through `channel_id`.
+
+        Each verdict stands until it is replaced.
+        """
         for sender in senders:
             pair = self._ledger.evidence.pairs[sender]
             verdict = next((v for v in self._state.verdicts if v.sender == pair.sender), None)
@@ -68,7 +71,8 @@ class Decisions:
             if (
                 is_closed
                 and verdict
-                and not (verdict.coupled or is_replaced)
+                and not is_replaced
+                and (not verdict.coupled or verdict.channel == channel_id)
                 and verdict.sweep_id == self._state.sweep_id
             ):
                 self._ledger.is_open[sender] = True

@@ -93,8 +93,8 @@ def build_design(
             decay = np.exp(-elapsed) * (times >= times[first])
             size = 1 + abs(values[first] - level) / noise_scale
             regressors += [decay, elapsed * decay]
-            precisions += [FREE_PRECISION, FREE_PRECISION + (2 * lag_error * size) ** -2]
-            extra_variances[0] += (lag_error / 3 * size * decay) ** 2
+            precisions += [FREE_PRECISION, FREE_PRECISION + (1.5 * lag_error * size) ** -2]
+            extra_variances[0] += (lag_error / 4 * size * decay) ** 2
     return Design(
         times, values, trial_seconds, np.array(regressors), np.array(precisions), extra_variances, probes
     )

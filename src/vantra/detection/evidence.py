@@ -1,5 +1,6 @@
 """The stored form of a receiver's pooled evidence: `ReceiverState.evidence`."""
 
+import math
 from typing import Any
 
 import msgspec
@@ -25,7 +26,7 @@ TEST_DTYPE = np.dtype(
     ]
 )
 Tests = NDArray[Any]
-MAX_LAG_ERROR = 0.03
+INITIAL_LAG_ERROR = 0.12
 
 
 class NoiseModel(msgspec.Struct, array_like=True):
@@ -40,14 +41,18 @@ class ChannelModel(msgspec.Struct, array_like=True):
     configuration: Channel
     noise: NoiseModel = msgspec.field(default_factory=NoiseModel)
     measured_lag: Lag | None = None
-    lag_quality: float = 0.0
-    lag_error: float = MAX_LAG_ERROR  # Relative error with which the lag predicts a transient.
+    is_delay_known: bool = False
+    lag_error: float = INITIAL_LAG_ERROR  # Relative standard error of the time constant.
     quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
     baseline: float = 0.0
     baseline_count: int = 0  # Holds whose baseline differed from the previous hold's.
     stalled_hold_count: int = 0  # Consecutive holds that screened no sender for the first time.
     is_noise_provisional: bool = False  # It was measured while an unscreened neighbor optimized.
     cleared_min_effect: float = 0.0  # The largest `min_effect` against which a test was cleared.
+    has_own_response: bool = True  # False if the loop's parameters do not move the channel.
+    # The range of the coupling lags that the pooled evidence assumed.
+    min_lag_seconds: float = math.inf
+    max_lag_seconds: float = 0.0
 
 
 class Attempt(msgspec.Struct, array_like=True):

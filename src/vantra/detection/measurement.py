@@ -16,7 +16,13 @@ from vantra.detection.design import (
 )
 from vantra.detection.evidence import ChannelModel
 from vantra.detection.exposure import Exposure
-from vantra.detection.lag_estimation import get_coupling_lag, get_own_lag, update_lag
+from vantra.detection.lag_estimation import (
+    get_coupling_lag,
+    get_own_lag,
+    is_lag_final,
+    learn_from_pulses,
+    learn_from_settling,
+)
 from vantra.detection.phases import CompletedPush, Push
 from vantra.experiment.lag import FloatArray
 from vantra.protocol.records import Observation, VoidReason
@@ -27,6 +33,12 @@ MIN_UNCALIBRATED_FREEDOM = 8
 OUTLIER_SCORE = 3.0
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
 MAX_READING = 1e18
+
+
+class Readings(NamedTuple):
+    times: FloatArray
+    values: FloatArray
+    is_stuck: bool  # Some readings were removed as stuck.
 
 
 class Estimate(NamedTuple):
@@ -43,10 +55,10 @@ class Measurement(NamedTuple):
     is_stuck: bool
 
 
-def _select_readings(
+def select_readings(
     model: ChannelModel, observation: Observation, pushes: Sequence[Push], trial_seconds: float
-) -> tuple[FloatArray, FloatArray, bool]:
-    """Learn the quantum and the lag. Return the usable times and values, and whether any were stuck."""
+) -> Readings:
+    """Learn the quantum and the lag, and return the usable readings."""
     times = np.array(observation.times)
     values = np.array(observation.readings.get(model.configuration.id) or np.full(len(times), np.nan))
     is_usable = (np.abs(values) < MAX_READING) & (times > observation.start) & (times <= observation.end)
@@ -61,22 +73,23 @@ def _select_readings(
     completed = [push for push in pushes if isinstance(push, CompletedPush)]
     own = [push for push in completed if push.sender == observation.loop]
     errors = np.array(observation.time_errors)
-    if not any(push.sender == observation.loop for push in incomplete):
+    if not is_lag_final(model) and not any(push.sender == observation.loop for push in incomplete):
         selection = is_usable & ~find_ambiguous_readings(times, errors, own, get_own_lag(model))
-        edges = np.concatenate([np.empty((0, 2)), *(push.edges for push in own)])
-        start = observation.start
-        is_undisturbed = ~mark_intervals(
-            times[selection], [p for p in completed if p.sender != observation.loop]
-        )
-        update_lag(
-            model, times[selection] - start, values[selection], is_undisturbed, edges - start, trial_seconds
-        )
+        elapsed = times[selection] - observation.start
+        if own:
+            pulses = np.concatenate([push.edges for push in own]) - observation.start
+            is_disturbed = mark_intervals(
+                times[selection], [p for p in completed if p.sender != observation.loop]
+            )
+            learn_from_pulses(model, elapsed, values[selection], ~is_disturbed, pulses, trial_seconds)
+        else:
+            learn_from_settling(model, elapsed, values[selection], trial_seconds)
     delay = get_own_lag(model).delay
     # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
     guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
     is_usable &= (times > observation.start + guard) & ~mark_intervals(times, own, guard)
     is_usable &= ~find_ambiguous_readings(times, errors, completed, get_coupling_lag(model))
-    return times[is_usable], values[is_usable], bool(is_stuck.any())
+    return Readings(times[is_usable], values[is_usable], bool(is_stuck.any()))
 
 
 def _estimate_noise_scale(model: ChannelModel, values: FloatArray) -> float:
@@ -124,11 +137,12 @@ def measure_channel(
     model: ChannelModel,
     observation: Observation,
     pushes: Sequence[Push],
+    readings: Readings,
     exposure: Exposure,
     trial_seconds: float,
 ) -> Measurement:
     """Estimate the effect of each valid experiment among `pushes`, which all reach the channel."""
-    times, values, is_stuck = _select_readings(model, observation, pushes, trial_seconds)
+    times, values, is_stuck = readings
     neighbors = [p for p in pushes if isinstance(p, CompletedPush) and p.sender != observation.loop]
     neutral_times = times[~mark_intervals(times, pushes)]
     voids: list[tuple[CompletedPush, VoidReason]] = []
@@ -138,7 +152,9 @@ def measure_channel(
             continue
         if phases.is_contaminated(push, pushes):
             voids.append((push, VoidReason.CONTAMINATED))
-        elif phases.has_complete_phases(push, times, neutral_times):
+        elif phases.is_long_enough(push, trial_seconds) and phases.has_complete_phases(
+            push, times, neutral_times
+        ):
             valid[push.experiment.id] = push
         else:
             voids.append((push, VoidReason.MISSING_PHASE))
@@ -161,7 +177,8 @@ def measure_channel(
     )
     effects, variances = _estimate_effects(model, design, exposure, scale)
     baseline = compute_median(values[times.searchsorted(neutral_times)] if len(neutral_times) else values)
-    model.baseline_count += baseline != model.baseline
+    # A level on a quantization boundary alternates between two values without moving.
+    model.baseline_count += abs(baseline - model.baseline) > 1.5 * model.quantum
     model.baseline = baseline
     if sensor.is_coarse(model):
         variances = variances + model.quantum**2 / 6

@@ -91,6 +91,11 @@ def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bo
     return observation.start <= push.start - margin and push.end + margin <= observation.end
 
 
+def is_long_enough(push: CompletedPush, trial_seconds: float) -> bool:
+    """Return whether the push spans most of one of the receiver's trials."""
+    return bool(push.edges[-1, 1] - push.edges[0, 0] >= 0.55 * trial_seconds)
+
+
 def is_contaminated(push: Push, channel_pushes: Sequence[Push]) -> bool:
     """Return whether another push reached the channel during `push`."""
     return any(

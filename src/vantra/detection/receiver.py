@@ -15,7 +15,6 @@ from vantra.detection.evidence import (
     decode_evidence,
     encode_evidence,
 )
-from vantra.detection.lag_estimation import MAX_SETTLING_QUALITY
 from vantra.detection.ledger import Ledger
 from vantra.detection.noise import carry_over_noise
 from vantra.detection.requests import build_payload
@@ -46,20 +45,21 @@ def _index_tests(evidence: Evidence, tests: Tests) -> dict[str, dict[tuple[str, 
     return indexes
 
 
-def _carry_over_channel(channel: Channel, model: ChannelModel | None, is_new_sweep: bool) -> ChannelModel:
+def _carry_over_channel(
+    loop: Loop, channel: Channel, model: ChannelModel | None, is_new_sweep: bool
+) -> ChannelModel:
     if model is None:
-        return ChannelModel(channel)
+        return ChannelModel(channel, has_own_response=bool(loop.parameters))
     if not is_new_sweep:
         return replace(model, configuration=channel)
     # The old lag applies until the loop's first own pulse measures it again.
-    quality = min(model.lag_quality, MAX_SETTLING_QUALITY)
     return ChannelModel(
         channel,
         carry_over_noise(model.noise),
         model.measured_lag,
-        quality,
         lag_error=model.lag_error,
         quantum=model.quantum,
+        has_own_response=model.has_own_response,
     )
 
 
@@ -81,7 +81,10 @@ def open_pairs(
     old_evidence, old_tests = decode_evidence(state.evidence)
     models = {model.configuration.id: model for model in old_evidence.channels}
     evidence = Evidence(
-        [_carry_over_channel(channel, models.get(channel.id), is_new_sweep) for channel in loop.channels],
+        [
+            _carry_over_channel(loop, channel, models.get(channel.id), is_new_sweep)
+            for channel in loop.channels
+        ],
         [PairEvidence(sender, topology.settings.false_alarm_rate) for sender in sender_indexes],
         false_alarm_pool=0.0 if is_new_sweep or senders is None else old_evidence.false_alarm_pool,
     )

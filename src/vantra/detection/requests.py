@@ -51,7 +51,7 @@ def _describe_pulse(ledger: Ledger, model: ChannelModel) -> tuple[float, float, 
     """Return a pulse's width, the part of it lost to lag, and the information per further second."""
     trial_seconds = ledger.trial_seconds
     # The hold that is being planned will measure an unknown lag, so it needs no safety factor.
-    lag = get_coupling_lag(model) if model.measured_lag else get_own_lag(model)
+    lag = get_coupling_lag(model) if model.measured_lag or not model.has_own_response else get_own_lag(model)
     time_constant = min(lag.time_constant, 1000 * trial_seconds)
     trials = round(PULSE_TRIALS + PULSE_TIME_CONSTANTS * time_constant / trial_seconds)
     variances = _compute_pulse_variances(trials, round(time_constant / trial_seconds, 1))

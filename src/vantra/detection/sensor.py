@@ -13,13 +13,17 @@ from vantra.fleet.model import Settings
 # Identical consecutive readings from which a sensor counts as stuck.
 STUCK_RUN_LENGTH = 3
 QUANTIZED_STUCK_RUN_LENGTH = 14
+# Between these lengths, a quantized run counts as stuck if noise produces it with less than this probability.
+STUCK_PROBABILITY = 0.01
+# Smaller gaps, relative to the range of the readings, are rounding errors.
+MIN_RELATIVE_QUANTUM = 1e-12
 
 
 def update_quantum(model: ChannelModel, values: FloatArray) -> None:
     """Learn the sensor's resolution from finite `values` that repeat and lie on a lattice."""
     ordered = np.sort(values)
     gaps = ordered[1:] - ordered[:-1]
-    gaps = gaps[gaps > 0]
+    gaps = gaps[gaps > MIN_RELATIVE_QUANTUM * gaps.sum()]
     if len(gaps) < 2 or len(gaps) + 3 > len(values):
         return
     quantum = min(float(gaps.min()), model.quantum or math.inf)
@@ -49,10 +53,15 @@ def find_stuck_readings(model: ChannelModel, values: FloatArray) -> NDArray[np.b
     runs = np.cumsum(is_run_start) - 1
     lengths = np.bincount(runs)
     if model.quantum:
-        return np.asarray(lengths >= min(QUANTIZED_STUCK_RUN_LENGTH, len(values)))[runs]
+        repeat_probability = math.erf(
+            model.quantum / math.sqrt(8 * model.noise.unit_variance - model.quantum**2 / 1.5)
+        )
+        run_length = 1 + math.log(STUCK_PROBABILITY) / math.log(repeat_probability)
+        run_length = min(max(run_length, STUCK_RUN_LENGTH), QUANTIZED_STUCK_RUN_LENGTH, len(values))
+        return np.asarray(lengths[runs] >= run_length)
     # A value to which the channel keeps returning is its idle level, such as an empty queue.
     _, inverse, counts = np.unique(values[is_run_start], return_inverse=True, return_counts=True)
-    return np.asarray((lengths >= STUCK_RUN_LENGTH) & (counts[inverse] < 3))[runs]
+    return np.asarray(((lengths >= STUCK_RUN_LENGTH) & (counts[inverse] < 3))[runs])
 
 
 def compute_min_effect(model: ChannelModel, settings: Settings) -> float:
