@@ -13,7 +13,7 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState
 
 # A weaker suspect adds less noise than holding it would cost; relative to the weakest suspect.
-NOISY_EFFECT = 1.3
+NOISY_EFFECT = 1.0
 MAX_STALLED_SENDERS = 2
 
 

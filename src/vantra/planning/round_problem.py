@@ -21,14 +21,14 @@ from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 DELAY_COST = 0.03
 CRITICAL_DELAY_COST = 0.3
 # Neutral time on a resource after a job.
-PADDING_CELLS = 0.0
-PADDING_TIME_CONSTANTS = 2.5
-SPREAD_FRACTION = 0.4
+
+PADDING_TIME_CONSTANTS = 1.5
+
 TRAIN_DELAY_RATIO = 0.3
 CRITICAL_POWER = 3
 FIRST_VALUE = 1.0
 START_COST = 0.5
-FIRST_ROUND = 1.0
+
 TAIL_FRACTION = 1.5
 
 # A round is at most this long unless a job needs more, so that results guide the next one.
@@ -136,20 +136,10 @@ def _compute_lock_lengths(
     keys = request_jobs[rows] * lock_count + resources
     entries = np.searchsorted(lock_keys, keys).clip(max=len(lock_keys) - 1)
     lag_cells = demand.channels["lag_seconds"][requests.channels[rows]] / fleet.cell_seconds
-    paddings = (PADDING_CELLS + PADDING_TIME_CONSTANTS * lag_cells) * (lock_keys[entries] == keys)
+    paddings = (PADDING_TIME_CONSTANTS * lag_cells) * (lock_keys[entries] == keys)
     paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
     lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
     lengths = lengths + np.minimum(paddings, lengths)
-    # In a first pass all loops hold until the busy locks are done, so the others can spread their jobs.
-    locks, is_first = (
-        lock_keys % lock_count,
-        (np.bitwise_count(jobs.probe_masks) > 1)[lock_keys // lock_count],
-    )
-    if is_first.any():
-        loads = np.bincount(locks, lengths * is_first)[locks[is_first]]
-        lengths[is_first] *= 1 + SPREAD_FRACTION * (np.quantile(loads, 0.8) / loads.clip(min=1) - 1).clip(
-            0, 0.6
-        )
     return np.asarray(np.rint(lengths), np.int64)
 
 
@@ -180,8 +170,6 @@ def build_problem(
             min(horizon + waits.max() * (TAIL_FRACTION - 0.5), demand.window_cells + waits.max() - 1)
         )
         horizon = max(horizon, (earliest_starts + job_afters)[costs > 0].min())
-    elif not demand.channels["is_calibrated"].any():
-        horizon = max(int(horizon * FIRST_ROUND), (job_befores + job_afters).max())
     urgencies = (
         DELAY_COST * costs
         + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** CRITICAL_POWER
