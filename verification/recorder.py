@@ -91,7 +91,9 @@ class Recorder:
     async def _write_marker(self, node: int) -> None:
         """Revoke an unused subject: a write with a unique value, which the audit log must keep."""
         subject = f"history-{self._client.clock.unix_origin:.0f}-{next(self._write_ids)}"
-        await self._client.record_request(node, "POST /v1/credentials/revoke", role="reader", subject=subject)
+        await self._client.record_request(
+            node, "POST /v1/credentials/revoke", role="reader", subject=subject, force=True
+        )
 
     async def _read_safety_state(self, node: int) -> None:
         routes = ("GET /v1/stops", "GET /v1/quarantines")
