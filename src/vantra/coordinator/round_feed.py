@@ -25,6 +25,7 @@ class ActiveRound:
         self.index = index
         self.cancelled_at: float | None = None
         self.is_finished = False
+        self.is_closed = asyncio.Event()  # Cancelled or finished.
         # True until the round is cancelled or finished.
         self.open_guard = Compare(get_header_key(index.plan.id), revision)
         # True until the round is finished. Observations that arrive later are discarded.
@@ -96,4 +97,6 @@ class RoundFeed(Observable[[ActiveRound]]):
                 index = await self._run_blocking(RoundIndex, fleet.topology, PLAN_CODEC.decode(entry.value))
                 active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
             active_round.cancelled_at = header.cancelled_at
+        if active_round.is_cancelled or active_round.is_finished:
+            active_round.is_closed.set()
         self._notify_listeners(active_round)

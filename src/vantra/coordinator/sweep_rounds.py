@@ -138,7 +138,7 @@ class SweepRounds:
         timeout = max(min_timeout, min(settings.min_rest_seconds / 2, MAX_REPORT_TIMEOUT_SECONDS))
         # After an outage, agents need time to reconnect and submit their observations again.
         deadline = max(plan.end, clock.get_time()) + timeout
-        await run_until_first_returns(clock.sleep_until(deadline), self._wait_for_cancellation(active_round))
+        await run_until_first_returns(clock.sleep_until(deadline), active_round.is_closed.wait())
         if active_round.cancelled_at is not None:
             if active_round.cancelled_at < plan.start - min_timeout:
                 return
@@ -149,7 +149,3 @@ class SweepRounds:
         ):
             previous_count = len(missing_loops)
             await asyncio.sleep(REPORT_GRACE_SECONDS + REPORT_GRACE_SECONDS_PER_LOOP * previous_count)
-
-    async def _wait_for_cancellation(self, active_round: ActiveRound) -> None:
-        while not (active_round.is_cancelled or active_round.is_finished):
-            await self._feed.wait_for_update()
