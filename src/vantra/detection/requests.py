@@ -115,7 +115,7 @@ def build_payload(ledger: Ledger) -> bytes:
     requests = np.zeros(len(selected), demand.REQUEST_DTYPE)
     for name in ("sender", "channel", "probe"):
         requests[name] = selected[name]
-    requests["is_first"] = np.isinf(selected["error"])
+    requests["is_first"][: len(screened)] = ~(tests["error"][screened] < 0.6 * ledger.min_effects[screened])
     _, lost_seconds, rates = pulses[tests["channel"][screened]].T
     requests["seconds"][: len(screened)] = (
         lost_seconds + _compute_screening_information(ledger, screened) / rates

@@ -20,7 +20,7 @@ SLOW_PULSE_RATIO = 2.6
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64
-FIRST_PASS_RATIO = 1.5
+FIRST_PASS_FRACTION = 0.7
 MAX_OPEN_RETESTS = 2
 MAX_PULSES_PER_PROBE = 6
 _PROBE_KEY_COUNT = 64
@@ -55,14 +55,15 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, I
     )
     demand.requests = requests
     is_train = requests.cell_counts > 0
-    first_counts = np.bincount(requests.senders, requests.is_first, loop_count)
-    is_first_pass = first_counts > FIRST_PASS_RATIO * np.diff(fleet.senders.offsets)
-    # A first pass has the same receivers for every probe, so two probes share one lease.
-    variants = np.where(is_first_pass[requests.senders] & ~is_train, requests.probes // 2, requests.probes)
     widths = demand.channels["pulse_seconds"][requests.channels]
     min_widths = reduce_groups(np.minimum, requests.senders, widths, np.full(loop_count, np.inf))
-    is_slow = widths > SLOW_PULSE_RATIO * min_widths[requests.senders]
-    keys = ((requests.senders * _PROBE_KEY_COUNT + variants) * 2 + is_train) * 2 + is_slow
+    groups = 2 * requests.senders + (widths > SLOW_PULSE_RATIO * min_widths[requests.senders])
+    first_counts = np.bincount(groups, requests.is_first)
+    # A first pass has the same receivers for every probe, so two probes share one lease.
+    is_first_pass = (first_counts > FIRST_PASS_FRACTION * np.bincount(groups))[groups] & ~is_train
+    keys = (
+        groups * _PROBE_KEY_COUNT + np.where(is_first_pass, requests.probes // 2, requests.probes)
+    ) * 2 + is_train
     if fleet.held_limit < loop_count:
         is_split = 2 * np.diff(fleet.senders.offsets)[requests.senders] > fleet.held_limit
         resources = fleet.channel_resources.values[fleet.channel_resources.offsets[requests.channels]]
