@@ -9,7 +9,9 @@ from collections.abc import Callable, Sequence
 Positions = Sequence[float]
 
 EXPLORATION_LIMIT = 0.8
+_POSITION_UNIT = EXPLORATION_LIMIT / 2**31
 _MIN_RETAINED_SEGMENTS = 16
+_pack_time = struct.Struct("<d").pack
 
 
 class Trajectory:
@@ -33,8 +35,8 @@ class Trajectory:
         self.trial_seconds = trial_seconds
         self.retention_seconds = 0.0
         self.constant_since = math.nan  # The start of the last segment; NaN while it explores.
-        self._key = key
-        self._format = f"<{parameter_count}i"
+        self._key = key.encode()
+        self._format = struct.Struct(f"<{parameter_count}i")
         self._starts = [first_trial_time]  # The first segment also extends into the past.
         self._positions: list[Positions | None] = [None]
         self._capacity = _MIN_RETAINED_SEGMENTS
@@ -70,9 +72,8 @@ class Trajectory:
             trial_index += 1
         end = min(end, start + (trial_index + 1) * self.trial_seconds)
         start += trial_index * self.trial_seconds
-        digest = hashlib.shake_128(f"{self._key}/{start.hex()}".encode())
-        integers = struct.unpack(self._format, digest.digest(struct.calcsize(self._format)))
-        return start, end, [(integer + 0.5) * EXPLORATION_LIMIT / 2**31 for integer in integers]
+        digest = hashlib.shake_128(self._key + _pack_time(start)).digest(self._format.size)
+        return start, end, [(integer + 0.5) * _POSITION_UNIT for integer in self._format.unpack(digest)]
 
 
 class LaggedResponse:

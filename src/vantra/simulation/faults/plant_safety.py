@@ -55,7 +55,8 @@ class PlantSafetyChecker:
             yield Violation("max_concurrent_pushes", f"{peak_count} pushes at once")
         for loop in self._loops.values():
             yield from self._check_daily_pushes(loop)
-            yield from self._check_pulse_durations(loop)
+            yield from self._check_dwell_times(loop)
+            yield from self._check_push_deadlines(loop)
             yield from self._check_guardrails(loop)
             for stop in self._history.stops:
                 if not stop.resources or not set(stop.resources).isdisjoint(loop.resources):
@@ -99,32 +100,46 @@ class PlantSafetyChecker:
                 yield Violation("max_pushes_per_day", f"{loop.id} at {(first, last)}")
                 return
 
-    def _check_pulse_durations(self, loop: Loop) -> Iterator[Violation]:
-        """A pulse lasts for the dwell time, and ends on time if any process or fence can end it."""
-        clock_error = self._history.clock_errors[loop.id]
-        dwell_seconds = loop.min_dwell_seconds / _TOLERANCE - clock_error
-        # The dwell time applies at a target, not to a ramp that is reversed before it arrives.
-        ramps_seconds = 2 * loop.compute_ramp_seconds()
-        is_supervised = loop.fenced_actuator or loop.id in self._promises.schedule.watchdog_loops
+    def _check_dwell_times(self, loop: Loop) -> Iterator[Violation]:
+        """The dwell time applies at neutral and at a push's target, not to a ramp that is reversed."""
+        dwell_seconds = loop.min_dwell_seconds / _TOLERANCE - self._history.clock_errors[loop.id]
         for (_, start), (end, _) in pairwise(self._timeline.pushes[loop.id]):
             if end - start < dwell_seconds and not self._has_write_fault(loop, start, end):
                 yield Violation("min_dwell_seconds", f"{loop.id} is neutral at {(start, end)}")
+        changes = [w for w in self._history.writes if w.loop == loop.id and w.actuation != w.previous_values]
+        for write, next_write in pairwise(changes):
+            start, end = write.time, next_write.time
+            grant = self._history.grants.get((loop.id, write.actuation.token or 0))
+            if grant is None or end - start >= dwell_seconds:
+                continue
+            experiment = grant.experiment
+            targets = [
+                loop.compute_push_values(p.probe_index, experiment.amplitude) for p in experiment.pulses
+            ]
+            if (
+                write.actuation in targets
+                and grant.void_reasons.isdisjoint(_URGENT_REASONS)
+                and not self._has_write_fault(loop, start, end)
+                and not self._promises.has_fault([loop.id], _PROCESS_FAULTS, start, end)
+            ):
+                yield Violation("min_dwell_seconds", f"{loop.id} pushes at {(start, end)}")
+
+    def _check_push_deadlines(self, loop: Loop) -> Iterator[Violation]:
+        """A pulse ends on time if any process or fence can end it."""
+        is_supervised = loop.fenced_actuator or loop.id in self._promises.schedule.watchdog_loops
+        slack_seconds = 2 * (self._settings.trial_seconds + loop.compute_ramp_seconds())
+        slack_seconds += sum(self._history.clock_errors[host] for host in (loop.id, *self._service_ids))
         for (sender, token), grant in self._history.grants.items():
-            max_seconds = max(pulse.end - pulse.start for pulse in grant.experiment.pulses)
-            max_seconds += 2 * (self._settings.trial_seconds + loop.compute_ramp_seconds())
-            max_seconds += clock_error + sum(self._history.clock_errors[host] for host in self._service_ids)
+            max_seconds = max(pulse.end - pulse.start for pulse in grant.experiment.pulses) + slack_seconds
             for start, end in self._promises.pulses[sender, token] if sender == loop.id else ():
-                if dwell_seconds <= end - start <= max_seconds or self._has_write_fault(loop, start, end):
-                    continue
-                is_stopped = self._promises.has_fault([loop.id], _PROCESS_FAULTS, start, end)
-                if end - start > max_seconds and (is_supervised or not is_stopped):
-                    yield Violation("push_past_deadline", f"{loop.id} at {(start, end)}")
                 if (
-                    ramps_seconds <= end - start < dwell_seconds
-                    and not is_stopped
-                    and grant.void_reasons.isdisjoint(_URGENT_REASONS)
+                    end - start > max_seconds
+                    and not self._has_write_fault(loop, start, end)
+                    and (
+                        is_supervised or not self._promises.has_fault([loop.id], _PROCESS_FAULTS, start, end)
+                    )
                 ):
-                    yield Violation("min_dwell_seconds", f"{loop.id} pushes at {(start, end)}")
+                    yield Violation("push_past_deadline", f"{loop.id} at {(start, end)}")
 
     def _check_guardrails(self, receiver: Loop) -> Iterator[Violation]:
         """A connected sender starts back within one trial of a bad reading, or of two trials without one."""

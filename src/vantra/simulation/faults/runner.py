@@ -56,7 +56,7 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
             watchdog.kill()
         sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_HOURS * 3600)
         reader.cancel()
-    await asyncio.sleep(schedule.scenario.fleet.settings.max_hold_seconds + RECOVERY_SECONDS)
+    await asyncio.sleep(RECOVERY_SECONDS)
     deployment.plant.expire_pushes(deployment.event_loop.now)
     history.map_reads.append(await deployment.retry_request(export_verdicts))
     return sweep
