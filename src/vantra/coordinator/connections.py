@@ -165,7 +165,10 @@ class Connections:
         self._services.tasks.start_task(self._deliver_round(index))
 
     async def _deliver_round(self, index: RoundIndex) -> None:
-        for count, session in enumerate(list(self._connections), start=1):
+        sessions = [
+            x for loop_id in index.list_affected_loops() for x in self._sessions_by_loop.get(loop_id, ())
+        ]
+        for count, session in enumerate(sessions, start=1):
             if session in self._connections:
                 session.update_round(index)
                 if self._services.plans.get_round(index.plan.id) is None:

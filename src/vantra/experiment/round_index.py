@@ -29,6 +29,11 @@ class RoundIndex:
                 experiments[experiment.id] = experiment
         return sorted(experiments.values(), key=lambda experiment: experiment.start)
 
+    def list_affected_loops(self) -> list[str]:
+        """Return the loops that have an assignment."""
+        receivers = self.topology.receivers_by_resource
+        return sorted(set(self.holds).union(*(receivers[resource] for resource in self._by_resource)))
+
     def build_assignment(self, loop_id: str) -> Assignment | None:
         """Return the loop's part of the round, or None if the round does not affect it."""
         if loop_id not in self.topology.loops:
