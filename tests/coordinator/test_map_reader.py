@@ -212,6 +212,7 @@ async def test_invalid_requests_name_the_value_and_change_nothing(nodes):
         (maps.list_couplings(cursor="../x"), ValueError, "cursor is '../x'"),
         (maps.list_pairs(limit=0), ValueError, "limit is 0"),
         (maps.get_loop_couplings("x"), LookupError, "loop 'x'"),
+        (maps.list_couplings(CouplingFilter(owner="x")), LookupError, "owner 'x'"),
         (maps.get_resource_matrix("x"), LookupError, "resource 'x'"),
         (maps.get_pair("a", "a"), ValueError, "both 'a'"),
         (maps.list_changes(7), LookupError, "sweep 7"),

@@ -58,17 +58,22 @@ def _format_summary(plan: "SweepPlan") -> list[str]:
     rows = {
         "Loops": f"{len(plan.loops):,}",
         "Pairs": f"{plan.pair_count:,}",
-        "Held loop-hours": f"about {plan.held_loop_hours:,.1f}",
-        "Sweep hours": f"about {plan.sweep_hours:,.1f}, without blackouts",
+        "Held loop-hours": f"about {_format_hours(plan.held_loop_hours)}",
+        "Sweep hours": f"about {_format_hours(plan.sweep_hours)}, without blackouts",
         "Held at once": f"at most {plan.peak_held_fraction:.0%} of the loops",
     }
     if plan.loops:
         loop = max(plan.loops, key=lambda entry: entry.expected_hold_seconds)
-        expected_hours, max_hours = loop.expected_hold_seconds / 3600, loop.max_hold_seconds / 3600
-        rows["Most-held loop"] = f"{loop.loop}: about {expected_hours:.1f} hours, at most {max_hours:.1f}"
+        expected_hours = _format_hours(loop.expected_hold_seconds / 3600)
+        max_hours = _format_hours(loop.max_hold_seconds / 3600)
+        rows["Most-held loop"] = f"{loop.loop}: about {expected_hours} hours, at most {max_hours}"
         rows["Pulses per loop"] = f"at most {max(entry.max_pulse_count for entry in plan.loops):,}"
     rows["No guardrail on"] = ", ".join(_shorten_list(plan.resources_without_guardrail)) or "(none)"
     return [f"{label:<17}{text}" for label, text in rows.items()]
+
+
+def _format_hours(hours: float) -> str:
+    return f"{hours:,.1f}" if hours >= 1 else f"{hours:.2g}"
 
 
 def _shorten_list(items: tuple[str, ...]) -> tuple[str, ...]:

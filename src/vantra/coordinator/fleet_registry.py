@@ -22,6 +22,7 @@ class FleetVersion:
         self.version = version
         self.record = record
         self.topology = Topology(record.fleet)
+        self.owners = frozenset(loop.owner for loop in record.fleet.loops)
 
 
 class FleetRegistry(Observable[[]]):

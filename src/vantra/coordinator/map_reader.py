@@ -13,6 +13,7 @@ from vantra.coordinator.map_export import MapExporter
 from vantra.coordinator.map_index import compute_rank_key
 from vantra.coordinator.map_snapshots import MapSnapshot, MapSnapshots
 from vantra.coordinator.tasks import RunBlocking
+from vantra.fleet.errors import format_value
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_scope import check_resource, get_loop, is_candidate_pair
 from vantra.protocol import views
@@ -73,6 +74,8 @@ class MapReader:
         """Return couplings, the largest relative effect first."""
         start, selection = parse_cursor(cursor, limit), selection or views.CouplingFilter()
         snapshot = await self._snapshots.open_couplings(sweep_id, start.revision)
+        if selection.owner is not None and selection.owner not in snapshot.fleet.owners:
+            raise LookupError(f"owner {format_value(selection.owner)} has no loop in the fleet")
         is_match = map_views.build_predicate(snapshot.fleet.topology, selection)
         matches: Iterable[Verdict]
         if (candidates := _list_candidates(snapshot, selection)) is None:

@@ -36,7 +36,7 @@ FINAL_ROUND_COUNT = 6
 TYPICAL_CONFIRMATION_PULSES = 12
 PULSE_BOUND_FACTOR = 20
 HOLD_BOUND_FACTOR = 4.0
-HOLD_BOUND_EXTRA_SECONDS = 4 * 3600.0
+HOLD_BOUND_EXTRA_TRIALS = 1000
 # Lags are rounded to powers of this, which bounds the number of distinct channel costs.
 _LAG_STEP = 1.05
 _MEAN_POWER = 4
@@ -68,7 +68,8 @@ def estimate_sweep(topology: Topology) -> SweepEstimate:
     loops, held_seconds, longest_seconds = {}, 0.0, 0.0
     for loop in topology.loops.values():
         hold_seconds, pulse_count = model.compute_hold_seconds(loop), model.pulse_counts[loop.id]
-        max_hold_seconds = hold_seconds and HOLD_BOUND_FACTOR * hold_seconds + HOLD_BOUND_EXTRA_SECONDS
+        extra_seconds = HOLD_BOUND_EXTRA_TRIALS * loop.get_trial_seconds(settings)
+        max_hold_seconds = hold_seconds and HOLD_BOUND_FACTOR * hold_seconds + extra_seconds
         loops[loop.id] = LoopEstimate(hold_seconds, max_hold_seconds, PULSE_BOUND_FACTOR * pulse_count)
         held_seconds += hold_seconds if loop.parameters else 0.0
         rest_seconds = settings.min_rest_seconds * hold_seconds / loop.get_max_hold_seconds(settings)
