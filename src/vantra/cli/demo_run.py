@@ -74,7 +74,9 @@ class DemoRun:
             "API": demo.cluster.direct_endpoints,
         }
         if self.should_exit:
-            fields["Web map"] = "run without --exit to keep it open"
+            fields["API"] = (
+                f"{demo.cluster.direct_endpoints[0]} (closing; omit --exit to keep the API and web map)"
+            )
         else:
             environment_path = demo.cluster.directory / CLIENT_DIRECTORY / "operator.env"
             fields["Web map"] = _format_web_url(demo)
