@@ -149,7 +149,8 @@ class WebSocketConnector:
             raise ConnectionError(f"{endpoint}: no handshake within {CONNECT_TIMEOUT_SECONDS:g} s") from error
         except aiohttp.WSServerHandshakeError as error:
             cause = "the credential was refused" if error.status in (401, 403) else "the handshake failed"
-            raise ConnectionError(f"{endpoint}: {cause} (HTTP {error.status})") from error
+            hint = "; use one from `vantra credentials issue loop ID`" if error.status == 403 else ""
+            raise ConnectionError(f"{endpoint}: {cause} (HTTP {error.status}){hint}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise ConnectionError(f"{endpoint}: {error}") from error
         return WebSocketConnection(socket, endpoint)
