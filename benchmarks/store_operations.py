@@ -29,6 +29,10 @@ def print_duration(label: str) -> Iterator[None]:
     print(f"{label}: {time.perf_counter() - start:.1f} s", flush=True)
 
 
+def sum_child_cpu_seconds() -> float:
+    return sum(sum(child.cpu_times()[:2]) for child in psutil.Process().children(recursive=True))
+
+
 async def measure_requests(
     label: str, send_request: Callable[[int], Awaitable[object]], count: int, concurrency: int
 ) -> None:
@@ -41,14 +45,17 @@ async def measure_requests(
             await send_request(index)
             latencies.append(1000 * (time.perf_counter() - start))
 
+    child_cpu_start = sum_child_cpu_seconds()
     start, cpu_start = time.perf_counter(), time.process_time()
     await asyncio.gather(*(send_requests() for _ in range(concurrency)))
     rate = count / (time.perf_counter() - start)
     cpu_microseconds = 1e6 * (time.process_time() - cpu_start) / count
+    child_microseconds = 1e6 * (sum_child_cpu_seconds() - child_cpu_start) / count
     percentiles = statistics.quantiles(latencies, n=100)
     print(
         f"{label}, concurrency {concurrency}: {rate:.0f}/s, p50 {percentiles[49]:.2f} ms, "
-        f"p99 {percentiles[98]:.2f} ms, client CPU {cpu_microseconds:.0f} us each",
+        f"p99 {percentiles[98]:.2f} ms, CPU per request: client {cpu_microseconds:.0f} us, "
+        f"all members {child_microseconds:.0f} us",
         flush=True,
     )
 
