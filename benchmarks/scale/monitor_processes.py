@@ -1,4 +1,7 @@
-"""Print the CPU and memory use of a process's descendants as JSON lines, grouped by role."""
+"""Print the CPU and memory use of a process's descendants as JSON lines, grouped by role.
+
+Memory is the proportional set size (Linux only), which includes the mapped database of etcd.
+"""
 
 import argparse
 import json
@@ -24,7 +27,7 @@ def sample_processes(root: psutil.Process) -> dict[int, tuple[str, float, int]]:
         with suppress(psutil.Error):
             command = " ".join(process.cmdline())
             role = next((role for marker, role in ROLES.items() if marker in command), "other")
-            samples[process.pid] = (role, sum(process.cpu_times()[:2]), process.memory_info().rss)
+            samples[process.pid] = (role, sum(process.cpu_times()[:2]), process.memory_full_info().pss)
     return samples
 
 
@@ -33,7 +36,7 @@ def main() -> None:
     parser.add_argument(
         "process_id", type=int, help="Of `vantra node`, `vantra load start` or `vantra demo`."
     )
-    parser.add_argument("--interval-seconds", type=float, default=2.0)
+    parser.add_argument("--interval-seconds", type=float, default=10.0)
     arguments = parser.parse_args()
     root = psutil.Process(arguments.process_id)
     previous, previous_time = sample_processes(root), time.monotonic()
