@@ -94,6 +94,7 @@ class LocalHold:
         self._held_at = math.inf
         self._observation_start = math.inf  # Service time.
         self._exit_started_at = math.inf
+        self._has_emergency_stop = False
         self._restore_time = -math.inf
 
     @property
@@ -117,6 +118,7 @@ class LocalHold:
 
     def end_hold(self, reason: VoidReason | None) -> None:
         """Refuse or end the hold. `reason` is None at the planned end."""
+        self._has_emergency_stop |= reason is VoidReason.EMERGENCY_STOP
         if self.phase >= HoldPhase.EXITING:
             return
         skip_reason = reason or VoidReason.NOT_STARTED
@@ -272,7 +274,8 @@ class LocalHold:
         timeout = EXIT_TIMEOUT_CALLS * context.call_timeout_seconds + 3 * configuration.transition_seconds
         # A delayed write must not replace the tuner's parameters, if the cap leaves time to wait.
         resolution_time = actuator.resolution_time
-        if resolution_time > self._get_latest_exit_time():
+        is_stopped = self._has_emergency_stop and actuator.has_neutral_proof
+        if is_stopped or resolution_time > self._get_latest_exit_time():
             resolution_time = -math.inf
         deadline = min(self.deadline, max(self._exit_started_at, resolution_time) + timeout)
         # A process that resumes after its cap still needs time for its last move.

@@ -300,7 +300,8 @@ class AgentMachine:
         violation = find_violation(configuration.guardrails, sample)
         self.sender.handle_guardrail_result(violation)
         self.has_changed |= violation is not None
-        if self._monitor_origin is not None:
+        # After a clock step, a neighbor may be pushing outside the expected windows.
+        if violation or self._monitor_origin is not None:
             context.messages.append(violation or messages.GuardrailHeartbeat())
         if violation is None:
             self._violated_since = math.inf

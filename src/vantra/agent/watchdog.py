@@ -97,6 +97,24 @@ class WatchdogMachine:
             )
 
 
+class _ObservingMachine(WatchdogMachine):
+    """Reads the agent's state before every step, so that no retry overwrites an agent that has recovered."""
+
+    def __init__(self, context: Context, storage: MarkerStorage) -> None:
+        super().__init__(context)
+        self._storage = storage
+
+    def advance(self) -> None:
+        try:
+            marker, is_locked = self._storage.load_marker(), self._storage.is_locked()
+            # The lock says nothing about a marker that was saved after it was tested, or replaced before.
+            if is_locked or marker == self._storage.load_marker():
+                self.observe_agent(marker, is_locked)
+        except OSError as error:
+            self.context.warnings.append(f"the watchdog cannot read the agent's state: {error}")
+        super().advance()
+
+
 class Watchdog:
     """See `AsyncAgent.create_watchdog`. Without `connector`, it reports no proof of neutral."""
 
@@ -113,11 +131,12 @@ class Watchdog:
     ) -> None:
         self._loop_id = loop_id
         self._callbacks = collect_callbacks(apply=apply, read_parameters=read_parameters)
-        self._storage = marker_storage
         self._clock = clock
         self._connector = connector
         placeholder = LoopConfiguration(Loop(loop_id, ()), Settings(), owner_limits or OwnerLimits())
-        self._machine = WatchdogMachine(Context(placeholder, frozenset(self._callbacks), clock.speed))
+        self._machine = _ObservingMachine(
+            Context(placeholder, frozenset(self._callbacks), clock.speed), marker_storage
+        )
 
     async def run(self) -> None:
         """Watch the agent until cancelled."""
@@ -128,26 +147,13 @@ class Watchdog:
                 if self._connector:
                     tasks.create_task(self._report_proofs(driver, self._connector))
                 while True:
-                    try:
-                        self._poll_storage(driver)
-                    except OSError as error:
-                        driver.log_warning(f"the watchdog cannot read the agent's state: {error}")
+                    driver.advance_machine()
                     trial_seconds = self._machine.context.configuration.trial_seconds
                     await sleep_for(self._clock, min(trial_seconds / POLLS_PER_TRIAL, MAX_POLL_SECONDS))
         finally:
             driver.stop()
             if self._connector:
                 await self._connector.close()
-
-    def _poll_storage(self, driver: Driver) -> None:
-        marker = self._storage.load_marker()
-        is_locked = self._storage.is_locked()
-        # The lock says nothing about a marker that was saved after it was tested, or replaced before.
-        if is_locked or marker == self._storage.load_marker():
-            self._machine.context.now = self._clock.get_time()
-            self._machine.observe_agent(marker, is_locked)
-            if self._machine.has_changed:
-                driver.advance_machine()
 
     async def _report_proofs(self, driver: Driver, connector: Connector) -> None:
         reported: ReleaseLease | None = None
