@@ -3,6 +3,7 @@
 import asyncio
 import json
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -79,6 +80,28 @@ async def test_errors_name_their_cause(run_command):
     assert "VANTRA_CREDENTIAL" in await run_command("map", expected_code=1, VANTRA_CREDENTIAL="")
     assert "absent" in await run_command("loop", "absent", expected_code=1)
     assert "plan.json" in await run_command("sweep", "start", "--plan", "plan.json", expected_code=1)
+    assert "saturday" in await run_command("schedule", "set", "--weekday", "sat", expected_code=2)
+    assert "--format" in await run_command("export", "--output", "map.xlsx", expected_code=2)
+    assert "tuner:create_agent" in await run_command("agent", "check", "tuner.py", expected_code=2)
+
+
+async def test_waiting_names_blocking_conditions_and_interrupt_leaves_the_sweep_running(server):
+    await server.operator.post("/v1/stops")
+    variables = {"VANTRA_ENDPOINTS": server.url, "VANTRA_CREDENTIAL": create_credential(Role.OPERATOR)}
+    # A shell starts background jobs with SIGINT ignored, and children inherit that.
+    command = ("env", "--default-signal=INT", sys.executable, "-m", "vantra", "sweep", "start", "--wait")
+    process = await asyncio.create_subprocess_exec(
+        *command, env=os.environ | variables, stderr=subprocess.PIPE
+    )
+    try:
+        warnings = await asyncio.wait_for(process.stderr.readuntil(b"emergency stops: 1"), 120)
+    finally:
+        process.send_signal(signal.SIGINT)
+        _, remainder = await process.communicate()
+    assert b"offline loops: 4" in warnings
+    assert b"Sweep 1 continues. To end it: vantra sweep cancel" in remainder
+    assert process.returncode == 130
+    assert (await server.operator.get("/v1/sweep", id=1))["state"] == "running"
 
 
 async def test_fleet_apply_shows_the_difference_and_guards_removals(server, run_command, tmp_path):

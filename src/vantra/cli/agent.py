@@ -106,6 +106,10 @@ def _load_agent(target: str) -> "AsyncAgent":
     from vantra import Agent, AsyncAgent
 
     module_name, separator, name = target.partition(":")
+    if target.endswith(".py"):
+        raise CommandError(
+            f"target is {target!r}: must be MODULE:NAME, such as {Path(target).stem}:create_agent", 2
+        )
     if not separator or Path(target).is_file():
         return _load_sidecar(Path(target)).agent
     sys.path.insert(0, str(Path.cwd()))

@@ -38,7 +38,12 @@ async def export_map(
 ) -> None:
     """Export a snapshot of the map as CSV, JSON Lines or GraphML, to a file or stdout."""
     suffix = output.suffix.lower() if output else ""
-    export_format = export_format or next((x for x in ExportFormat if suffix == f".{x}"), ExportFormat.JSONL)
+    export_format = export_format or next((x for x in ExportFormat if suffix == f".{x}"), None)
+    if suffix and not (export_format or session.is_json):
+        raise CommandError(
+            f"--output {output} needs --format or one of the suffixes {', '.join(ExportFormat)}", 2
+        )
+    export_format = export_format or ExportFormat.JSONL
     if session.is_json and export_format is not ExportFormat.JSONL:
         raise CommandError(f"--json selects JSON Lines, which conflicts with the format {export_format}")
     chunks = session.client.stream_body(

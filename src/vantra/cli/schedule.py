@@ -2,7 +2,7 @@
 
 import math
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, get_args
 
 import typer
 
@@ -43,7 +43,7 @@ async def set_schedule(
     """Change the given settings and keep the others."""
     policy = await session.client.get(_PATH)
     if weekday is not None:
-        policy["schedule"] = (policy["schedule"] or {}) | {"weekday": weekday.lower()}
+        policy["schedule"] = (policy["schedule"] or {}) | {"weekday": _parse_weekday("--weekday", weekday)}
     if time is not None:
         if not policy["schedule"]:
             raise CommandError(f"--time {time} needs --weekday, because no weekly sweep is scheduled", 2)
@@ -65,12 +65,24 @@ async def set_schedule(
     session.print_result(await session.client.put(_PATH, policy), _print_policy)
 
 
+def _parse_weekday(option: str, text: str) -> str:
+    from vantra.protocol.sweeps import Weekday
+
+    if text.lower() not in get_args(Weekday):
+        raise CommandError(f"{option} has the day {text!r}: must be one of {', '.join(get_args(Weekday))}", 2)
+    return text.lower()
+
+
 def _parse_blackout(text: str) -> dict[str, object]:
     match text.split("/"):
         case [start, end]:
             return {"start": start, "end": end, "weekdays": []}
         case [start, end, weekdays]:
-            return {"start": start, "end": end, "weekdays": weekdays.lower().split(",")}
+            return {
+                "start": start,
+                "end": end,
+                "weekdays": [_parse_weekday("--blackout", x) for x in weekdays.split(",")],
+            }
     raise CommandError(f"--blackout must have the form START/END or START/END/DAYS, got {text!r}", 2)
 
 

@@ -1,6 +1,7 @@
 """`vantra status`, `vantra holds` and `vantra sweep`."""
 
 import sys
+from contextlib import suppress
 from pathlib import Path
 from typing import Annotated, Any
 
@@ -112,19 +113,47 @@ async def retest_pairs(
 
 
 async def _report_start(session: Session, sweep: dict[str, Any], wait: bool) -> None:
+    from vantra.api.errors import ApiError
+
     if wait:
         await show_sweep(session, sweep["id"], wait=True)
-    else:
-        session.print_result(sweep, _print_state)
+        return
+    session.print_result(sweep, _print_state)
+    with suppress(ApiError):  # The sweep has started, so the command must succeed.
+        for line in await _fetch_warnings(session):
+            print(line, file=sys.stderr)
+
+
+async def _fetch_warnings(session: Session) -> list[str]:
+    """Return a line for each condition that blocks experiments while a sweep's state is `running`."""
+    status = await session.client.get("/v1/status")
+    conditions = {
+        "offline loops: {} (`vantra fleet loops --offline`)": status["loop_count"]
+        - status["online_loop_count"],
+        "emergency stops: {} (`vantra stops list`)": status["stop_count"],
+        "quarantines: {} (`vantra quarantine list`)": status["quarantine_count"],
+        "a blackout until {} (`vantra schedule show`)": format_time(status["blackout_until"]),
+    }
+    return [
+        f"warning: experiments are blocked by {text.format(value)}"
+        for text, value in conditions.items()
+        if value
+    ]
 
 
 async def show_sweep(
     session: Session, sweep_id: Annotated[int, typer.Argument(metavar="ID", min=1)], wait: WaitOption = False
 ) -> None:
     """Show one sweep's progress and cost."""
+    import asyncio
+
     sweep = await session.client.get("/v1/sweep", id=sweep_id)
     if wait:
-        sweep = await _wait_until_finished(session, sweep)
+        try:
+            sweep = await _wait_until_finished(session, sweep)
+        except asyncio.CancelledError:  # Ctrl-C.
+            print(f"\nSweep {sweep_id} continues. To end it: vantra sweep cancel", file=sys.stderr)
+            raise
     session.print_result(sweep, lambda _: print_fields(_describe_sweep(sweep)))
     if wait and sweep["state"] != "completed":
         raise CommandError(f"sweep {sweep_id} was {sweep['state']}")
@@ -141,6 +170,8 @@ async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[
         try:
             sweep = await session.client.get("/v1/sweep", id=sweep["id"])
             line = f"Sweep {sweep['id']} is {sweep['state']}: {_format_pair_counts(sweep['progress'])}"
+            if sweep["state"] == "running":
+                line = "\n".join([line, *await _fetch_warnings(session)])
         except ApiError as error:
             if error.code != "unavailable":
                 raise
