@@ -40,7 +40,7 @@ _INFORMATION_GRID = np.geomspace(2.0, 100.0, 60)[:, None]
 @functools.cache
 def _compute_pulse_variances(pulse_trials: int, time_constant_trials: float) -> FloatArray:
     """Return the variance of one pulse's estimate per noise shape, in squared noise units."""
-    trials = np.arange(-pulse_trials, 2 * pulse_trials) + 0.5
+    trials = np.arange(0.5 - pulse_trials, 2 * pulse_trials, dtype=np.float64)
     steps = Lag(time_constant_trials).compute_step_responses(trials, np.array([0.0, pulse_trials]))
     zeros = np.zeros((2, len(trials)))
     fit = fit_regression(trials, zeros[0], steps[:1] - steps[1:], np.array([FREE_PRECISION]), zeros)

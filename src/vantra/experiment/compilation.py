@@ -8,15 +8,18 @@ import numba
 Kernel = TypeVar("Kernel", bound=Callable[..., Any])
 
 
+_OPTIONS: dict[str, Any] = {"cache": True, "nogil": True, "error_model": "numpy"}
+
+
 def compile_kernel(function: Kernel) -> Kernel:
     """Compile `function` on first use. The result is cached on disk and releases the GIL.
 
     Numba invalidates its cache only when the kernel's own file changes, so a kernel must not call
     kernels, or use tuples or constants, that another file can change.
     """
-    return cast(Kernel, numba.njit(cache=True, nogil=True, error_model="numpy")(function))
+    return cast(Kernel, numba.njit(**_OPTIONS)(function))
 
 
 def compile_in_place_kernel(function: Kernel) -> Kernel:
     """Compile a kernel that allocates nothing, without the reference counting of its array arguments."""
-    return cast(Kernel, numba.njit(cache=True, nogil=True, error_model="numpy", _nrt=False)(function))
+    return cast(Kernel, numba.njit(**_OPTIONS | {"_nrt": False})(function))

@@ -16,6 +16,9 @@ class RaggedArray(NamedTuple):
     offsets: IntArray
     values: IntArray
 
+    def list_row(self, row: int) -> list[int]:
+        return list(self.values[self.offsets[row] : self.offsets[row + 1]].tolist())
+
 
 def build_ragged_array(rows: Sequence[Sequence[int]]) -> RaggedArray:
     return RaggedArray(compute_offsets([len(row) for row in rows]), np.fromiter(chain(*rows), np.int64))
@@ -45,6 +48,10 @@ def reduce_groups(
     result = initial.astype(np.result_type(initial, values))
     function.at(result, groups, values.astype(result.dtype, copy=False))
     return result
+
+
+def round_nearest(values: NDArray[Any]) -> IntArray:
+    return np.asarray(np.rint(values), np.int64)
 
 
 def round_up(values: NDArray[Any]) -> IntArray:

@@ -7,11 +7,12 @@ from numpy.typing import NDArray
 
 from vantra.experiment import demand
 from vantra.experiment.lag import FloatArray
-from vantra.planning.round_arrays import IntArray, gather_rows, group_values
+from vantra.planning.round_arrays import IntArray, gather_rows, group_values, round_nearest
 from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_request import LoopConstraint, RoundRequest
 
 UNLIMITED_PULSES = 1 << 30
+MAX_CELLS = 1e6
 MAX_HOLD_SLACK_FRACTION = 0.025
 
 
@@ -37,6 +38,11 @@ class RoundDemand:
         self._fleet = fleet
         self._read_constraints(request)
         self._read_payloads(request)
+        self.lag_cells, self.pulse_cells, settling_cells = (
+            np.minimum(self.channels[name] / fleet.cell_seconds, MAX_CELLS, dtype=float)
+            for name in ("lag_seconds", "pulse_seconds", "settling_seconds")
+        )
+        self.settling_cells = round_nearest(settling_cells)
 
     def _read_constraints(self, request: RoundRequest) -> None:
         fleet, default = self._fleet, LoopConstraint()
@@ -100,7 +106,7 @@ class RoundDemand:
         is_blocked = np.bincount(channels[self.cap_cells[senders] == 0], minlength=channel_count) > 0
 
         rows, receivers, senders, channels = read_table([p.requests for p in payloads], demand.REQUEST_DTYPE)
-        cells = np.minimum(rows["seconds"] / fleet.cell_seconds, 1e6, dtype=float)
+        cells = np.minimum(rows["seconds"] / fleet.cell_seconds, MAX_CELLS, dtype=float)
         probes, cell_counts = rows["probe"].astype(np.int64), rows["cell_count"].astype(np.int64)
         is_possible = (self.cap_cells[receivers] > 0) & ((self.cap_cells > 0) & (self.pulse_limits > 0))[
             senders

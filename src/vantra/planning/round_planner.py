@@ -8,7 +8,8 @@ from vantra.fleet.topology import Topology
 from vantra.planning.round_arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
-from vantra.planning.round_jobs import Jobs, group_requests, shape_jobs
+from vantra.planning.round_groups import group_requests
+from vantra.planning.round_jobs import Jobs, shape_jobs
 from vantra.planning.round_problem import build_problem
 from vantra.planning.round_request import LoopConstraint, RoundRequest
 from vantra.planning.round_schedule import NO_HOLD, UNSCHEDULED
@@ -85,15 +86,13 @@ class RoundPlanner:
         """Return `Hold.confirmations` and `Hold.required_loops` by loop index."""
         confirmations: dict[int, tuple[str, ...]] = {}
         required_loops: dict[int, tuple[str, ...]] = {}
-        offsets, neighbors = demand.required_neighbors
+
         rows = np.column_stack([requests.receivers, requests.channels, request_jobs])[
             requests.cell_counts > 0
         ]
         for receiver, channel, job in rows.tolist():
             confirmations[receiver] = (*confirmations.get(receiver, ()), f"{round_id}-{job}")
-            loops = {
-                self._fleet.loop_ids[index] for index in neighbors[offsets[channel] : offsets[channel + 1]]
-            }
+            loops = {self._fleet.loop_ids[index] for index in demand.required_neighbors.list_row(channel)}
             required_loops[receiver] = tuple(sorted(loops.union(required_loops.get(receiver, ()))))
         return confirmations, required_loops
 

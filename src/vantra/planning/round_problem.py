@@ -13,7 +13,8 @@ from vantra.planning.round_arrays import (
 )
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
-from vantra.planning.round_jobs import REFERENCE_FRACTION, Jobs, compute_settling_cells
+from vantra.planning.round_jobs import Jobs
+from vantra.planning.round_participants import list_participants
 from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
 # Cost of delaying a job by one round, relative to its cost alone: for any job, and for one on the
@@ -36,73 +37,6 @@ MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
 FIRST_COLLISION_COST = 5.0
 COLLISION_COST = 50.0
-
-
-def _find_feasible_jobs(demand: RoundDemand, jobs: Jobs, served_jobs: IntArray) -> NDArray[np.bool_]:
-    """Mark the jobs that serve a request and that fit their sender's pulse limit together."""
-    is_feasible = (np.bincount(served_jobs, minlength=len(jobs.senders)) > 0) & (jobs.pulse_counts > 0)
-    pulse_counts = jobs.pulse_counts * is_feasible
-    totals = np.cumsum(pulse_counts)
-    totals -= (totals - pulse_counts)[np.searchsorted(jobs.senders, jobs.senders)]
-    return np.asarray(is_feasible & (totals <= demand.pulse_limits[jobs.senders]))
-
-
-def _list_participants(
-    fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
-) -> tuple[IntArray, IntArray, IntArray, IntArray]:
-    """Return each (job, loop), sorted, and the cells that the loop holds before and after the job's start."""
-    caps, lengths = demand.cap_cells, jobs.lengths[request_jobs]
-    settling = compute_settling_cells(fleet, demand, requests)
-    spare = caps[requests.receivers] - settling - lengths - 1
-    is_served = spare >= 0
-    trains = np.flatnonzero(requests.cell_counts)
-    owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
-    required_rows = trains[owners]
-    is_served[required_rows[caps[required] <= lengths[required_rows]]] = False
-    is_feasible = _find_feasible_jobs(demand, jobs, request_jobs[is_served])
-    is_served &= is_feasible[request_jobs]
-
-    # A request assumes references as long as its pulse; more push time lets them be shorter.
-    push_cells = (jobs.width_cells * jobs.pulse_counts / np.bitwise_count(jobs.probe_masks)).clip(min=1)[
-        request_jobs
-    ]
-    pulse_cells = demand.channels["pulse_seconds"][requests.channels] / fleet.cell_seconds
-    needed = np.minimum(np.minimum(requests.cells, pulse_cells), push_cells)
-    references = np.rint(REFERENCE_FRACTION / (3 / needed - 2 / push_cells)).astype(np.int64)
-    references = references.clip(min=fleet.trial_cells[requests.receivers])
-    lag_cells = np.rint(demand.channels["lag_seconds"][requests.channels] / fleet.cell_seconds).astype(
-        np.int64
-    )
-    befores = settling + 1 + (references - lag_cells - jobs.lead_cells[request_jobs] - 1).clip(0, spare // 2)
-    afters = lengths + (references + lag_cells - jobs.gap_cells[request_jobs]).clip(0, spare // 2)
-    served, feasible = np.flatnonzero(is_served), np.flatnonzero(is_feasible)
-    owners, noisy = gather_rows(demand.noisy_neighbors, requests.channels[served])
-    rows, neighbors = np.concatenate([required_rows, served[owners]]), np.concatenate([required, noisy])
-    is_held = is_served[rows] & (caps[neighbors] > lengths[rows])
-    rows, neighbors = rows[is_held], neighbors[is_held]
-    neighbor_afters = np.minimum(afters[rows], caps[neighbors] - 1)
-    # A neighbor's exploration is far smaller than the receiver's own, so it needs less settling.
-    neighbor_befores = np.minimum(befores[rows] - settling[rows] * 2 // 3, caps[neighbors] - neighbor_afters)
-    senders = jobs.senders[feasible]
-    dwells = fleet.dwell_cells[senders]
-
-    loop_count = len(caps)
-    keys = np.concatenate([feasible, request_jobs[served], request_jobs[rows]]) * loop_count
-    keys += np.concatenate([senders, requests.receivers[served], neighbors])
-    keys, first_rows, inverse = np.unique(keys, return_index=True, return_inverse=True)
-    job_indexes, loops = np.divmod(keys, loop_count)
-    zeros = np.zeros(len(keys), np.int64)
-    afters = np.concatenate([jobs.lengths[feasible] + dwells, afters[served], neighbor_afters])
-    afters = reduce_groups(np.maximum, inverse, afters, zeros)
-    befores = reduce_groups(
-        np.maximum, inverse, np.concatenate([1 + dwells, befores[served], neighbor_befores]), zeros
-    )
-    befores = np.minimum(befores, caps[loops] - afters)
-    is_kept = np.ones(len(keys), bool)
-    if fleet.held_limit < loop_count:  # Noisy neighbors come last, and are the ones left out.
-        ranks = np.arange(len(keys)) - np.searchsorted(job_indexes, job_indexes)
-        is_kept[np.lexsort((first_rows, job_indexes))] = ranks < fleet.held_limit
-    return job_indexes[is_kept], loops[is_kept], befores[is_kept], afters[is_kept]
 
 
 def _list_quiet_resources(
@@ -135,7 +69,7 @@ def _compute_lock_lengths(
     rows, resources = gather_rows(fleet.channel_resources, requests.channels)
     keys = request_jobs[rows] * lock_count + resources
     entries = np.searchsorted(lock_keys, keys).clip(max=len(lock_keys) - 1)
-    lag_cells = demand.channels["lag_seconds"][requests.channels[rows]] / fleet.cell_seconds
+    lag_cells = demand.lag_cells[requests.channels[rows]]
     paddings = (PADDING_TIME_CONSTANTS * lag_cells) * (lock_keys[entries] == keys)
     paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
     lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
@@ -148,7 +82,7 @@ def build_problem(
 ) -> Problem | None:
     """Return the scheduling problem, or None if no job is feasible."""
     job_count, loop_count, lock_count = len(jobs.senders), len(fleet.loop_ids), len(fleet.lock_indexes)
-    job_indexes, loops, befores, afters = _list_participants(fleet, demand, requests, request_jobs, jobs)
+    job_indexes, loops, befores, afters = list_participants(fleet, demand, requests, request_jobs, jobs)
     if not len(loops):
         return None
     costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)

@@ -30,9 +30,7 @@ def search_schedule(problem: Problem, rng: np.random.Generator) -> Schedule:
     moved = np.zeros((MAX_DISPLACED_JOBS + 2, 2), np.int64)
     # Mixed channels make a move more expensive, and annealing is kept to a similar time.
     move_cost = 1 + len(problem.collision_costs) / len(problem.lock_lengths) / 4
-    move_count = (
-        min(MOVES_PER_JOB * np.count_nonzero(schedule.starts != UNSCHEDULED), MAX_MOVE_COUNT) / move_cost
-    )
+    move_count = min(MOVES_PER_JOB * int((schedule.starts != UNSCHEDULED).sum()), MAX_MOVE_COUNT) / move_cost
     pass_count = min(int(move_count / len(jobs)), MAX_PASS_COUNT, 2 * len(jobs))
     for temperature in np.linspace(0.0, INITIAL_TEMPERATURE * min(1.0, pass_count / 50), pass_count)[::-1]:
         anneal_schedule(problem, schedule, jobs, rng.random((len(jobs), 4)), temperature, moved)
