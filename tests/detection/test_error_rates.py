@@ -33,9 +33,27 @@ def check_rates(scenario, verdicts):
         assert verdict.effect * gains[pair].compute_response((1, -1)[verdict.probe_index]) > 0
 
 
-@pytest.mark.parametrize("name", SIGNAL_KINDS)
+@pytest.mark.parametrize("name", [name for name in SIGNAL_KINDS if name != "coarsely_quantized"])
 def test_rates_hold_at_exactly_min_effect(name):
     scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), 12, 0.25, 2, 0)
+    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+def test_effect_below_an_undithered_quantum_is_found_or_left_undecided():
+    scenario = build_uniform_scenario(SIGNAL_KINDS["coarsely_quantized"], Settings(), 12, 0.25, 2, 0)
+    sweep = IdealSweep(scenario, 0)
+    verdicts, couplings = sweep.run_rounds(), scenario.plant.couplings
+    results = [verdicts.get((coupling.sender, coupling.receiver)) for coupling in couplings]
+    assert not exceeds_rate(sum(bool(v and not v.coupled) for v in results), len(couplings), 0.1)
+    assert all(
+        v or c.sender in sweep.states[c.receiver].undecided for v, c in zip(results, couplings, strict=True)
+    )
+    assert all(verdict in results for verdict in verdicts.values() if verdict.coupled)
+
+
+def test_underestimated_lag_without_an_own_response_causes_no_misses():
+    kind = SignalKind(ChannelModel(1, time_constant_seconds=60), declared_lag_seconds=30)
+    scenario = build_uniform_scenario(kind, Settings(), 12, 0.25, 2, 0)
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 
@@ -44,6 +62,7 @@ def test_rates_hold_at_exactly_min_effect(name):
     [
         pytest.param(ChannelModel(1, own_gain=1e5, time_constant_seconds=20), 3, id="large_own_response"),
         pytest.param(ChannelModel(1, own_gain=300, time_constant_seconds=20), 500, id="strong_coupling"),
+        pytest.param(SIGNAL_KINDS["coarsely_quantized"].model, 3.2, id="one_quantum"),
         pytest.param(ChannelModel(1e-9, 1e-6, 1e-7), 3, id="small_unit"),
         pytest.param(ChannelModel(1e9, 1e15, 1e11), 3, id="large_unit"),
     ],

@@ -88,7 +88,12 @@ class _HoldAnalyzer:
                 readings = select_readings(model, self.observation, pushes, ledger.trial_seconds)
                 if not self._discard_outdated_evidence(channel) and is_measured:
                     self._analyze_channel(channel, pushes, readings)
-        for sender in self.measured_senders | self.empty_senders:
+        # A suspect that waits for its confirmation is not charged for the experiments of other pairs.
+        experiments = self.context.round_index.experiments
+        waiting = self.suspects.keys() - {
+            ledger.sender_indexes.get(experiments[x].sender) for x in self.hold.confirmations
+        }
+        for sender in (self.measured_senders | self.empty_senders) - waiting:
             pair = ledger.evidence.pairs[sender]
             pair.experiment_count += 1
             pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0

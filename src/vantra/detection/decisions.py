@@ -1,5 +1,7 @@
 """Close pairs: build verdicts, and stop work on pairs that cannot be decided."""
 
+import math
+
 import numpy as np
 
 from vantra.detection import screening
@@ -32,6 +34,9 @@ class Decisions:
         ledger = self._ledger
         sender, channel, probe, effect, error = ledger.tests[index].item()[:5]
         pair, model = ledger.evidence.pairs[sender], ledger.evidence.channels[channel]
+        # While a channel's noise is measured again, its clearances stand against the earlier value.
+        min_effect = float(ledger.min_effects[index])
+        min_effect = model.cleared_min_effect if math.isnan(min_effect) else min_effect
         verdict = Verdict(
             pair.sender,
             ledger.loop.id,
@@ -40,9 +45,7 @@ class Decisions:
             probe_index=probe,
             rise=edges.rise if edges else effect,
             fall=edges.fall if edges else -effect,
-            threshold=edges.threshold
-            if edges
-            else max(float(ledger.min_effects[index]) - margin, abs(effect)),
+            threshold=edges.threshold if edges else max(min_effect - margin, abs(effect)),
             effect=effect,
             effect_error=error,
             ruled_out_effect=0.0 if edges else abs(effect) + margin,

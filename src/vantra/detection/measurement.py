@@ -144,13 +144,16 @@ def measure_channel(
     """Estimate the effect of each valid experiment among `pushes`, which all reach the channel."""
     times, values, is_stuck = readings
     neighbors = [p for p in pushes if isinstance(p, CompletedPush) and p.sender != observation.loop]
+    unmodelled = [p for p in pushes if p.sender == observation.loop or type(p) is Push]
     neutral_times = times[~mark_intervals(times, pushes)]
     voids: list[tuple[CompletedPush, VoidReason]] = []
     valid: dict[str, CompletedPush] = {}
     for push in neighbors:
         if not phases.is_covered(push, observation, trial_seconds):
             continue
-        if phases.is_contaminated(push, pushes):
+        if phases.is_contaminated(push, pushes) or phases.is_contaminated(
+            push, unmodelled, phases.MIN_PHASE_TRIALS * trial_seconds
+        ):
             voids.append((push, VoidReason.CONTAMINATED))
         elif phases.is_long_enough(push, trial_seconds) and phases.has_complete_phases(
             push, times, neutral_times
@@ -161,8 +164,7 @@ def measure_channel(
     if len(times) < MIN_SAMPLE_COUNT:
         return Measurement([], voids, None, is_stuck)
 
-    transient_starts = [observation.start]
-    transient_starts += [p.end for p in pushes if p.sender == observation.loop or type(p) is Push]
+    transient_starts = [observation.start, *(push.end for push in unmodelled)]
     scale = _estimate_noise_scale(model, values)
     design = build_design(
         times,

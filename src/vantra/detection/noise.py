@@ -35,7 +35,7 @@ def add_differences(noise: NoiseModel, differences: FloatArray) -> None:
         blocks = np.arange(len(differences)) * block_count // len(differences)
         variances = np.bincount(blocks, differences**2 / 2) / np.bincount(blocks)
         combined = noise.block_variances + variances.astype("<f4").tobytes()
-        noise.block_variances = combined[-4 * MAX_BLOCK_COUNT :]
+        noise.block_variances = combined[: 4 * MAX_BLOCK_COUNT]
         if count_blocks(noise) >= MIN_BLOCK_COUNT:
             _update_unit(noise)
 

@@ -11,6 +11,8 @@ from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.records import Lease, LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import Experiment
 
+MIN_PHASE_TRIALS = 0.55
+
 
 class HoldContext(msgspec.Struct, frozen=True):
     """What happened around a hold."""
@@ -87,20 +89,19 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
 
 def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bool:
     """Return whether the receiver held from before the push until after it."""
-    margin = 0.55 * trial_seconds
+    margin = MIN_PHASE_TRIALS * trial_seconds
     return observation.start <= push.start - margin and push.end + margin <= observation.end
 
 
 def is_long_enough(push: CompletedPush, trial_seconds: float) -> bool:
     """Return whether the push spans most of one of the receiver's trials."""
-    return bool(push.edges[-1, 1] - push.edges[0, 0] >= 0.55 * trial_seconds)
+    return bool(push.edges[-1, 1] - push.edges[0, 0] >= MIN_PHASE_TRIALS * trial_seconds)
 
 
-def is_contaminated(push: Push, channel_pushes: Sequence[Push]) -> bool:
-    """Return whether another push reached the channel during `push`."""
-    return any(
-        other.start < push.end and push.start < other.end for other in channel_pushes if other is not push
-    )
+def is_contaminated(push: Push, channel_pushes: Sequence[Push], margin: float = 0.0) -> bool:
+    """Return whether another push reached the channel within `margin` of `push`."""
+    start, end = push.start - margin, push.end + margin
+    return any(other.start < end and start < other.end for other in channel_pushes if other is not push)
 
 
 def has_complete_phases(push: CompletedPush, times: FloatArray, neutral_times: FloatArray) -> bool:

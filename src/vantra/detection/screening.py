@@ -21,6 +21,9 @@ SUSPECT_EFFECT = 0.62
 PREVIOUS_SUSPECT_SCORE = 1.5
 # Clearances are checked again when `min_effect` falls by more than sampling error explains.
 REVISION_RATIO = 0.75
+# Relative variance of the estimated noise unit, times the number of differences behind it.
+# White noise gives 0.75; the rest covers the error that all looks at one test share.
+UNIT_VARIANCE = 2.5
 
 
 def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) -> FloatArray:
@@ -77,7 +80,7 @@ def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, setti
         [
             0.0
             if model.configuration.min_effect_absolute
-            else 0.25 / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
+            else UNIT_VARIANCE / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
             for model in evidence.channels
         ]
     )

@@ -83,6 +83,15 @@ def _list_participants(
     neighbor_befores = np.minimum(befores[rows] - settling[rows] * 2 // 3, caps[neighbors] - neighbor_afters)
     senders = jobs.senders[feasible]
     dwells = fleet.dwell_cells[senders]
+    # The sender also holds during the references: its exploration would shift them toward the effect.
+    counts = np.bincount(request_jobs[served])[feasible]
+    sender_befores, sender_afters = (
+        np.rint(np.bincount(request_jobs[served], cells[served])[feasible] / counts).astype(np.int64)
+        for cells in (befores - settling * 2 // 3, afters)
+    )
+    sender_afters = np.maximum(
+        np.minimum(sender_afters, caps[senders] - 1 - dwells), jobs.lengths[feasible] + dwells
+    )
 
     loop_count = len(caps)
     keys = np.concatenate([feasible, request_jobs[served], request_jobs[rows]]) * loop_count
@@ -90,10 +99,13 @@ def _list_participants(
     keys, first_rows, inverse = np.unique(keys, return_index=True, return_inverse=True)
     job_indexes, loops = np.divmod(keys, loop_count)
     zeros = np.zeros(len(keys), np.int64)
-    afters = np.concatenate([jobs.lengths[feasible] + dwells, afters[served], neighbor_afters])
+    afters = np.concatenate([sender_afters, afters[served], neighbor_afters])
     afters = reduce_groups(np.maximum, inverse, afters, zeros)
     befores = reduce_groups(
-        np.maximum, inverse, np.concatenate([1 + dwells, befores[served], neighbor_befores]), zeros
+        np.maximum,
+        inverse,
+        np.concatenate([np.maximum(sender_befores, 1 + dwells), befores[served], neighbor_befores]),
+        zeros,
     )
     befores = np.minimum(befores, caps[loops] - afters)
     is_kept = np.ones(len(keys), bool)
