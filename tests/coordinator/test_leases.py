@@ -268,6 +268,17 @@ async def test_restoring_one_backup_twice_repeats_no_token(cluster, is_clock_wro
 
 
 @run_on_cluster
+async def test_sender_unproven_since_a_restore_counts_as_a_concurrent_push(cluster):
+    await cluster.start_fleet(build_fleet(max_concurrent_pushes=1))
+    await restore_backup(cluster, (await cluster.store.get_range("")).entries)
+    agents = [await prove_neutral(cluster, loop_id, 0) for loop_id in "abc"]
+    (experiment,) = await cluster.save_round("a", concurrency_index=0)
+    assert isinstance(await agents[0].acquire_lease(experiment), LeaseDenied)
+    await prove_neutral(cluster, "d", 0)
+    assert isinstance(await agents[0].acquire_lease(experiment), LeaseGranted)
+
+
+@run_on_cluster
 async def test_restore_refuses_a_wall_clock_earlier_than_the_backup(cluster):
     await cluster.start_fleet()
     await cluster.crash_nodes()

@@ -198,6 +198,10 @@ class Leases(Observable[[str]]):
             return objection
         if now < earliest_time or self._quarantines.is_blocked(lease.locks):
             return VoidReason.LEASE_DENIED
+        # A sender that is unproven since a restore may be pushing, but holds no concurrency lock.
+        push_limit = topology.settings.max_concurrent_pushes
+        if push_limit and self._quarantines.restore_count + (experiment.concurrency_index or 0) >= push_limit:
+            return VoidReason.LEASE_DENIED
         fences = [*self._plans.list_fences(round_id), self._stops.fence]
         try:
             record = await self.repository.create_lease(lease, experiment, epoch.token_offset, fences)

@@ -14,6 +14,7 @@ from vantra.coordinator.lease_repository import (
     LeaseRecord,
     LeaseRepository,
     format_restore_id,
+    is_restore_lease,
 )
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.tasks import Observable
@@ -56,6 +57,7 @@ class Quarantines(Observable[[str]]):
             lambda value: RECORD_CODEC.decode(value) if value else None,
             self._apply_change,
         )
+        self.restore_count = 0  # Senders that have not proven neutral since a restore.
         self._store = store
         self._repository = LeaseRepository(store)
         self._get_topology = get_topology
@@ -176,6 +178,9 @@ class Quarantines(Observable[[str]]):
         )
 
     def _apply_change(self, name: str, old_record: LeaseRecord | None, record: LeaseRecord | None) -> None:
+        for change, item in ((-1, old_record), (1, record)):
+            if item and item.lease.state is LeaseState.QUARANTINED and is_restore_lease(item.lease):
+                self.restore_count += change
         if old_record:
             for lock in old_record.lease.locks:
                 del self._incidents_by_lock[lock][name]
