@@ -31,7 +31,8 @@ logger = logging.getLogger(__name__)
 NICENESS = 10
 # Includes the start of the child. One that takes longer is replaced.
 BATCH_TIMEOUT_SECONDS = 120.0
-_LENGTH_BYTES = 8
+LENGTH_BYTES = 8
+CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)
 
 AnalysisArguments = tuple[ReceiverState, Observation, HoldContext]
 
@@ -53,11 +54,14 @@ class _Request(msgspec.Struct, array_like=True):
 
 def _encode_frame(value: object) -> bytes:
     data = msgspec.msgpack.encode(value)
-    return len(data).to_bytes(_LENGTH_BYTES) + data
+    return len(data).to_bytes(LENGTH_BYTES) + data
 
 
 class AnalysisProcess:
     """The child starts with the first batch. One batch may be in progress at a time."""
+
+    # In a smaller fleet, bursts are too short to repay the memory and start-up of the child.
+    min_loop_count = 2000
 
     def __init__(self) -> None:
         self.process: asyncio.subprocess.Process | None = None
@@ -69,18 +73,15 @@ class AnalysisProcess:
         try:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 self.process = process = self.process or await asyncio.create_subprocess_exec(
-                    sys.executable,
-                    "-P",
-                    "-m",
-                    __name__,
+                    *CHILD_COMMAND,
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                 )
                 assert process.stdin and process.stdout
                 if process.returncode is not None or process.stdin.is_closing():
                     raise BrokenPipeError(f"the child has exited with returncode={process.returncode}")
-                process.stdin.write(_encode_frame(self._build_request(batch)))
-                length = int.from_bytes(await process.stdout.readexactly(_LENGTH_BYTES))
+                process.stdin.write(self.encode_batch(batch))
+                length = int.from_bytes(await process.stdout.readexactly(LENGTH_BYTES))
                 data = await process.stdout.readexactly(length)
         except (OSError, EOFError) as error:
             logger.warning("The analysis process failed: %r", error)
@@ -96,7 +97,7 @@ class AnalysisProcess:
                 process.kill()
             await process.wait()
 
-    def _build_request(self, batch: Sequence[AnalysisArguments]) -> _Request:
+    def encode_batch(self, batch: Sequence[AnalysisArguments]) -> bytes:
         request, keys = _Request(), self._keys
         for state, observation, context in batch:
             index, topology = context.round_index, context.round_index.topology
@@ -110,13 +111,13 @@ class AnalysisProcess:
                 _Job(keys[index], state, observation, list(context.leases), dict(context.reported_holds))
             )
         request.retained_keys.update(keys.values())
-        return request
+        return _encode_frame(request)
 
 
 def _serve_requests() -> None:
     topologies: dict[int, Topology] = {}
     rounds: dict[int, RoundIndex] = {}
-    while length := int.from_bytes(sys.stdin.buffer.read(_LENGTH_BYTES)):
+    while length := int.from_bytes(sys.stdin.buffer.read(LENGTH_BYTES)):
         request = msgspec.msgpack.decode(sys.stdin.buffer.read(length), type=_Request)
         topologies = {key: value for key, value in topologies.items() if key in request.retained_keys}
         rounds = {key: value for key, value in rounds.items() if key in request.retained_keys}

@@ -31,8 +31,6 @@ logger = logging.getLogger(__name__)
 
 # One batch is loaded while a second is analysed and a third is saved.
 MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
-# In a smaller fleet, bursts are too short to repay the memory and start-up of an analysis process.
-MIN_LOOPS_FOR_PROCESS = 2000
 # How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
 MAX_OVERRUN_CAPS = 1.0
 
@@ -158,7 +156,8 @@ class ObservationRouter:
     async def _analyze_hold(
         self, state: ReceiverState, observation: Observation, context: HoldContext
     ) -> HoldAnalysis:
-        is_large = observation.times and len(context.round_index.topology.loops) >= MIN_LOOPS_FOR_PROCESS
+        process, loop_count = self._analysis_process, len(context.round_index.topology.loops)
+        is_large = process and observation.times and loop_count >= process.min_loop_count
         if (
             is_large
             and self._analyses
