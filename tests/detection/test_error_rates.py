@@ -6,6 +6,7 @@ import random
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from vantra.detection.cfar import Steps, evaluate_edges
 from vantra.experiment.trains import draw_schedules
@@ -13,9 +14,11 @@ from vantra.fleet.model import Settings
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.plant import Plant
-from vantra.simulation.scenario import ChannelModel
+from vantra.simulation.scenario import ChannelModel, Scenario
 from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
 
 def check_rates(scenario, verdicts):
@@ -70,6 +73,15 @@ def test_underestimated_lag_without_an_own_response_causes_no_misses():
 def test_rates_hold_at_extreme_scales(model, effect):
     kind = SignalKind(model, declared_lag_seconds=model.time_constant_seconds)
     scenario = build_uniform_scenario(kind, Settings(), 8, 0.5, effect, 0)
+    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+@pytest.mark.parametrize("lag_seconds", [0, 30])
+def test_noiseless_plant_is_mapped(lag_seconds):
+    kind = SignalKind(ChannelModel(0, 100, 300, lag_seconds), declared_lag_seconds=lag_seconds)
+    scenario = build_uniform_scenario(kind, Settings(), 10, 0.2, 0, 0)
+    couplings = tuple(replace(coupling, gain=5.0) for coupling in scenario.plant.couplings)
+    scenario = Scenario(scenario.fleet, replace(scenario.plant, couplings=couplings))
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 

@@ -31,6 +31,8 @@ MIN_SAMPLE_COUNT = 3
 # Residual degrees of freedom below which a hold cannot estimate its own variance.
 MIN_UNCALIBRATED_FREEDOM = 8
 OUTLIER_SCORE = 3.0
+# Rounding errors of the fit stay below this fraction of the readings.
+MIN_RELATIVE_NOISE = 1e-9
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
 MAX_READING = 1e18
 
@@ -123,7 +125,8 @@ def _estimate_effects(
     is_consecutive = (
         is_quiet[1:] & is_quiet[:-1] & (design.times[1:] - design.times[:-1] < 1.5 * design.trial_seconds)
     )
-    noise.add_differences(model.noise, (residuals[1:] - residuals[:-1])[is_consecutive])
+    floor = MIN_RELATIVE_NOISE * np.abs(design.values).max()
+    noise.add_differences(model.noise, np.hypot(residuals[1:] - residuals[:-1], floor)[is_consecutive])
     disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
     if disturbances is not None:
         fit = design.fit_values(added_variances + disturbances)

@@ -30,6 +30,8 @@ NOISE_SHAPES = np.array(
 SHAPE_UNIT_VARIANCES = 1 + NOISE_SHAPES[:, 0] / 2 - NOISE_SHAPES[:, 1] * np.expm1(-1 / NOISE_SHAPES[:, 2])
 # Prior precision of an unconstrained coefficient; it keeps collinear designs solvable.
 FREE_PRECISION = 1e-10
+# Variance of an unknown level. A larger one would cancel to a negative value in the filter.
+FREE_VARIANCE = 1e8
 
 
 class Fit(NamedTuple):
@@ -53,11 +55,11 @@ def whiten_series(
     for shape in range(len(shapes)):
         walk_rate, stationary_variance, correlation_trials = shapes[shape]
         walk, process = np.zeros(column_count), np.zeros(column_count)
-        walk_variance, covariance, process_variance = 1e8, 0.0, stationary_variance
+        walk_variance, covariance, process_variance = FREE_VARIANCE, 0.0, stationary_variance
         for sample in range(sample_count):
             step = trials[sample] - trials[max(sample - 1, 0)]
             decay = np.exp(-step / correlation_trials)
-            walk_variance += walk_rate * step + extra_variances[1, sample] * units[shape]
+            walk_variance += walk_rate * step + min(extra_variances[1, sample] * units[shape], FREE_VARIANCE)
             covariance *= decay
             process_variance = stationary_variance + decay**2 * (process_variance - stationary_variance)
             walk_gain, process_gain = walk_variance + covariance, process_variance + covariance

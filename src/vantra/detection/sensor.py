@@ -61,6 +61,9 @@ def find_stuck_readings(model: ChannelModel, values: FloatArray) -> NDArray[np.b
         return np.asarray(lengths[runs] >= run_length)
     # A value to which the channel keeps returning is its idle level, such as an empty queue.
     _, inverse, counts = np.unique(values[is_run_start], return_inverse=True, return_counts=True)
+    # A stuck sensor does not return to exactly the same value; a noiseless one that follows steps does.
+    if 2 * len(lengths) <= len(values) and lengths[counts[inverse] >= 2].sum() > len(values) / 3:
+        return np.zeros(len(values), bool)
     return np.asarray(((lengths >= STUCK_RUN_LENGTH) & (counts[inverse] < 3))[runs])
 
 
