@@ -9,10 +9,13 @@ import time
 from collections.abc import Awaitable, Callable
 from functools import partial
 from pathlib import Path
+from typing import Any
 
 from verification.campaign.injector import Injector
 from verification.campaign.network import CLIENT
+from verification.report import FAILOVER_SECONDS
 
+LONG_PARTITION_SECONDS = 30  # Linux retransmits after about 26 s, and next after 53 s.
 RETEST_PAIR_COUNT = 100
 
 
@@ -29,7 +32,13 @@ async def pause_node(injector: Injector, node: int) -> None:
 
 
 async def partition_node(
-    injector: Injector, node: int, *, inbound: bool = True, outbound: bool = True, from_clients: bool = True
+    injector: Injector,
+    node: int,
+    *,
+    inbound: bool = True,
+    outbound: bool = True,
+    from_clients: bool = True,
+    **timing: Any,
 ) -> None:
     network = injector.deployment.network
     assert network is not None
@@ -39,8 +48,15 @@ async def partition_node(
         network.drop_packets(others if inbound else [], [node])
         network.drop_packets([node], others if outbound else [])
 
-    async with injector.record_fault(cut_links, [node], removes_quorum=True):
+    async with injector.record_fault(cut_links, [node], removes_quorum=True, **timing):
         network.heal_links()
+
+
+async def partition_successive_nodes(injector: Injector, node: int) -> None:
+    """Partition a second node while the first one's old connections are still in TCP backoff."""
+    await partition_node(injector, node, extra_seconds=LONG_PARTITION_SECONDS - injector.fault_seconds)
+    await asyncio.sleep(FAILOVER_SECONDS)
+    await partition_node(injector, (node + 1) % len(injector.deployment.nodes), waits_for_pushes=False)
 
 
 async def replace_node(injector: Injector, node: int) -> None:
@@ -157,6 +173,7 @@ FAULTS: dict[str, Fault] = {
     "kill-tuners": kill_tuners,
     "retest": retest_pairs,
     **NODE_FAULTS,
+    "partition-successive": partition_successive_nodes,
     "kill-all": kill_cluster,
     "kill-all-rollback": partial(roll_back_disk, kills_all=True),
     "full-disk-all": partial(fill_disks, fills_all=True),

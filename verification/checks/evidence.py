@@ -6,7 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterator, Sequence
 
-from scipy.stats import binom
+from scipy.special import bdtrc
 
 from verification.agent_log import Lease
 from verification.history import History
@@ -144,5 +144,5 @@ def check_false_alarms(history: History) -> Iterator[str]:
     false_count = len({x.pair for x in history.verdicts if x.coupled} - scenario.coupled_pairs)
     pair_count = len(scenario.candidate_pairs - scenario.coupled_pairs)
     rate = scenario.settings.false_alarm_rate
-    if binom.sf(false_count - 1, pair_count, rate) < SIGNIFICANCE:
+    if bdtrc(false_count - 1, pair_count, rate) < SIGNIFICANCE:
         yield f"{false_count} of {pair_count} uncoupled pairs were reported as coupled; the rate is {rate}"
