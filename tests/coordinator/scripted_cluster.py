@@ -209,7 +209,10 @@ class ScriptedCluster:
             for index, sender in enumerate(senders)
         )
         end = now + 2 * delay + duration + 60
-        holds = tuple(Hold(loop_id, now, end, required_loops=required_loops) for loop_id in "abcd")
+        holds = tuple(
+            Hold(loop_id, now, end, required_loops=required_loops)
+            for loop_id in next(iter(self.nodes.values())).fleets.topology.loops
+        )
         self.plan = RoundPlan(round_id, 1, now, end, holds, experiments)
         assert await RoundRepository(self.store).save_round(self.plan, 1)
         await asyncio.sleep(0.2)

@@ -5,7 +5,7 @@ import math
 
 import pytest
 
-from tests.coordinator.scripted_cluster import ScriptedAgent, run_on_cluster
+from tests.coordinator.scripted_cluster import ScriptedAgent, build_fleet, build_loop, run_on_cluster
 from vantra.protocol.messages import (
     AcquireLease,
     Assignment,
@@ -92,6 +92,17 @@ async def test_presence_follows_an_agent_and_ends_with_its_node(cluster):
     await cluster.crash_nodes(1)
     await asyncio.sleep(7)
     assert not presence.is_online("a")
+
+
+@run_on_cluster
+async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster):
+    fleet = build_fleet(*(build_loop(f"loop-{index}", "r1") for index in range(296)))
+    await cluster.start_fleet(fleet)
+    agents = {loop.id: await cluster.connect_agent(0, loop.id) for loop in fleet.loops}
+    await cluster.save_round("a", delay=2)
+    await asyncio.sleep(10)
+    assert sum(agent.is_closed for agent in agents.values()) == 100
+    assert not agents["a"].is_closed
 
 
 @run_on_cluster

@@ -4,6 +4,7 @@ import asyncio
 import logging
 from collections.abc import Callable
 
+from vantra.coordinator.guardrails import has_guardrail
 from vantra.coordinator.session import Session, SessionServices
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.validation import is_valid_identifier
@@ -16,6 +17,12 @@ MAX_HELLO_ROUNDS = 64
 MAX_CONNECTIONS_PER_LOOP = 8
 # Delivering a round yields to lease requests after this many sessions.
 DELIVERY_BATCH_SIZE = 16
+# Agents stay where they are after a failover, so a worker this far above the mean sheds some.
+MAX_LOAD_RATIO = 1.2
+MIN_EXCESS_SESSIONS = 100
+# Event-loop time between two disconnections, and around an experiment in which there is none.
+SHED_INTERVAL_SECONDS = 0.02
+RECONNECT_SECONDS = 3.0
 
 
 def _validate_hello(hello: Hello, authorized_loop: str | None) -> None:
@@ -175,3 +182,29 @@ class Connections:
                     session.forget_round(index.plan.id)
             if count % DELIVERY_BATCH_SIZE == 0:
                 await asyncio.sleep(0)
+        await self._shed_sessions(index, sessions)
+
+    async def _shed_sessions(self, index: RoundIndex, sessions: list[Session]) -> None:
+        """Disconnect excess agents during a round, when the planner does not look at presence."""
+        services = self._services
+        worker_count = len(services.election.record.receipts) if services.election.record else 0
+        mean = services.presence.online_count / max(worker_count, 1)
+        limit, margin = (
+            max(MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS),
+            RECONNECT_SECONDS * services.clock.speed,
+        )
+        for session in sessions:
+            now = services.clock.get_time()
+            if self.session_count <= limit or not services.plans.is_active(index.plan.id):
+                return
+            assignment = index.build_assignment(session.hello.loop)
+            if (
+                session in self._connections
+                and assignment
+                and assignment.hold
+                and now + margin < assignment.hold.end
+                and not any(x.start - margin < now < x.end + margin for x in assignment.experiments)
+                and not has_guardrail(index.topology.loops[session.hello.loop])
+            ):
+                self._connections[session].disconnect()
+                await asyncio.sleep(SHED_INTERVAL_SECONDS)
