@@ -1,7 +1,7 @@
 """Streaming encoders for CSV, JSON Lines and GraphML. Each yields about one chunk per batch."""
 
-from collections.abc import AsyncIterable, AsyncIterator, Callable, Sequence
-from functools import lru_cache
+from collections.abc import AsyncIterable, AsyncIterator, Callable, Iterable, Sequence
+from functools import lru_cache, partial
 from operator import itemgetter
 from typing import Any
 from xml.sax.saxutils import escape, quoteattr
@@ -41,12 +41,14 @@ async def encode_csv(
     # The last cell is always quoted, so that a row without its last bytes is invalid.
     fields = sorted(msgspec.structs.fields(row_type), key=lambda field: field.name == "tokens")
     reorder_columns = itemgetter(*(row_type.__struct_fields__.index(field.name) for field in fields))
-    converters = [_CSV_CONVERTERS.get(field.type, _format_any_cell) for field in fields]
+    converters: list[Callable[[Any], Iterable[object]]] = [
+        _CSV_CONVERTERS.get(field.type, partial(map, _format_any_cell)) for field in fields
+    ]
     yield ",".join(field.name for field in fields).encode() + b"\r\n"
     async for batch in batches:
         if batch:
             columns = reorder_columns(list(zip(*map(msgspec.structs.astuple, batch), strict=True)))
-            cells = [map(f, column) if f else column for f, column in zip(converters, columns, strict=True)]
+            cells = [convert(column) for convert, column in zip(converters, columns, strict=True)]
             yield b"\r\n".join([_encoder.encode(row)[1:-1] for row in zip(*cells, strict=True)]) + b"\r\n"
 
 
@@ -57,8 +59,8 @@ def _quote_text(text: str) -> msgspec.Raw:
     return msgspec.Raw(('"' + prefix + text.replace('"', '""') + '"').encode())
 
 
-def _quote_integers(integers: tuple[int, ...]) -> msgspec.Raw:
-    return msgspec.Raw(b'"%b"' % _encoder.encode(integers))
+def _quote_integer_lists(column: Sequence[tuple[int, ...]]) -> Iterable[msgspec.Raw]:
+    return map(msgspec.Raw, (b'"' + _encoder.encode_lines(column).replace(b"\n", b'"\n"')).split(b"\n")[:-1])
 
 
 def _format_any_cell(value: object) -> object:
@@ -69,10 +71,12 @@ def _format_any_cell(value: object) -> object:
     return _quote_text(value if isinstance(value, str) else _encoder.encode(value).decode())
 
 
-_CSV_CONVERTERS: dict[object, Callable[[Any], object] | None] = {
-    **dict.fromkeys((bool, int, float)),
-    str: _quote_text,
-    tuple[int, ...]: _quote_integers,
+# By field type; each converts a whole column.
+_CSV_CONVERTERS: dict[object, Callable[[Any], Iterable[object]]] = {
+    **dict.fromkeys((bool, int, float), iter),
+    float | None: lambda column: [_EMPTY_CELL if value is None else value for value in column],
+    str: partial(map, _quote_text),
+    tuple[int, ...]: _quote_integer_lists,
 }
 
 
