@@ -88,7 +88,10 @@ class ComponentRunner:
             )
             if self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints, UndecidedReason.REPEATED_VOIDS)
-            elif plan := await self._plan_round(demands, constraints, window):
+                continue
+            shortened = self.rules.shorten_holds(topology, constraints)
+            plan = await self._plan_round(demands, shortened, window) if shortened else None
+            if plan := plan or await self._plan_round(demands, constraints, window):
                 await self._run_round(plan)
             else:
                 await self._handle_stall(demands, constraints, has_full_window)
