@@ -15,7 +15,7 @@ one transaction.
 
 ## Opening 40,000 receivers
 
-Building a receiver's state and first demand took 0.85 ms, and storing it about as long again. These are
+Building a receiver's state and first demand took 0.85 ms. These are
 single runs of `benchmarks/map_storage.py` on a shared machine at a load average of about 70:
 
 | Option | Time | Leader's CPU time |

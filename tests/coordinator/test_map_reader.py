@@ -9,6 +9,7 @@ from msgspec.structs import asdict, replace
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.clock import MonotonicClock
+from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.map_export import MapExporter
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.sweep_services import SweepServices
@@ -58,7 +59,8 @@ class LaggingStore:
 @pytest.fixture
 async def nodes():
     store, clock = MemoryStore(), ServiceClock(MonotonicClock(), lambda: 1e9, 0.0)
-    nodes = [SweepServices(store, clock), SweepServices(LaggingStore(store), clock)]
+    audit = AuditLog(store, clock, random.Random(1))
+    nodes = [SweepServices(store, clock, audit), SweepServices(LaggingStore(store), clock, audit)]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(node.run()) for node in nodes]
         await nodes[0].fleets.apply_fleet(FLEET)

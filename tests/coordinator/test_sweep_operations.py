@@ -267,3 +267,20 @@ def test_excluded_neighbor_is_the_reason_for_a_coupling_that_cannot_be_confirmed
         await harness.call_service("sweeps.set_policy", SweepPolicy(excluded_loops=("c",)))
         await harness.finish_sweep(timeout=DAY)
         assert (await harness.read_reasons())["ab"] is UndecidedReason.LOOP_EXCLUDED
+
+
+def test_changes_commit_with_their_audit_records_and_a_stale_policy_is_refused():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        store, policy = harness.store.data, SweepPolicy(excluded_loops=("c",))
+        for method, *arguments in [("set_policy", policy), ("start_sweep",), ("pause_sweep",)]:
+            await harness.call_service(f"sweeps.{method}", *arguments, actor="operator")
+            revision = (await store.get_range("audit/")).entries[0].revision
+            assert (await store.get("sweep/control", revision=revision)).revision == revision
+        with pytest.raises(ConflictError, match="has changed"):
+            await harness.call_service(
+                "sweeps.set_policy", SweepPolicy(timezone="Asia/Tokyo"), expected=SweepPolicy()
+            )
+        assert await harness.call_service("sweeps.get_policy") == policy

@@ -1,8 +1,6 @@
 """The route table. Handlers' type annotations drive decoding, encoding and the OpenAPI document."""
 
-import asyncio
 import inspect
-import logging
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 from typing import Any, TypeVar, get_type_hints
@@ -15,14 +13,10 @@ from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.stop_forwarder import StopForwarder
-from vantra.coordinator.audit import MAX_TEXT_LENGTH
 from vantra.coordinator.node import Coordinator
-from vantra.store.interface import Store, StoreError
-
-logger = logging.getLogger(__name__)
+from vantra.store.interface import Store
 
 MAX_BODY_BYTES = 2**20
-_AUDIT_RETRY_SECONDS = 0.5
 
 PUBLIC: tuple[Role, ...] = ()
 READERS = (Role.READER, Role.OPERATOR)
@@ -59,20 +53,6 @@ class RequestContext:
     def actor(self) -> str:
         """The name that the audit log records."""
         return self.principal.subject
-
-    async def record_action(self, action: str, target: str, detail: str = "") -> None:
-        """Audit a change that is already saved. The write is idempotent, and is retried until it commits."""
-        detail = detail[:MAX_TEXT_LENGTH]
-        logger.info(
-            "Audit", extra={"actor": self.actor, "action": action, "target": target, "detail": detail}
-        )
-        put = self.coordinator.audit.build_put(self.actor, action, target, detail)
-        while True:
-            try:
-                await self.services.store.commit([], [put])
-                return
-            except StoreError:
-                await asyncio.sleep(_AUDIT_RETRY_SECONDS)
 
 
 @dataclass(frozen=True)

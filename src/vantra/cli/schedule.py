@@ -1,5 +1,6 @@
 """`vantra schedule`: the weekly sweep, blackout windows, excluded loops and hold budgets."""
 
+import copy
 import math
 from pathlib import Path
 from typing import Annotated, Any, get_args
@@ -41,7 +42,8 @@ async def set_schedule(
     ] = None,
 ) -> None:
     """Change the given settings and keep the others."""
-    policy = await session.client.get(_PATH)
+    expected = await session.client.get(_PATH)
+    policy = copy.deepcopy(expected)
     if weekday is not None:
         policy["schedule"] = (policy["schedule"] or {}) | {"weekday": _parse_weekday("--weekday", weekday)}
     if time is not None:
@@ -62,7 +64,12 @@ async def set_schedule(
     if not_excluded := set(include or ()) - set(policy["excluded_loops"]):
         raise CommandError(f"--include names loops that are not excluded: {sorted(not_excluded)}", 2)
     policy["excluded_loops"] = sorted(set(policy["excluded_loops"]) - set(include or ()) | set(exclude or ()))
-    session.print_result(await session.client.put(_PATH, policy), _print_policy)
+    await _update_policy(session, expected, policy)
+
+
+async def _update_policy(session: Session, expected: object, policy: object) -> None:
+    body = {"expected": expected, "policy": policy}
+    session.print_result(await session.client.post(f"{_PATH}/update", body), _print_policy)
 
 
 def _parse_weekday(option: str, text: str) -> str:
@@ -109,8 +116,8 @@ async def apply_schedule(
 
 async def disable_schedule(session: Session) -> None:
     """Start no more weekly sweeps. Blackouts, exclusions and budgets stay in force."""
-    policy = await session.client.get(_PATH) | {"schedule": None}
-    session.print_result(await session.client.put(_PATH, policy), _print_policy)
+    expected = await session.client.get(_PATH)
+    await _update_policy(session, expected, expected | {"schedule": None})
 
 
 def _print_policy(policy: dict[str, Any]) -> None:

@@ -4,6 +4,7 @@ import asyncio
 from contextlib import aclosing, suppress
 from weakref import WeakValueDictionary
 
+from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
@@ -28,12 +29,13 @@ class FleetVersion:
 class FleetRegistry(Observable[[]]):
     """Listeners are called when `topology` changes. Version 0 is the empty fleet of a new cluster."""
 
-    def __init__(self, store: Store, run_blocking: RunBlocking = run_inline) -> None:
+    def __init__(self, store: Store, audit: AuditLog, run_blocking: RunBlocking = run_inline) -> None:
         super().__init__()
         self.repository = FleetRepository(store)
         self.current = self._empty = FleetVersion(0, FleetRecord(Fleet(resources=(), loops=())))
         self.guard = Compare(FLEET_HEAD_KEY, 0)  # True until the fleet's head record changes.
         self._store = store
+        self._audit = audit
         self._run_blocking = run_blocking
         self._versions = WeakValueDictionary({0: self._empty})
         self._load_lock = asyncio.Lock()
@@ -82,7 +84,7 @@ class FleetRegistry(Observable[[]]):
         return fleet
 
     async def apply_fleet(
-        self, fleet: Fleet, dry_run: bool = False, expected_version: int | None = None
+        self, fleet: Fleet, dry_run: bool = False, expected_version: int | None = None, actor: str = ""
     ) -> FleetUpdate:
         """Save the validated `fleet` as the next version, which replaces any pending one.
 
@@ -101,10 +103,17 @@ class FleetRegistry(Observable[[]]):
             if dry_run or (difference.is_empty and not head.pending_version):
                 return FleetUpdate(head.version, difference)
             version = max(head.version, head.pending_version) + 1
+            detail = (
+                f"{len(difference.added_loops)} loops added, {len(difference.removed_loops)} removed, "
+                f"{len(difference.changes)} fields changed"
+            )
+            audit_puts = [self._audit.build_put(actor, "apply_fleet", f"version {version}", detail)]
             if head.version:
-                revision = await self.repository.save_pending(head, version, fleet, guard)
+                revision = await self.repository.save_pending(head, version, fleet, guard, audit_puts)
             else:
-                revision = await self.repository.activate_version(head, version, FleetRecord(fleet), [guard])
+                revision = await self.repository.activate_version(
+                    head, version, FleetRecord(fleet), [guard], audit_puts
+                )
             if revision is not None:
                 await self._wait_for_activation(version)
                 return FleetUpdate(version, difference, (await self.load_current()).version < version)

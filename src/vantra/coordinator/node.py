@@ -62,10 +62,10 @@ class Coordinator:
         )
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
         self.election = Election(incarnation, store, service_clock, rng, timing)
-        self.services = services = SweepServices(store, service_clock, run_blocking)
+        self.audit = AuditLog(store, service_clock, rng)
+        self.services = services = SweepServices(store, service_clock, self.audit, run_blocking)
         self.fleets, self.sweeps, self.maps = services.fleets, services.sweeps, services.maps
         plans = Plans(services, self.election)
-        self.audit = AuditLog(store, service_clock, rng)
         self.presence = Presence(store, self.election, timing)
         self.stops = Stops(
             store,

@@ -5,8 +5,10 @@ from bisect import bisect_right
 from contextlib import aclosing
 from weakref import WeakKeyDictionary
 
+import msgspec
 from msgspec.structs import replace
 
+from vantra.coordinator.audit import MAX_TEXT_LENGTH, AuditLog
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.service_clock import ServiceClock
@@ -26,7 +28,7 @@ from vantra.protocol.sweeps import (
 )
 from vantra.protocol.views import HeldLoop
 from vantra.store.history import HistoryRepository
-from vantra.store.interface import Compare, Store, StoreError
+from vantra.store.interface import Compare, Put, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.sweeps import CONTROL_CODEC, CONTROL_KEY, SweepControl, SweepRepository
 
@@ -65,6 +67,7 @@ class SweepService:
         fleets: FleetRegistry,
         rounds: RoundFeed,
         clock: ServiceClock,
+        audit: AuditLog,
         run_blocking: RunBlocking,
     ) -> None:
         self.repository = SweepRepository(store)
@@ -73,6 +76,7 @@ class SweepService:
         self._fleets = fleets
         self._rounds = rounds
         self._clock = clock
+        self._audit = audit
         self._run_blocking = run_blocking
         self._hold_times = WeakKeyDictionary[ActiveRound, tuple[list[float], list[float]]]()
 
@@ -88,7 +92,9 @@ class SweepService:
                 raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' first")
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
             control = build_started_control(control, fleet, self._clock.get_time(), actor, None, bool(plan))
-            if control.sweep and await self._save_control(control, guard, limits):
+            detail = plan.fleet_digest if plan else ""
+            audit_put = self._build_audit_put(actor, "start_sweep", control.sweep, detail)
+            if control.sweep and await self._save_control(control, guard, audit_put, limits):
                 return control.sweep
 
     async def retest_pairs(self, scope: PairScope, actor: str = "") -> Sweep:
@@ -106,32 +112,39 @@ class SweepService:
                 control = replace(
                     control, sweep=sweep, pending_scope=merge_scopes(control.pending_scope, scope)
                 )
-            if control.sweep and await self._save_control(control, guard):
+            audit_put = self._build_audit_put(actor, "retest_pairs", control.sweep, scope)
+            if control.sweep and await self._save_control(control, guard, audit_put):
                 return control.sweep
 
-    async def pause_sweep(self) -> Sweep:
+    async def pause_sweep(self, actor: str = "") -> Sweep:
         """End the current holds and pushes, and keep their evidence."""
-        return await self._set_state(SweepState.PAUSED)
+        return await self._set_state(SweepState.PAUSED, actor, "pause_sweep")
 
-    async def resume_sweep(self) -> Sweep:
-        return await self._set_state(SweepState.RUNNING)
+    async def resume_sweep(self, actor: str = "") -> Sweep:
+        return await self._set_state(SweepState.RUNNING, actor, "resume_sweep")
 
-    async def cancel_sweep(self) -> Sweep:
+    async def cancel_sweep(self, actor: str = "") -> Sweep:
         """End the sweep, and keep its verdicts."""
-        return await self._set_state(SweepState.CANCELLING)
+        return await self._set_state(SweepState.CANCELLING, actor, "cancel_sweep")
 
     async def get_policy(self) -> SweepPolicy:
         return (await self.repository.load_control())[0].policy
 
-    async def set_policy(self, policy: SweepPolicy) -> SweepPolicy:
+    async def set_policy(
+        self, policy: SweepPolicy, actor: str = "", expected: SweepPolicy | None = None
+    ) -> SweepPolicy:
+        """With `expected`, raise `ConflictError` unless that is the policy being replaced."""
         topology = (await self._fleets.load_current()).topology
         while True:
             control, guard = await self.repository.load_control()
             previous, now = control.policy, self._clock.get_time()
+            if expected not in (None, previous) and policy != previous:
+                raise ConflictError("the schedule has changed since it was read: repeat the command")
             validate_policy(topology, policy, previous, now)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
                 control = replace(control, scheduled_after=now)
-            if await self._save_control(replace(control, policy=policy), guard):
+            audit_put = self._build_audit_put(actor, "set_schedule", None, policy)
+            if await self._save_control(replace(control, policy=policy), guard, audit_put):
                 return policy
 
     async def get_sweep(self, sweep_id: int) -> Sweep:
@@ -192,7 +205,7 @@ class SweepService:
         starts, ends = self._hold_times[active_round]
         return bisect_right(starts, now) - bisect_right(ends, now)
 
-    async def _set_state(self, state: SweepState) -> Sweep:
+    async def _set_state(self, state: SweepState, actor: str, action: str) -> Sweep:
         while True:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
@@ -200,15 +213,26 @@ class SweepService:
             if sweep.state is SweepState.CANCELLING and state is not SweepState.CANCELLING:
                 raise ConflictError(f"sweep {sweep.id} is cancelling, so it cannot become {state}")
             control = replace(control, sweep=replace(sweep, state=state))
-            if sweep.state is state or await self.repository.save_control(control, [guard]):
+            audit_put = self._build_audit_put(actor, action, sweep, "")
+            if sweep.state is state or await self.repository.save_control(
+                control, [guard], None, [audit_put]
+            ):
                 return replace(sweep, state=state, progress=(await self.get_sweep(sweep.id)).progress)
 
+    def _build_audit_put(self, actor: str, action: str, sweep: Sweep | None, detail: object) -> Put:
+        text = detail if isinstance(detail, str) else msgspec.json.encode(detail).decode()
+        return self._audit.build_put(actor, action, str(sweep.id) if sweep else "", text[:MAX_TEXT_LENGTH])
+
     async def _save_control(
-        self, control: SweepControl, guard: Compare, limits: dict[str, LoopLimit] | None = None
+        self,
+        control: SweepControl,
+        guard: Compare,
+        audit_put: Put,
+        limits: dict[str, LoopLimit] | None = None,
     ) -> bool:
         if (byte_count := len(CONTROL_CODEC.encode(control))) > MAX_CONTROL_BYTES:
             raise ValueError(
                 f"the ids in the policy and in pending retests take {byte_count:,} bytes: "
                 f"the limit is {MAX_CONTROL_BYTES:,}"
             )
-        return await self.repository.save_control(control, [guard], limits) is not None
+        return await self.repository.save_control(control, [guard], limits, [audit_put]) is not None

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.map_reader import MapReader
 from vantra.coordinator.map_snapshots import MapSnapshots
@@ -17,16 +18,20 @@ from vantra.store.receivers import ReceiverRepository
 
 class SweepServices:
     def __init__(
-        self, store: Store, service_clock: ServiceClock, run_blocking: RunBlocking = run_inline
+        self,
+        store: Store,
+        service_clock: ServiceClock,
+        audit: AuditLog,
+        run_blocking: RunBlocking = run_inline,
     ) -> None:
         self.store = store
         self.clock = service_clock
         self.run_blocking = run_blocking
-        self.fleets = FleetRegistry(store, run_blocking)
+        self.fleets = FleetRegistry(store, audit, run_blocking)
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
         self.receivers = ReceiverRepository(store)
         self.history = HistoryRepository(store)
-        self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, run_blocking)
+        self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, audit, run_blocking)
         self.snapshots = MapSnapshots(store, self.fleets, run_blocking)
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
 

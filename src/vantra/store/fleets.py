@@ -61,20 +61,27 @@ class FleetRepository:
     async def load_pending(self) -> Fleet:
         return (await self._load_record(_PENDING_KEY)).fleet
 
-    async def save_pending(self, head: FleetHead, version: int, fleet: Fleet, guard: Compare) -> int | None:
+    async def save_pending(
+        self, head: FleetHead, version: int, fleet: Fleet, guard: Compare, operations: Sequence[Put]
+    ) -> int | None:
         put = _put_head(replace(head, pending_version=version))
         value = FLEET_CODEC.encode(FleetRecord(fleet))
-        return await save_chunked(self._store, _PENDING_KEY, value, [guard], [put])
+        return await save_chunked(self._store, _PENDING_KEY, value, [guard], [put, *operations])
 
     async def activate_version(
-        self, head: FleetHead, version: int, record: FleetRecord, compares: Sequence[Compare]
+        self,
+        head: FleetHead,
+        version: int,
+        record: FleetRecord,
+        compares: Sequence[Compare],
+        operations: Sequence[Put] = (),
     ) -> int | None:
         put = _put_head(
             FleetHead(version, 0, head.reconciled_version or version, (*head.stored_versions, version))
         )
         key, value = _get_version_key(version), FLEET_CODEC.encode(record)
         return await save_chunked(
-            self._store, key, value, compares, [put, *list_chunked_deletes(_PENDING_KEY)]
+            self._store, key, value, compares, [put, *operations, *list_chunked_deletes(_PENDING_KEY)]
         )
 
     async def delete_unused_versions(self, used_versions: Collection[int], fence: Compare) -> None:

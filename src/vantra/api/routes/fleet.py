@@ -34,14 +34,6 @@ async def apply_fleet(context: RequestContext, query: FleetQuery) -> FleetUpdate
     `dry_run` changes nothing. Its `version`, passed as `expected_version`, applies exactly that difference.
     """
     fleet = await asyncio.to_thread(parse_fleet, await read_body(context.request, MAX_FLEET_BYTES))
-    update = await context.coordinator.fleets.apply_fleet(
-        fleet, dry_run=query.dry_run, expected_version=query.expected_version
+    return await context.coordinator.fleets.apply_fleet(
+        fleet, dry_run=query.dry_run, expected_version=query.expected_version, actor=context.actor
     )
-    difference = update.difference
-    if not (query.dry_run or difference.is_empty):
-        detail = (
-            f"{len(difference.added_loops)} loops added, {len(difference.removed_loops)} removed, "
-            f"{len(difference.changes)} fields changed"
-        )
-        await context.record_action("apply_fleet", f"version {update.version}", detail)
-    return update

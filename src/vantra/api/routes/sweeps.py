@@ -1,7 +1,5 @@
 """Sweep control and the sweep policy."""
 
-import msgspec
-
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
 from vantra.fleet.loading import MAX_FLEET_BYTES
@@ -12,6 +10,11 @@ routes = RouteTable()
 
 class SweepQuery(Input, frozen=True):
     id: SweepId
+
+
+class ScheduleUpdate(Input, frozen=True):
+    expected: SweepPolicy
+    policy: SweepPolicy
 
 
 class SweepRequest(Input, frozen=True):
@@ -33,41 +36,31 @@ async def get_sweep(context: RequestContext, query: SweepQuery) -> Sweep:
 @routes.register_route("POST", "/v1/sweeps", OPERATORS, max_body_bytes=MAX_FLEET_BYTES)
 async def start_sweep(context: RequestContext, body: SweepRequest) -> Sweep:
     """Start a sweep. With `plan`, the output of `vantra plan`, it stays within the plan's bounds."""
-    sweep = await context.coordinator.sweeps.start_sweep(actor=context.actor, plan=body.plan)
-    await context.record_action("start_sweep", str(sweep.id), body.plan.fleet_digest if body.plan else "")
-    return sweep
+    return await context.coordinator.sweeps.start_sweep(actor=context.actor, plan=body.plan)
 
 
 @routes.register_route("POST", "/v1/sweeps/pause", OPERATORS)
 async def pause_sweep(context: RequestContext) -> Sweep:
     """Pause the active sweep."""
-    sweep = await context.coordinator.sweeps.pause_sweep()
-    await context.record_action("pause_sweep", str(sweep.id))
-    return sweep
+    return await context.coordinator.sweeps.pause_sweep(context.actor)
 
 
 @routes.register_route("POST", "/v1/sweeps/resume", OPERATORS)
 async def resume_sweep(context: RequestContext) -> Sweep:
     """Resume the paused sweep."""
-    sweep = await context.coordinator.sweeps.resume_sweep()
-    await context.record_action("resume_sweep", str(sweep.id))
-    return sweep
+    return await context.coordinator.sweeps.resume_sweep(context.actor)
 
 
 @routes.register_route("POST", "/v1/sweeps/cancel", OPERATORS)
 async def cancel_sweep(context: RequestContext) -> Sweep:
     """Cancel the active sweep. Its saved verdicts stay in the map."""
-    sweep = await context.coordinator.sweeps.cancel_sweep()
-    await context.record_action("cancel_sweep", str(sweep.id))
-    return sweep
+    return await context.coordinator.sweeps.cancel_sweep(context.actor)
 
 
 @routes.register_route("POST", "/v1/sweeps/retest", OPERATORS)
 async def retest_pairs(context: RequestContext, scope: PairScope) -> Sweep:
     """Measure the pairs of some loops or resources, or single pairs, again."""
-    sweep = await context.coordinator.sweeps.retest_pairs(scope, actor=context.actor)
-    await context.record_action("retest_pairs", str(sweep.id), msgspec.json.encode(scope).decode())
-    return sweep
+    return await context.coordinator.sweeps.retest_pairs(scope, actor=context.actor)
 
 
 @routes.register_route("GET", "/v1/schedule", READERS)
@@ -79,6 +72,10 @@ async def get_schedule(context: RequestContext) -> SweepPolicy:
 @routes.register_route("PUT", "/v1/schedule", OPERATORS)
 async def set_schedule(context: RequestContext, policy: SweepPolicy) -> SweepPolicy:
     """Replace the weekly schedule, blackout windows, excluded loops and hold budgets."""
-    saved_policy = await context.coordinator.sweeps.set_policy(policy)
-    await context.record_action("set_schedule", "", msgspec.json.encode(saved_policy).decode())
-    return saved_policy
+    return await context.coordinator.sweeps.set_policy(policy, context.actor)
+
+
+@routes.register_route("POST", "/v1/schedule/update", OPERATORS)
+async def update_schedule(context: RequestContext, body: ScheduleUpdate) -> SweepPolicy:
+    """Replace the schedule with `policy` only if it still equals `expected`."""
+    return await context.coordinator.sweeps.set_policy(body.policy, context.actor, body.expected)
