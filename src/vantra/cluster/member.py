@@ -15,6 +15,7 @@ from vantra.cluster.etcd_admin import MemberClient, find_quorum_member
 from vantra.cluster.maintenance import SpaceMaintainer
 from vantra.cluster.member_disk import MemberDisk
 from vantra.cluster.membership import promote_learner, register_learner
+from vantra.cluster.peer_timeouts import maintain_peer_timeouts
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.raft_log import LogState, read_log_state
 from vantra.cluster.recovery_rules import MemberState, Start, decide_start
@@ -122,12 +123,16 @@ class MemberSupervisor:
     async def _monitor_member(self, process: ManagedProcess) -> None:
         async with asyncio.TaskGroup() as group:
             maintainer = SpaceMaintainer(self._config, self._client, self._disk, self._exchange)
-            maintenance = group.create_task(maintainer.run())
+            tasks = [group.create_task(maintainer.run())]
+            if pid := process.pid:
+                client_port = self._config.address.etcd_client_port
+                tasks.append(group.create_task(maintain_peer_timeouts(pid, client_port)))
             try:
                 await self._monitor_quorum(process)
             except OSError as error:
                 logger.error("the etcd member's data is inaccessible: %s", error)
-            maintenance.cancel()
+            for task in tasks:
+                task.cancel()
 
     async def _monitor_quorum(self, process: ManagedProcess) -> None:
         """Return when the member has to be started again."""
