@@ -25,6 +25,25 @@ async def kill_node(injector: Injector, node: int) -> None:
         deployment.start_nodes([node])
 
 
+async def replace_minority(injector: Injector, node: int) -> None:
+    """Destroy as many nodes at once as the cluster tolerates."""
+    deployment = injector.deployment
+    nodes = [(node + offset) % len(deployment.nodes) for offset in range(len(deployment.nodes) // 2)]
+    await _replace_nodes(injector, nodes)
+
+
+async def replace_node(injector: Injector, node: int) -> None:
+    await _replace_nodes(injector, [node])
+
+
+async def _replace_nodes(injector: Injector, nodes: list[int]) -> None:
+    deployment = injector.deployment
+    async with injector.record_fault(partial(deployment.signal_nodes, nodes, signal.SIGKILL), nodes):
+        for node in nodes:
+            shutil.rmtree(deployment.get_data_directory(node))
+        deployment.start_nodes(nodes)
+
+
 async def pause_node(injector: Injector, node: int) -> None:
     signal_node = partial(injector.deployment.signal_nodes, [node])
     async with injector.record_fault(partial(signal_node, signal.SIGSTOP), [node]):
@@ -57,13 +76,6 @@ async def partition_successive_nodes(injector: Injector, node: int) -> None:
     await partition_node(injector, node, extra_seconds=LONG_PARTITION_SECONDS - injector.fault_seconds)
     await asyncio.sleep(FAILOVER_SECONDS)
     await partition_node(injector, (node + 1) % len(injector.deployment.nodes), waits_for_pushes=False)
-
-
-async def replace_node(injector: Injector, node: int) -> None:
-    deployment = injector.deployment
-    async with injector.record_fault(partial(deployment.signal_nodes, [node], signal.SIGKILL), [node]):
-        shutil.rmtree(deployment.get_data_directory(node))
-        deployment.start_nodes([node])
 
 
 async def roll_back_disk(injector: Injector, node: int, *, kills_all: bool = False) -> None:
@@ -174,6 +186,7 @@ FAULTS: dict[str, Fault] = {
     "retest": retest_pairs,
     **NODE_FAULTS,
     "partition-successive": partition_successive_nodes,
+    "replace-minority": replace_minority,
     "kill-all": kill_cluster,
     "kill-all-rollback": partial(roll_back_disk, kills_all=True),
     "full-disk-all": partial(fill_disks, fills_all=True),
