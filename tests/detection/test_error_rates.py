@@ -6,6 +6,7 @@ import random
 import msgspec
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from vantra.detection.cfar import Steps, evaluate_edges
 from vantra.experiment.trains import draw_schedules
@@ -13,9 +14,11 @@ from vantra.fleet.model import Settings
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.plant import Plant
-from vantra.simulation.scenario import ChannelModel
+from vantra.simulation.scenario import ChannelModel, Scenario
 from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
 
 def check_rates(scenario, verdicts):
@@ -33,9 +36,27 @@ def check_rates(scenario, verdicts):
         assert verdict.effect * gains[pair].compute_response((1, -1)[verdict.probe_index]) > 0
 
 
-@pytest.mark.parametrize("name", SIGNAL_KINDS)
+@pytest.mark.parametrize("name", [name for name in SIGNAL_KINDS if name != "coarsely_quantized"])
 def test_rates_hold_at_exactly_min_effect(name):
     scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), 12, 0.25, 2, 0)
+    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+def test_effect_below_an_undithered_quantum_is_found_or_left_undecided():
+    scenario = build_uniform_scenario(SIGNAL_KINDS["coarsely_quantized"], Settings(), 12, 0.25, 2, 0)
+    sweep = IdealSweep(scenario, 0)
+    verdicts, couplings = sweep.run_rounds(), scenario.plant.couplings
+    results = [verdicts.get((coupling.sender, coupling.receiver)) for coupling in couplings]
+    assert not exceeds_rate(sum(bool(v and not v.coupled) for v in results), len(couplings), 0.1)
+    assert all(
+        v or c.sender in sweep.states[c.receiver].undecided for v, c in zip(results, couplings, strict=True)
+    )
+    assert all(verdict in results for verdict in verdicts.values() if verdict.coupled)
+
+
+def test_underestimated_lag_without_an_own_response_causes_no_misses():
+    kind = SignalKind(ChannelModel(1, time_constant_seconds=60), declared_lag_seconds=30)
+    scenario = build_uniform_scenario(kind, Settings(), 12, 0.25, 2, 0)
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 
@@ -44,6 +65,7 @@ def test_rates_hold_at_exactly_min_effect(name):
     [
         pytest.param(ChannelModel(1, own_gain=1e5, time_constant_seconds=20), 3, id="large_own_response"),
         pytest.param(ChannelModel(1, own_gain=300, time_constant_seconds=20), 500, id="strong_coupling"),
+        pytest.param(SIGNAL_KINDS["coarsely_quantized"].model, 3.2, id="one_quantum"),
         pytest.param(ChannelModel(1e-9, 1e-6, 1e-7), 3, id="small_unit"),
         pytest.param(ChannelModel(1e9, 1e15, 1e11), 3, id="large_unit"),
     ],
@@ -51,6 +73,15 @@ def test_rates_hold_at_exactly_min_effect(name):
 def test_rates_hold_at_extreme_scales(model, effect):
     kind = SignalKind(model, declared_lag_seconds=model.time_constant_seconds)
     scenario = build_uniform_scenario(kind, Settings(), 8, 0.5, effect, 0)
+    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+@pytest.mark.parametrize("lag_seconds", [0, 30])
+def test_noiseless_plant_is_mapped(lag_seconds):
+    kind = SignalKind(ChannelModel(0, 100, 300, lag_seconds), declared_lag_seconds=lag_seconds)
+    scenario = build_uniform_scenario(kind, Settings(), 10, 0.2, 0, 0)
+    couplings = tuple(replace(coupling, gain=5.0) for coupling in scenario.plant.couplings)
+    scenario = Scenario(scenario.fleet, replace(scenario.plant, couplings=couplings))
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 

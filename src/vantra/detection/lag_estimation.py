@@ -21,7 +21,7 @@ from vantra.experiment.lag import FloatArray, Lag
 
 MIN_SAMPLE_COUNT = 8
 # At `INITIAL_LAG_ERROR`; a lag that is known better needs fewer.
-SETTLING_TIME_CONSTANTS = 3.0
+SETTLING_TIME_CONSTANTS = 3.5
 FINAL_LAG_ERROR = 0.005
 MIN_LAG_ERROR = 0.001
 MAX_LAG_ERROR = 0.5

@@ -31,6 +31,8 @@ MIN_SAMPLE_COUNT = 3
 # Residual degrees of freedom below which a hold cannot estimate its own variance.
 MIN_UNCALIBRATED_FREEDOM = 8
 OUTLIER_SCORE = 3.0
+# Rounding errors of the fit stay below this fraction of the readings.
+MIN_RELATIVE_NOISE = 1e-9
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
 MAX_READING = 1e18
 
@@ -123,7 +125,8 @@ def _estimate_effects(
     is_consecutive = (
         is_quiet[1:] & is_quiet[:-1] & (design.times[1:] - design.times[:-1] < 1.5 * design.trial_seconds)
     )
-    noise.add_differences(model.noise, (residuals[1:] - residuals[:-1])[is_consecutive])
+    floor = MIN_RELATIVE_NOISE * np.abs(design.values).max()
+    noise.add_differences(model.noise, np.hypot(residuals[1:] - residuals[:-1], floor)[is_consecutive])
     disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
     if disturbances is not None:
         fit = design.fit_values(added_variances + disturbances)
@@ -144,13 +147,16 @@ def measure_channel(
     """Estimate the effect of each valid experiment among `pushes`, which all reach the channel."""
     times, values, is_stuck = readings
     neighbors = [p for p in pushes if isinstance(p, CompletedPush) and p.sender != observation.loop]
+    unmodelled = [p for p in pushes if p.sender == observation.loop or type(p) is Push]
     neutral_times = times[~mark_intervals(times, pushes)]
     voids: list[tuple[CompletedPush, VoidReason]] = []
     valid: dict[str, CompletedPush] = {}
     for push in neighbors:
         if not phases.is_covered(push, observation, trial_seconds):
             continue
-        if phases.is_contaminated(push, pushes):
+        if phases.is_contaminated(push, pushes) or phases.is_contaminated(
+            push, unmodelled, phases.MIN_PHASE_TRIALS * trial_seconds
+        ):
             voids.append((push, VoidReason.CONTAMINATED))
         elif phases.is_long_enough(push, trial_seconds) and phases.has_complete_phases(
             push, times, neutral_times
@@ -161,8 +167,7 @@ def measure_channel(
     if len(times) < MIN_SAMPLE_COUNT:
         return Measurement([], voids, None, is_stuck)
 
-    transient_starts = [observation.start]
-    transient_starts += [p.end for p in pushes if p.sender == observation.loop or type(p) is Push]
+    transient_starts = [observation.start, *(push.end for push in unmodelled)]
     scale = _estimate_noise_scale(model, values)
     design = build_design(
         times,

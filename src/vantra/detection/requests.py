@@ -19,17 +19,17 @@ from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
 
 # Standard deviations by which an uncoupled test should pass its first look, and a later one.
-FIRST_LOOK_MARGIN = 1.9
-LATER_LOOK_MARGIN = 1.3
+FIRST_LOOK_MARGIN = 1.7
+LATER_LOOK_MARGIN = 1.5
 # The same for a coupled pair's confirmation.
 CONFIRMATION_MARGIN = 1.3
 # A screening pulse lasts this many trials plus this many time constants.
 PULSE_TRIALS = 4.0
 PULSE_TIME_CONSTANTS = 2.0
 # A retest adds at least this fraction of the information already pooled.
-MIN_GROWTH = 0.7
+MIN_GROWTH = 0.5
 # A train's duration relative to a screening pulse with the same information, and its excess under lag.
-TRAIN_FACTOR = 2.5
+TRAIN_FACTOR = 2.1
 TRAIN_LAG_FACTOR = 1.0
 # A confirmation waits until at most this many senders on its channel are still being screened.
 MAX_OPEN_NEIGHBORS = 1

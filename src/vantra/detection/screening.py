@@ -16,11 +16,15 @@ MISS_SHARES = np.array([0.74, 0.29, 0.15, 0.07, 0.025, 0.01, 0.004, 0.001])
 MIN_LOOK_DEFLECTION = 2.3
 MAX_LOOK_ERROR_RATIO = 0.92
 # A suspect's estimate exceeds this many standard errors and this fraction of `min_effect`.
-SUSPECT_SCORE = 3.9
+SUSPECT_SCORE = 4.0
 SUSPECT_EFFECT = 0.62
 PREVIOUS_SUSPECT_SCORE = 1.5
 # Clearances are checked again when `min_effect` falls by more than sampling error explains.
 REVISION_RATIO = 0.75
+# Relative variance of the estimated noise unit, times the number of differences behind it.
+# White noise gives 0.75; the rest covers the error that all looks at one test share.
+UNIT_VARIANCE = 2.5
+REPEAT = True
 
 
 def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) -> FloatArray:
@@ -77,7 +81,7 @@ def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, setti
         [
             0.0
             if model.configuration.min_effect_absolute
-            else 0.25 / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
+            else UNIT_VARIANCE / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
             for model in evidence.channels
         ]
     )
@@ -87,9 +91,11 @@ def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, setti
         & (min_effects > MIN_LOOK_DEFLECTION * errors)
         & (tests["error"] < MAX_LOOK_ERROR_RATIO * tests["look_error"])
     )
-    bounds = np.abs(tests["effect"]) + compute_boundaries(tests["look_count"], settings) * errors
-    # A coupling is reported as resolved only after a retest.
-    needs_retest = tests["was_coupled"] & (tests["look_count"] == 0)
-    tests["is_cleared"] |= is_look & (bounds < min_effects) & ~needs_retest
     tests["look_count"] += is_look
     tests["look_error"][is_look] = tests["error"][is_look]
+    # Until a test gets new data, its last look is repeated with the improving noise unit.
+    is_current = (tests["look_count"] > 0) & (tests["error"] == tests["look_error"]) & (is_look | REPEAT)
+    bounds = np.abs(tests["effect"]) + compute_boundaries(tests["look_count"] - 1, settings) * errors
+    # A coupling is reported as resolved only after a retest.
+    needs_retest = tests["was_coupled"] & (tests["look_count"] == 1)
+    tests["is_cleared"] |= is_current & (bounds < min_effects) & ~needs_retest

@@ -22,4 +22,5 @@ def compile_kernel(function: Kernel) -> Kernel:
 
 def compile_in_place_kernel(function: Kernel) -> Kernel:
     """Compile a kernel that allocates nothing, without the reference counting of its array arguments."""
-    return cast(Kernel, numba.njit(**_OPTIONS | {"_nrt": False})(function))
+    options: dict[str, Any] = {**_OPTIONS, "_nrt": False}
+    return cast(Kernel, numba.njit(**options)(function))

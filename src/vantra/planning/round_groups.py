@@ -12,7 +12,7 @@ SLOW_PULSE_RATIO = 2.6
 # A sender is in its first pass while more than this fraction of its requests have no evidence.
 FIRST_PASS_FRACTION = 0.7
 # A sender's trains wait until it has at most this many retests, whose suspects could share them.
-MAX_OPEN_RETESTS = 2
+MAX_OPEN_RETESTS = 4
 # A first pass is split by resource unless this many times its receivers may hold at once.
 SPLIT_RATIO = 2.0
 _PROBE_KEY_COUNT = 64

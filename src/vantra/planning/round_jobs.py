@@ -10,7 +10,7 @@ from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 
 # A screening job's push time is this power mean of its requests: near the largest, but not ruled by one.
-SCREENING_MEAN_POWER = 4.0
+SCREENING_MEAN_POWER = 3.0
 MAX_REQUEST_RATIO = 4.0  # To the geometric mean.
 # Neutral time between pulses, relative to their width.
 GAP_FRACTION = 0.2

@@ -11,7 +11,7 @@ from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_jobs import Jobs, compute_settling_cells
 
 # A receiver's reference window on each side of a job, relative to what its request assumes.
-REFERENCE_FRACTION = 0.85
+REFERENCE_FRACTION = 1.0
 
 
 class Participants(NamedTuple):
@@ -58,6 +58,20 @@ def _list_receivers(
     return Participants(request_jobs, requests.receivers, befores, afters)
 
 
+def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Participants) -> Participants:
+    """Return one row per job, which covers the mean reference windows of its screening `receivers`.
+
+    A sender's exploration during them would shift the reference toward a one-sided effect.
+    """
+    job_count, dwells = len(jobs.senders), fleet.dwell_cells[jobs.senders]
+    counts = np.bincount(receivers.jobs, minlength=job_count).clip(min=1)
+    befores, afters = (
+        round_nearest(np.bincount(receivers.jobs, cells, job_count) / counts) for cells in (receivers.befores, receivers.afters)
+    )
+    afters = np.maximum(np.minimum(afters, caps[jobs.senders] - 1 - dwells), jobs.lengths + dwells)
+    return Participants(np.arange(job_count), jobs.senders, np.maximum(befores, 1 + dwells), afters)
+
+
 def _merge_participants(fleet: FleetArrays, caps: IntArray, parts: list[Participants]) -> Participants:
     """Return one sorted row per job and loop. Past the held limit, the last of `parts` is left out."""
     rows = Participants._make(map(np.concatenate, zip(*parts, strict=True)))
@@ -93,10 +107,9 @@ def list_participants(
     rows, loops = np.concatenate([required_rows, noisy_rows]), np.concatenate([required, noisy])
     afters = np.minimum(receivers.afters[rows], caps[loops] - 1)
     # A neighbor's exploration is far smaller than the receiver's own, so it needs less settling.
-    befores = np.minimum(receivers.befores[rows] - settling[rows] * 2 // 3, caps[loops] - afters)
-    neighbors = Participants(request_jobs[rows], loops, befores, afters)
-    dwells = fleet.dwell_cells[jobs.senders]
-    senders = Participants(np.arange(len(dwells)), jobs.senders, 1 + dwells, jobs.lengths + dwells)
+    references = receivers._replace(befores=receivers.befores - settling * 2 // 3)
+    neighbors = Participants(request_jobs[rows], loops, np.minimum(references.befores[rows], caps[loops] - afters), afters)
+    senders = _list_senders(fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0)))
     is_held = is_served[rows] & (caps[loops] > lengths[rows])
     parts = [
         senders.select_rows(is_feasible),

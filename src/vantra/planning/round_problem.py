@@ -19,15 +19,15 @@ from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
 # Cost of delaying a job by one round, relative to its cost alone: for any job, and for one on the
 # busiest lock. They trade held time against the duration of the sweep.
-DELAY_COST = 0.03
-CRITICAL_DELAY_COST = 0.3
+DELAY_COST = 0.15
+CRITICAL_DELAY_COST = 0.7
 # Neutral time on a resource after a job.
 
-PADDING_TIME_CONSTANTS = 1.5
+PADDING_TIME_CONSTANTS = 1.9
 
 TRAIN_DELAY_RATIO = 0.3
 CRITICAL_POWER = 3
-FIRST_VALUE = 1.15
+
 START_COST = 0.5
 
 TAIL_FRACTION = 1.5
@@ -115,7 +115,7 @@ def build_problem(
         lengths=jobs.lengths,
         earliest_starts=earliest_starts,
         latest_starts=horizon - job_afters,
-        values=costs * np.where(is_first, FIRST_VALUE, 1.0) + urgencies,
+        values=costs + urgencies,
         delay_costs=START_COST * urgencies / horizon,
         locks=group_values(lock_jobs, locks, job_count),
         quiet_resources=quiet_resources,

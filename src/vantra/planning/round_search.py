@@ -17,7 +17,7 @@ MOVES_PER_JOB = 2000  # Per job that the greedy schedule has.
 MAX_PASS_COUNT = 500
 MAX_MOVE_COUNT = 300_000
 # Relative to the moved job's value.
-INITIAL_TEMPERATURE = 0.08
+INITIAL_TEMPERATURE = 0.1
 MAX_DISPLACED_JOBS = 2
 
 
