@@ -14,7 +14,7 @@ from vantra.detection.regression import FREE_PRECISION, Fit, fit_regression
 from vantra.experiment.lag import FloatArray, Lag
 
 # Prior standard deviation of linear drift, in noise units per trial.
-DRIFT_PER_TRIAL = 0.1
+DRIFT_PER_TRIAL = 0.05
 
 
 class Design(NamedTuple):

@@ -15,6 +15,8 @@ MAX_HOLD_LOG_LIKELIHOOD = 8.0
 MAX_BLOCK_COUNT = 96
 # Keeps the arithmetic finite on a noiseless channel.
 MIN_VARIANCE = 1e-30
+# Standard deviations by which a hold's residual variance must exceed the pooled one to replace it.
+EXCESS_SCORE = 1.5
 # Mostly white noise is the more common kind; one hold of data outweighs this preference.
 _DEFAULT_LOG_PRIOR = -np.minimum(8 * np.log(SHAPE_UNIT_VARIANCES), 3.0)
 
@@ -85,7 +87,7 @@ def estimate_coefficients(noise: NoiseModel, fit: Fit) -> tuple[FloatArray, Floa
         pooled = noise.unit_variance / SHAPE_UNIT_VARIANCES
         ratio = float(weights @ (fit.residual_sums / pooled)) / max(freedom, 1.0)
         spread = math.sqrt(2 / max(freedom, 1.0))
-        if ratio < 1 + 1.5 * spread:
+        if ratio < 1 + EXCESS_SCORE * spread:
             ratio = min(1.0, ratio * math.exp(2 * spread) + spread**2)
         scales = pooled * ratio
     coefficients = weights @ fit.coefficients

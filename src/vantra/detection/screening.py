@@ -24,7 +24,6 @@ REVISION_RATIO = 0.75
 # Relative variance of the estimated noise unit, times the number of differences behind it.
 # White noise gives 0.75; the rest covers the error that all looks at one test share.
 UNIT_VARIANCE = 2.5
-REPEAT = True
 
 
 def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) -> FloatArray:
@@ -94,7 +93,7 @@ def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, setti
     tests["look_count"] += is_look
     tests["look_error"][is_look] = tests["error"][is_look]
     # Until a test gets new data, its last look is repeated with the improving noise unit.
-    is_current = (tests["look_count"] > 0) & (tests["error"] == tests["look_error"]) & (is_look | REPEAT)
+    is_current = (tests["look_count"] > 0) & (tests["error"] == tests["look_error"])
     bounds = np.abs(tests["effect"]) + compute_boundaries(tests["look_count"] - 1, settings) * errors
     # A coupling is reported as resolved only after a retest.
     needs_retest = tests["was_coupled"] & (tests["look_count"] == 1)

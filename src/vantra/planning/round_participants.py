@@ -66,7 +66,8 @@ def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Par
     job_count, dwells = len(jobs.senders), fleet.dwell_cells[jobs.senders]
     counts = np.bincount(receivers.jobs, minlength=job_count).clip(min=1)
     befores, afters = (
-        round_nearest(np.bincount(receivers.jobs, cells, job_count) / counts) for cells in (receivers.befores, receivers.afters)
+        round_nearest(np.bincount(receivers.jobs, cells, job_count) / counts)
+        for cells in (receivers.befores, receivers.afters)
     )
     afters = np.maximum(np.minimum(afters, caps[jobs.senders] - 1 - dwells), jobs.lengths + dwells)
     return Participants(np.arange(job_count), jobs.senders, np.maximum(befores, 1 + dwells), afters)
@@ -108,8 +109,12 @@ def list_participants(
     afters = np.minimum(receivers.afters[rows], caps[loops] - 1)
     # A neighbor's exploration is far smaller than the receiver's own, so it needs less settling.
     references = receivers._replace(befores=receivers.befores - settling * 2 // 3)
-    neighbors = Participants(request_jobs[rows], loops, np.minimum(references.befores[rows], caps[loops] - afters), afters)
-    senders = _list_senders(fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0)))
+    neighbors = Participants(
+        request_jobs[rows], loops, np.minimum(references.befores[rows], caps[loops] - afters), afters
+    )
+    senders = _list_senders(
+        fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0))
+    )
     is_held = is_served[rows] & (caps[loops] > lengths[rows])
     parts = [
         senders.select_rows(is_feasible),
