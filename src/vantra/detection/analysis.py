@@ -125,7 +125,8 @@ class _HoldAnalyzer:
         """Restart the tests that assumed a wrong lag. False-alarm budgets and effort counts remain."""
         tests, model = self.ledger.tests, self.ledger.evidence.channels[channel]
         lag, trial_seconds = get_coupling_lag(model), self.ledger.trial_seconds
-        seconds = lag.time_constant + lag.delay
+        # A delay well below the time constant shifts the response but hardly attenuates it.
+        seconds = math.hypot(lag.time_constant, lag.delay)
         if is_lag_longer(seconds, model.min_lag_seconds, trial_seconds):
             is_discarded = tests["channel"] == channel
             model.noise, model.min_lag_seconds, model.cleared_min_effect = NoiseModel(), seconds, 0.0

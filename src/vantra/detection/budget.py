@@ -8,11 +8,11 @@ probability of a false detection, so the expected number of those cannot exceed 
 from vantra.detection.evidence import Attempt, Evidence, PairEvidence
 
 PAIR_SHARE = 0.4
-POOL_SHARE = 0.5
+POOL_SHARE = 0.7
 # Some cleared pairs have a coupling below `min_effect`, and so contribute no budget.
-DONATED_SHARE = 0.8
+DONATED_SHARE = 0.9
 # Bound on one debit from the pool, as a multiple of `false_alarm_rate` and absolutely.
-MAX_RATE_MULTIPLE = 30
+MAX_RATE_MULTIPLE = 40
 MAX_POOL_DEBIT = 0.05
 
 

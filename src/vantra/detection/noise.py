@@ -16,7 +16,7 @@ MAX_BLOCK_COUNT = 96
 # Keeps the arithmetic finite on a noiseless channel.
 MIN_VARIANCE = 1e-30
 # Standard deviations by which a hold's residual variance must exceed the pooled one to replace it.
-EXCESS_SCORE = 1.5
+EXCESS_SCORE = 2.3
 # Mostly white noise is the more common kind; one hold of data outweighs this preference.
 _DEFAULT_LOG_PRIOR = -np.minimum(8 * np.log(SHAPE_UNIT_VARIANCES), 3.0)
 

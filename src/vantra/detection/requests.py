@@ -21,9 +21,9 @@ from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
 # Standard deviations by which an uncoupled test should pass its first look, and a later one.
 FIRST_LOOK_MARGIN = 1.7
 LATER_LOOK_MARGIN = 1.5
-# A mixed or slow channel shares little of its first pass, so a retest costs hardly more per pulse.
-COSTLY_FIRST_LOOK_MARGIN = 1.1
-SLOW_TRIALS = 3.0
+# A slow channel shares little of its first pass, so a retest costs hardly more per pulse.
+SLOW_FIRST_LOOK_MARGIN = 1.1
+SLOW_TIME_CONSTANT_TRIALS = 3.0
 # The same for a coupled pair's confirmation.
 CONFIRMATION_MARGIN = 1.3
 # A screening pulse lasts this many trials plus this many time constants.
@@ -34,6 +34,8 @@ MIN_GROWTH = 0.5
 # A train's duration relative to a screening pulse with the same information, and its excess under lag.
 TRAIN_FACTOR = 2.1
 TRAIN_LAG_FACTOR = 1.0
+# A train has enough cells for this many schedules to lie above the threshold.
+MIN_TAIL_SCHEDULES = 5
 # A confirmation waits until at most this many senders on its channel are still being screened.
 MAX_OPEN_NEIGHBORS = 1
 # Candidate values of (min_effect / standard error) squared for one more experiment.
@@ -91,7 +93,7 @@ def _size_train(
     pair = ledger.evidence.pairs[test["sender"]]
     level = compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate)
     cell_count = MIN_CELL_COUNT
-    while count_schedules(cell_count) * level < 8:
+    while count_schedules(cell_count) * level < MIN_TAIL_SCHEDULES:
         cell_count += 2
     size = (abs(float(test["effect"])) - 0.5 * float(test["error"])) / float(ledger.min_effects[index])
     size = 1.0 if math.isnan(size) else max(size, screening.SUSPECT_EFFECT)
@@ -121,9 +123,8 @@ def build_payload(ledger: Ledger) -> bytes:
     for name in ("sender", "channel", "probe"):
         requests[name] = selected[name]
     requests["is_first"][: len(screened)] = ~(tests["error"][screened] < 0.6 * ledger.min_effects[screened])
-    is_mixed = [len(ledger.loop.get_channel_resources(model.configuration)) > 1 for model in models]
-    is_costly = is_mixed | (pulses[:, 1] > SLOW_TRIALS * ledger.trial_seconds)
-    margins = np.where(is_costly, COSTLY_FIRST_LOOK_MARGIN, FIRST_LOOK_MARGIN)
+    is_slow = pulses[:, 1] > SLOW_TIME_CONSTANT_TRIALS * ledger.trial_seconds
+    margins = np.where(is_slow, SLOW_FIRST_LOOK_MARGIN, FIRST_LOOK_MARGIN)
     _, lost_seconds, rates = pulses[tests["channel"][screened]].T
     requests["seconds"][: len(screened)] = (
         lost_seconds + _compute_screening_information(ledger, screened, margins) / rates
@@ -135,8 +136,14 @@ def build_payload(ledger: Ledger) -> bytes:
 
     channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
     for index, model in enumerate(models):
+        settling_seconds = compute_settling_seconds(model)
+        if model.baseline_count > 1 and not noise.is_calibrated(model.noise):
+            # The holds so far were too short to show the noise after the transient.
+            settling_seconds += (
+                2 * pulses[index, 1] + noise.MIN_BLOCK_COUNT * noise.BLOCK_TRIALS * ledger.trial_seconds
+            )
         channels[index] = (
-            compute_settling_seconds(model),
+            settling_seconds,
             get_coupling_lag(model).delay + pulses[index, 1],
             pulses[index, 0],
             noise.is_calibrated(model.noise),

@@ -11,7 +11,7 @@ from vantra.planning.round_fleet import FleetArrays
 
 # A screening job's push time is this power mean of its requests: near the largest, but not ruled by one.
 SCREENING_MEAN_POWER = 3.0
-MAX_REQUEST_RATIO = 4.0  # To the geometric mean.
+MAX_REQUEST_RATIO = 2.5  # To the geometric mean.
 # Neutral time between pulses, relative to their width.
 GAP_FRACTION = 0.2
 # A train's cell lasts at least this many time constants of its slowest receiver.

@@ -10,8 +10,8 @@ from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_jobs import Jobs, compute_settling_cells
 
-# A receiver's reference window on each side of a job, relative to what its request assumes.
-REFERENCE_FRACTION = 1.0
+# A train contains its own references, so its receivers need shorter ones around it.
+TRAIN_REFERENCE_FRACTION = 0.5
 
 
 class Participants(NamedTuple):
@@ -50,7 +50,8 @@ def _list_receivers(
     push_cells = (jobs.width_cells * jobs.pulse_counts / np.bitwise_count(jobs.probe_masks)).clip(min=1)
     push_cells = push_cells[request_jobs]
     needed = np.minimum(np.minimum(requests.cells, demand.pulse_cells[requests.channels]), push_cells)
-    references = round_nearest(REFERENCE_FRACTION / (3 / needed - 2 / push_cells))
+    fractions = np.where(jobs.train_cell_counts > 0, TRAIN_REFERENCE_FRACTION, 1.0)
+    references = round_nearest(fractions[request_jobs] / (3 / needed - 2 / push_cells))
     references = np.maximum(references, fleet.trial_cells[requests.receivers])
     lags = round_nearest(demand.lag_cells)[requests.channels]
     befores = settling + 1 + (references - lags - jobs.lead_cells[request_jobs] - 1).clip(0, spare)

@@ -19,6 +19,9 @@ from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan, TrainDesi
 __all__ = ["LoopConstraint", "RoundPlanner", "RoundRequest", "compile_planner", "shift_round"]
 
 
+CALIBRATION_CELLS = 60
+
+
 class RoundPlanner:
     def __init__(self, topology: Topology) -> None:
         self._fleet = FleetArrays(topology)
@@ -65,11 +68,12 @@ class RoundPlanner:
         is_uncalibrated = ~demand.channels["is_calibrated"][channels]
         owners, neighbors = gather_rows(demand.required_neighbors, channels[is_uncalibrated])
         receiver_holds = holds[requests.receivers[rows[is_uncalibrated]][owners]]
-        # On a single resource, a neighbor that holds at all does so for the same experiments.
+        # On a single resource, neighbors that overlap this long do so during the same experiments.
         is_mixed = np.diff(self._fleet.channel_resources.offsets)[channels[is_uncalibrated]] > 1
-        is_needed = (is_mixed | ~requests.is_first[rows[is_uncalibrated]])[owners] | (
-            holds[neighbors, 0] == NO_HOLD
+        overlaps = np.minimum(holds[neighbors, 1], receiver_holds[:, 1]) - np.maximum(
+            holds[neighbors, 0], receiver_holds[:, 0]
         )
+        is_needed = is_mixed[owners] | (overlaps < CALIBRATION_CELLS)
         neighbors, receiver_holds = neighbors[is_needed], receiver_holds[is_needed]
         starts = reduce_groups(np.minimum, neighbors, receiver_holds[:, 0], holds[:, 0])
         ends = reduce_groups(np.maximum, neighbors, receiver_holds[:, 1], holds[:, 1])

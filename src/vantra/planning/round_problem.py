@@ -14,28 +14,23 @@ from vantra.planning.round_arrays import (
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_jobs import Jobs
-from vantra.planning.round_participants import list_participants
+from vantra.planning.round_participants import Participants, list_participants
 from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
-# Cost of delaying a job by one round, relative to its cost alone: for any job, and for one on the
-# busiest lock. They trade held time against the duration of the sweep.
-DELAY_COST = 0.15
-CRITICAL_DELAY_COST = 0.7
+# A job's urgency is what running it in this round is worth beyond its own held time. It trades held
+# time against the sweep's duration: a fraction of that time, plus a term for the busiest locks.
+URGENCY = 0.15
+CRITICAL_URGENCY = 0.7
+# A train that waits may be shared by more suspects.
+TRAIN_URGENCY_RATIO = 0.3
 # Neutral time on a resource after a job.
-
 PADDING_TIME_CONSTANTS = 1.9
-
-TRAIN_DELAY_RATIO = 0.3
-CRITICAL_POWER = 3
-
-START_COST = 0.5
-
-TAIL_FRACTION = 1.5
-
+# Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
+SPARSE_ROUND_FRACTION = 0.03
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
-FIRST_COLLISION_COST = 5.0
+FIRST_COLLISION_COST = 2.5
 COLLISION_COST = 50.0
 
 
@@ -70,11 +65,27 @@ def _compute_lock_lengths(
     keys = request_jobs[rows] * lock_count + resources
     entries = np.searchsorted(lock_keys, keys).clip(max=len(lock_keys) - 1)
     lag_cells = demand.lag_cells[requests.channels[rows]]
-    paddings = (PADDING_TIME_CONSTANTS * lag_cells) * (lock_keys[entries] == keys)
+    paddings = PADDING_TIME_CONSTANTS * lag_cells * (lock_keys[entries] == keys)
     paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
     lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
     lengths = lengths + np.minimum(paddings, lengths)
     return np.asarray(np.rint(lengths), np.int64)
+
+
+def _compute_start_ranges(
+    fleet: FleetArrays, demand: RoundDemand, jobs: Jobs, participants: Participants
+) -> tuple[IntArray, IntArray, int]:
+    """Return each job's earliest and latest start, and the round's duration."""
+    job_indexes, loops, befores, afters = participants
+    earliest_starts = reduce_groups(np.maximum, job_indexes, befores, np.zeros_like(jobs.lengths))
+    job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros_like(jobs.lengths))
+    horizon = max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (earliest_starts + job_afters).max())
+    is_sparse = (np.bitwise_count(jobs.probe_masks) > 1).mean() <= SPARSE_ROUND_FRACTION
+    if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):
+        waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
+        earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, earliest_starts)
+        horizon += waits.max()
+    return earliest_starts, horizon - job_afters, int(horizon)
 
 
 def build_problem(
@@ -82,7 +93,8 @@ def build_problem(
 ) -> Problem | None:
     """Return the scheduling problem, or None if no job is feasible."""
     job_count, loop_count, lock_count = len(jobs.senders), len(fleet.loop_ids), len(fleet.lock_indexes)
-    job_indexes, loops, befores, afters = list_participants(fleet, demand, requests, request_jobs, jobs)
+    participants = list_participants(fleet, demand, requests, request_jobs, jobs)
+    job_indexes, loops, befores, afters = participants
     if not len(loops):
         return None
     costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
@@ -91,32 +103,19 @@ def build_problem(
     lock_lengths = _compute_lock_lengths(fleet, demand, requests, request_jobs, jobs, lock_keys)
     loads = np.bincount(locks, lock_lengths * (costs > 0)[lock_jobs], lock_count)
     job_loads = reduce_groups(np.maximum, lock_jobs, loads[locks], np.zeros(job_count))
-    job_befores = reduce_groups(np.maximum, job_indexes, befores, np.zeros(job_count, np.int64))
-    job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros(job_count, np.int64))
-    horizon = int(max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (job_befores + job_afters).max()))
-    # Few loops hold at a time after the first pass, so those that are rested need not wait for the others.
-    is_first = np.bitwise_count(jobs.probe_masks) > 1
-    earliest_starts = job_befores
-    if is_first.mean() <= 0.03 or fleet.held_limit < loop_count / 2:
-        waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
-        earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, job_befores)
-        horizon = int(
-            min(horizon + waits.max() * (TAIL_FRACTION - 0.5), demand.window_cells + waits.max() - 1)
-        )
-        horizon = max(horizon, (earliest_starts + job_afters)[costs > 0].min())
     urgencies = (
-        DELAY_COST * costs
-        + CRITICAL_DELAY_COST * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** CRITICAL_POWER
+        URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3
     )
-    urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_DELAY_RATIO, 1.0)
+    urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_URGENCY_RATIO, 1.0)
+    earliest_starts, latest_starts, horizon = _compute_start_ranges(fleet, demand, jobs, participants)
     quiet_resources, collision_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
     order = np.argsort(loops, kind="stable")
     return Problem(
         lengths=jobs.lengths,
         earliest_starts=earliest_starts,
-        latest_starts=horizon - job_afters,
+        latest_starts=latest_starts,
         values=costs + urgencies,
-        delay_costs=START_COST * urgencies / horizon,
+        delay_costs=urgencies / (2.5 * horizon),
         locks=group_values(lock_jobs, locks, job_count),
         quiet_resources=quiet_resources,
         participants=group_values(job_indexes, loops, job_count),
