@@ -17,7 +17,7 @@ from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.tasks import wait_for_event
 from vantra.fleet.topology import Topology
 from vantra.planning.round_planner import RoundPlanner, RoundRequest, shift_round
-from vantra.planning.sweep_ledger import compute_takeover_seconds
+from vantra.planning.sweep_ledger import RoundUsage, compute_takeover_seconds
 from vantra.planning.sweep_rules import (
     ComponentEffort,
     FleetConditions,
@@ -88,17 +88,14 @@ class ComponentRunner:
             )
             if self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints, UndecidedReason.REPEATED_VOIDS)
-                continue
-            shortened = self.rules.shorten_holds(topology, constraints)
-            plan = await self._plan_round(demands, shortened, window) if shortened else None
-            if plan := plan or await self._plan_round(demands, constraints, window):
+            elif plan := await self._plan_round(demands, constraints, window):
                 await self._run_round(plan)
             else:
                 await self._handle_stall(demands, constraints, has_full_window)
 
-    async def count_round(self, finished_round: ActiveRound) -> None:
+    async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
         if not finished_round.is_cancelled:
-            await self._save_effort(replace(self.effort, round_count=self.effort.round_count + 1))
+            await self._save_effort(self.effort.add_round(usage))
             # Otherwise rounds that are refused at once would use up the limit within minutes.
             if self.services.clock.get_time() < finished_round.index.plan.start:
                 await sleep_for(self.services.clock, REPLAN_INTERVAL_SECONDS)
@@ -189,7 +186,7 @@ class ComponentRunner:
             len(plan.experiments),
             self.effort.open_count,
         )
-        await self.count_round(await self.rounds.finish_round(active_round))
+        await self.count_round(active_round, await self.rounds.finish_round(active_round))
 
     async def _handle_stall(
         self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, has_full_window: bool

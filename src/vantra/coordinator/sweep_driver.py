@@ -28,6 +28,7 @@ from vantra.coordinator.sweep_receivers import SweepReceivers
 from vantra.coordinator.sweep_rounds import SweepRounds
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.fleet.topology import Topology
+from vantra.planning.sweep_ledger import RoundUsage
 from vantra.planning.sweep_rules import ComponentEffort, SweepRules, select_valid_limits
 from vantra.planning.sweep_scope import expand_scope, split_components
 from vantra.protocol.sweeps import Sweep, SweepProgress, SweepState
@@ -43,6 +44,8 @@ MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by m
 PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
 FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
 SCHEDULE_ACTOR = "schedule"
+
+Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
 
 
 class SweepDriver:
@@ -219,11 +222,11 @@ class SweepDriver:
                 await self._rounds.cancel_round(active_round)
         efforts = await repository.load_efforts()
         async with asyncio.TaskGroup() as group:
-            finishers: dict[Component | None, list[asyncio.Task[ActiveRound]]] = {}
+            finishers: dict[Component | None, list[Finisher]] = {}
             for active_round in active_rounds:
                 task = group.create_task(self._rounds.finish_round(active_round))
                 for component in set(map(self._components_by_loop.get, active_round.index.holds)):
-                    finishers.setdefault(component, []).append(task)
+                    finishers.setdefault(component, []).append((active_round, task))
             for component in self._components if sweep.state is SweepState.RUNNING else ():
                 effort = efforts.get(component.id, ComponentEffort(0))
                 runner = ComponentRunner(
@@ -242,11 +245,9 @@ class SweepDriver:
             self._receivers.has_progress.set()
             await asyncio.Event().wait()
 
-    async def _run_component(
-        self, runner: ComponentRunner, finishers: list[asyncio.Task[ActiveRound]]
-    ) -> None:
-        for finisher in finishers:
-            await runner.count_round(await finisher)
+    async def _run_component(self, runner: ComponentRunner, finishers: list[Finisher]) -> None:
+        for active_round, finisher in finishers:
+            await runner.count_round(active_round, await finisher)
         await runner.run()
         # A loop that missed a cancellation holds until its planned end, and every loop then ramps back.
         hold_ends = map(self._rounds.ledger.get_last_hold_end, runner.component.topology.loops)

@@ -93,8 +93,8 @@ class SweepRounds:
             revision = await self._repository.cancel_round(round_id, now, [self._fence])
             await self._feed.wait_for_revision(require_commit(revision))
 
-    async def finish_round(self, active_round: ActiveRound) -> ActiveRound:
-        """Wait for the round's end and reports, replace it with its entry in the ledger, and return it."""
+    async def finish_round(self, active_round: ActiveRound) -> RoundUsage:
+        """Wait for the round's end and reports, and then replace it with its entry in the ledger."""
         plan = active_round.index.plan
         self._finishing_round_ids.add(plan.id)
         outcome = await self._wait_for_outcome(active_round)
@@ -116,7 +116,7 @@ class SweepRounds:
             usage = require_commit(await self._repository.load_usage(plan.id))
         self.ledger.add_round(usage)
         self._finishing_round_ids.discard(plan.id)
-        return active_round
+        return usage
 
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
         missing_loops = set(active_round.index.holds)

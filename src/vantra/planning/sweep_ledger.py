@@ -124,7 +124,6 @@ class SweepAccount(msgspec.Struct, gc=False):
     held_seconds: float = 0.0
     pulse_count: int = 0
     amplitude: float = 1.0
-    void_surplus: int = 0  # Recent rounds with only voided experiments, minus those with a completed one.
     hold_failures: Failures = _NO_FAILURES
     send_failures: Failures = _NO_FAILURES
 
@@ -139,9 +138,7 @@ class SweepAccount(msgspec.Struct, gc=False):
             self.hold_failures = self.hold_failures.add_failure(usage.hold_end, usage.hold_failure)
         if usage.completed_count:
             self.send_failures = _NO_FAILURES
-            self.void_surplus = max(0, self.void_surplus - 1)
         elif usage.send_failure is not None:
-            self.void_surplus += 1
             self.send_failures = self.send_failures.add_failure(usage.hold_end, usage.send_failure)
 
 

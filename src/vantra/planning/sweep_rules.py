@@ -16,6 +16,7 @@ from vantra.planning.sweep_ledger import (
     DAY_SECONDS,
     WEEK_SECONDS,
     Failures,
+    RoundUsage,
     SweepAccount,
     SweepLedger,
     is_guardrail_reason,
@@ -43,10 +44,8 @@ MAX_BACKOFF_SECONDS = 4 * 3600.0
 # Limits on the time without a plannable round, with and without an obstacle that may disappear.
 TRANSIENT_TIMEOUT_SECONDS = DAY_SECONDS
 PERMANENT_TIMEOUT_SECONDS = 1800.0
-# A sender with this many more voided than completed rounds gets this fraction of its hold cap.
-MIN_VOID_SURPLUS = 4
-SHORT_HOLD_FRACTION = 0.25
 MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
+VOIDED_ROUND_WEIGHT = 0.25  # Toward that limit, of a round without a completed experiment.
 
 _PERMANENT_REASONS = frozenset(
     {
@@ -70,8 +69,12 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     """What a component has spent since its count of open pairs became `open_count`."""
 
     open_count: int
-    round_count: int = 0
+    round_count: float = 0.0
     stalled_seconds: float = 0.0
+
+    def add_round(self, usage: RoundUsage) -> "ComponentEffort":
+        weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
+        return msgspec.structs.replace(self, round_count=self.round_count + weight)
 
 
 class Obstacle(msgspec.Struct, frozen=True, gc=False):
@@ -154,20 +157,6 @@ class SweepRules:
             if obstacles:
                 result.obstacles[loop.id] = obstacles
         return result
-
-    def shorten_holds(self, topology: Topology, constraints: RoundConstraints) -> RoundConstraints | None:
-        """Limit the senders that are often interrupted, if any. A fault is less likely in a short hold."""
-        shortened = {}
-        for loop_id, constraint in constraints.loops.items():
-            if (account := self._ledger.accounts.get(loop_id)) and account.void_surplus >= MIN_VOID_SURPLUS:
-                seconds = SHORT_HOLD_FRACTION * topology.loops[loop_id].get_max_hold_seconds(
-                    topology.settings
-                )
-                seconds = min(seconds, constraint.remaining_hold_seconds)
-                shortened[loop_id] = msgspec.structs.replace(constraint, remaining_hold_seconds=seconds)
-        return (
-            msgspec.structs.replace(constraints, loops=constraints.loops | shortened) if shortened else None
-        )
 
     def exceeds_budget(self, plan: RoundPlan) -> bool:
         """Return whether a weekly hold budget was lowered too far for `plan`, which is not in the ledger."""
