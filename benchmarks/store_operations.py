@@ -132,7 +132,7 @@ async def run_benchmark(directory: Path, key_count: int) -> None:
         for index in range(3):
             cluster.replace_disk(index)
         with print_duration("restore and start"):
-            print(await run_vantra("restore", *paths))
+            print(await run_vantra("restore", "--credentials=keep", *paths))
             cluster.start_nodes(0, 1, 2)
             await cluster.wait_for_message(0, "restored the backup")
 

@@ -28,6 +28,9 @@ Changes check it with a linearizable read; reads and agents use a watched copy.
   That read as "all confirmed". The answer now has `is_fleet_known`.
 - We assumed that aiohttp sends a request once. A test that drops the connection showed a PUT delivered twice, so
   the client now prevents that retry.
+- A restore made credentials valid again that had been revoked after the backup. No surviving state lists them, and
+  always reissuing 40,000 credentials would prolong every recovery. So `vantra restore` requires a choice, and
+  `replace` records the old key as retired, so that a node that was not given the new key cannot serve.
 
 ## Connection cost
 

@@ -2,10 +2,14 @@
 
 import asyncio
 import random
+import shutil
 
 import pytest
 
 from tests.cluster.harness import run_vantra, wait_until
+from vantra.api.client import ApiClient
+from vantra.api.credentials import Role, issue_credential
+from vantra.api.errors import ApiError
 from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
@@ -81,7 +85,7 @@ async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):
         0,
         f"Saved 5 keys to {tmp_path / 'online'}.\n",
     )
-    exit_code, output = await run_vantra("restore", directory, tmp_path / "online")
+    exit_code, output = await run_vantra("restore", "--credentials=keep", directory, tmp_path / "online")
     assert exit_code == 1 and "is in use" in output
     await cluster.write_keys()
     await cluster.check_acknowledged_keys(0)
@@ -91,11 +95,11 @@ async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):
         cluster.replace_disk(index)
     exit_code, output = await run_vantra("backup", "--offline", directory, tmp_path / "offline")
     assert exit_code == 0, output
-    exit_code, output = await run_vantra("restore", directory, tmp_path / "offline")
+    exit_code, output = await run_vantra("restore", "--credentials=keep", directory, tmp_path / "offline")
     assert exit_code == 1 and "has etcd data" in output
 
     cluster.replace_disk(0)
-    exit_code, output = await run_vantra("restore", directory, tmp_path / "offline")
+    exit_code, output = await run_vantra("restore", "--credentials=keep", directory, tmp_path / "offline")
     assert exit_code == 0, output
     cluster.start_nodes(0, 1, 2)
     store = cluster.open_store(cluster.configs[1].etcd_endpoints)
@@ -105,3 +109,31 @@ async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):
     )
     assert [entry.key for entry in page.entries] == list(cluster.acknowledged)
     assert epoch != [None]
+
+
+async def test_no_node_accepts_credentials_that_a_restore_replaced(cluster, tmp_path):
+    source, other, _ = cluster.configs
+    old_key = source.read_signing_key()
+    arguments = ("restore", source.directory, tmp_path / "backup")
+    assert (await run_vantra("backup", *arguments[1:]))[0] == 0
+    await cluster.kill_nodes(0, 1, 2)
+    assert (await run_vantra(*arguments, "--credentials=replace"))[0] == 1  # The disk is not empty.
+    for index in range(3):
+        cluster.replace_disk(index)
+    assert (await run_vantra(*arguments))[0] == 2
+    assert source.read_signing_key() == old_key
+    for _ in range(2):  # A repetition must still retire the first key.
+        assert (await run_vantra(*arguments, "--credentials=replace"))[0] == 0
+
+    shutil.copy(source.directory / "signing.key", other.directory)
+    cluster.start_nodes(0)
+    cluster.start_nodes(1, 2, worker_count=1)
+    await cluster.wait_for_message(2, "signing.key was retired")
+    assert "starting 1 workers" not in cluster.read_log(2)
+    await cluster.wait_for_message(1, "Listening")
+    url = other.cluster.format_api_url(other.address)
+    async with ApiClient(url, issue_credential(old_key, Role.OPERATOR, "former")) as client:
+        with pytest.raises(ApiError, match="not issued by this cluster"):
+            await client.get("/v1/identity")
+    async with ApiClient(url, issue_credential(source.read_signing_key(), Role.OPERATOR, "new")) as client:
+        assert (await client.get("/v1/identity"))["subject"] == "new"

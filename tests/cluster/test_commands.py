@@ -1,6 +1,7 @@
 """`vantra init` and `vantra node` as an operator uses them."""
 
 import json
+import socket
 import ssl
 from contextlib import AsyncExitStack, suppress
 
@@ -105,6 +106,16 @@ async def test_node_restarts_children_and_requires_node_certificates(tmp_path):
         await wait_until(lambda: all(map(has_exited, children)))
 
 
+@pytest.mark.parametrize("name", ["api_port", "etcd_peer_port"])
+async def test_node_exits_if_a_port_is_in_use(tmp_path, name):
+    async with create_node_cluster(tmp_path, node_count=1) as cluster:
+        config = cluster.configs[0]
+        port = getattr(config.address, name)
+        with socket.create_server(("127.0.0.1", port), reuse_port=True):
+            exit_code, output = await run_vantra("node", config.directory, "--workers=1")
+        assert exit_code == 1 and f"{name} is {port}" in output
+
+
 async def test_node_uses_existing_etcd(tmp_path):
     async with AsyncExitStack() as resources:
         etcd = await resources.enter_async_context(LocalCluster(tmp_path / "a", node_count=1, worker_count=0))
@@ -123,5 +134,5 @@ async def test_node_uses_existing_etcd(tmp_path):
             await cluster.store.commit([], [Put(FORMAT_KEY, value)])
             exit_code, output = await run_vantra("node", directory, "--workers=0")
             assert exit_code == 1 and message in output
-        assert (await run_vantra("restore", directory, tmp_path / "backup"))[0] == 0
+        assert (await run_vantra("restore", "--credentials=keep", directory, tmp_path / "backup"))[0] == 0
         await cluster.check_acknowledged_keys(0)

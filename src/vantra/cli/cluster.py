@@ -4,6 +4,7 @@ import secrets
 import shlex
 from collections.abc import Iterator
 from contextlib import contextmanager
+from enum import StrEnum
 from pathlib import Path
 from typing import Annotated
 
@@ -15,6 +16,11 @@ NodeDirectory = Annotated[Path, typer.Argument(help="A node's directory from `va
 DataDirectory = Annotated[
     Path | None, typer.Option(help="The node's data directory.", show_default="NODE_DIRECTORY/data")
 ]
+
+
+class CredentialPolicy(StrEnum):
+    REPLACE = "replace"
+    KEEP = "keep"
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -143,22 +149,39 @@ def run_backup(
 def run_restore(
     node_directory: NodeDirectory,
     backup_file: Annotated[Path, typer.Argument(help="A file from `vantra backup`.")],
+    credentials: Annotated[
+        CredentialPolicy,
+        typer.Option(
+            help="`replace` invalidates every credential. "
+            "Use `keep` only if none was revoked after the backup, because those would be valid again."
+        ),
+    ],
     data_directory: DataDirectory = None,
 ) -> None:
     """Restore a backup into a stopped, empty cluster. Run it on one node."""
     import asyncio
 
-    from vantra.cluster.config import load_node_config
+    from vantra.cluster.config import SIGNING_KEY_FILE, load_node_config
     from vantra.cluster.disaster_recovery import restore_cluster
 
+    keep_credentials = credentials is CredentialPolicy.KEEP
     with _convert_errors():
         config = load_node_config(node_directory, data_directory)
-        key_count = asyncio.run(restore_cluster(config, backup_file))
+        key_count = asyncio.run(restore_cluster(config, backup_file, keep_credentials=keep_credentials))
     if config.cluster.external_etcd:
         print(f"Restored {key_count} keys. Start the nodes.")
     else:
         print(f"Staged {key_count} keys. Start this node, and every other node with an empty data directory.")
     print("The cluster starts a new token epoch with every resource quarantined.")
+    if keep_credentials:
+        print("Repeat the emergency stops and revocations that were made after the backup.")
+    else:
+        key_path = node_directory / SIGNING_KEY_FILE
+        print(f"Every credential is now invalid. Before starting, copy the new {key_path}")
+        print(
+            "to the other nodes and to authority/. Then get an operator credential, and reissue the others:"
+        )
+        print(f"  vantra credentials recover NAME --signing-key-file {shlex.quote(str(key_path))}")
 
 
 @contextmanager

@@ -6,12 +6,13 @@ A backup is a gzip stream: a header line, then frames of a 4-byte length and a M
 
 import gzip
 import zlib
-from collections.abc import AsyncIterator, Iterator
+from collections.abc import AsyncIterator, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
 
 from vantra.cluster.errors import ClusterError
+from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
 from vantra.coordinator.restore import start_new_epoch
 from vantra.files import open_atomically
@@ -62,7 +63,9 @@ def verify_backup(path: Path) -> int:
     return sum(map(len, _iterate_batches(path)))
 
 
-async def load_backup(store: Store, path: Path, unix_time: float) -> None:
+async def load_backup(
+    store: Store, path: Path, unix_time: float, retired_key_digests: Iterable[str] = ()
+) -> None:
     """Restore into a store that is empty or holds an interrupted restore. No coordinator may be running."""
     marker = await store.get(FORMAT_KEY)
     if not (marker and marker.value == RESTORING) and (await store.get_range("", limit=1)).entries:
@@ -75,6 +78,8 @@ async def load_backup(store: Store, path: Path, unix_time: float) -> None:
             await _commit_fenced(store, fence, deletes[offset : offset + MAX_TRANSACTION_OPERATIONS])
     for batch in _iterate_batches(path):
         await _commit_fenced(store, fence, batch)
+    for put in build_retirement_puts(retired_key_digests):
+        await _commit_fenced(store, fence, [put])
     try:
         await start_new_epoch(store, unix_time)
     except ValueError as error:

@@ -15,16 +15,25 @@ from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd_admin import MemberClient
 from vantra.cluster.etcd_binary import locate_etcd
+from vantra.cluster.key_rotation import compute_key_digest, replace_signing_key
 from vantra.cluster.local import allocate_addresses
 from vantra.cluster.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.process import POLL_SECONDS
 from vantra.cluster.raft_log import read_log_state
-from vantra.files import open_atomically
+from vantra.files import open_atomically, write_atomically
 from vantra.store.etcd_gateway import EtcdGateway
+
+STAGED_DIGESTS_FILE = "staged.retired-keys"
 
 
 def get_staged_backup_path(config: NodeConfig) -> Path:
     return config.data_directory / "staged.backup"
+
+
+def read_staged_key_digests(config: NodeConfig) -> list[str]:
+    """Return the digests of the signing keys that the staged restore retires."""
+    path = config.data_directory / STAGED_DIGESTS_FILE
+    return path.read_text().split() if path.exists() else []
 
 
 async def back_up_cluster(config: NodeConfig, path: Path) -> int:
@@ -65,14 +74,15 @@ async def back_up_stopped_member(config: NodeConfig, path: Path) -> int:
         return await back_up_cluster(isolated, path)
 
 
-async def restore_cluster(config: NodeConfig, path: Path) -> int:
+async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: bool) -> int:
     """Load the backup into an external etcd, or stage it for the node's next start. Return its key count."""
     key_count = verify_backup(path)
+    retired_key_digests = [] if keep_credentials else [compute_key_digest(config)]
     with lock_data_directory(config.data_directory):
         if config.cluster.external_etcd:
             store = config.open_store()
             try:
-                await load_backup(store, path, time.time())
+                await load_backup(store, path, time.time(), retired_key_digests)
             finally:
                 await store.close()
         elif MemberDisk(config).get_current_copy().exists():
@@ -81,6 +91,12 @@ async def restore_cluster(config: NodeConfig, path: Path) -> int:
                 "stop every node and rename each node's data directory first"
             )
         else:
+            retired_key_digests += read_staged_key_digests(config)
+            write_atomically(
+                config.data_directory / STAGED_DIGESTS_FILE, " ".join(retired_key_digests).encode()
+            )
             with path.open("rb") as source, open_atomically(get_staged_backup_path(config)) as target:
                 shutil.copyfileobj(source, target)
+        if not keep_credentials:
+            replace_signing_key(config)
     return key_count

@@ -12,9 +12,10 @@ from vantra.cluster.backup import StoreNotEmptyError, load_backup
 from vantra.cluster.children import compile_kernels, create_worker_process
 from vantra.cluster.compaction import compact_periodically
 from vantra.cluster.config import NodeConfig
-from vantra.cluster.disaster_recovery import get_staged_backup_path
+from vantra.cluster.disaster_recovery import get_staged_backup_path, read_staged_key_digests
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd_binary import RECOMMENDED_VERSION, locate_etcd, read_etcd_version
+from vantra.cluster.key_rotation import check_signing_key
 from vantra.cluster.maintenance import CHECK_INTERVAL_SECONDS
 from vantra.cluster.member import MemberSupervisor
 from vantra.cluster.member_disk import MemberDisk, lock_data_directory
@@ -48,6 +49,7 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
     try:
         async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
             resources.enter_context(lock_data_directory(config.data_directory))
+            await _check_ports(config, worker_count)
             tasks = [
                 group.create_task(compact_periodically(config)),
                 group.create_task(_keep_reserve(config)),
@@ -76,6 +78,22 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
         raise ClusterError(str(errors.exceptions[0])) from errors
 
 
+async def _check_ports(config: NodeConfig, worker_count: int) -> None:
+    """Fail now, because a child that cannot bind its port would be restarted indefinitely."""
+    names = ["api_port"] if worker_count else []
+    if config.cluster.external_etcd is None:
+        names += ["etcd_client_port", "etcd_peer_port", "recovery_port"]
+    for name in names:
+        port = getattr(config.address, name)
+        try:
+            server = await asyncio.get_running_loop().create_server(
+                asyncio.Protocol, config.settings.listen_host, port, start_serving=False
+            )
+        except OSError as error:
+            raise ClusterError(f"{name} is {port}: {error.strerror}") from error
+        server.close()
+
+
 async def _prepare_store(
     config: NodeConfig,
     exchange: ReportExchange | None,
@@ -96,6 +114,7 @@ async def _prepare_store(
                     exchange.local.has_pending_restore = False
                 stored_format = await read_format(store)
                 if stored_format == FORMAT_VERSION:
+                    await check_signing_key(store, config)
                     break
                 if stored_format and (exchange is None or is_initialized.is_set()):
                     marker_path.unlink(missing_ok=True)
@@ -123,7 +142,7 @@ async def _prepare_store(
 async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
     path = get_staged_backup_path(config)
     try:
-        await load_backup(store, path, time.time())
+        await load_backup(store, path, time.time(), read_staged_key_digests(config))
         logger.info("restored the backup; every resource is quarantined")
     except StoreNotEmptyError as error:
         logger.error("discarding the staged copy of the backup: %s", error)
