@@ -13,6 +13,7 @@ from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore
 from vantra.coordinator.hold_context import HoldContextReader
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.outcomes import HoldReport, build_report_put
+from vantra.coordinator.pacing import Pacer
 from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
@@ -31,6 +32,10 @@ logger = logging.getLogger(__name__)
 
 # One batch is loaded while a second is analysed and a third is saved.
 MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
+# The analyses of a round with this many holds are spread over this fraction of the rest that follows it.
+MIN_PACED_HOLD_COUNT = 2000
+PACING_REST_FRACTION = 0.25
+MAX_PACED_REST_SECONDS = 1200.0  # Keeps the analyses within the planner's report timeout.
 # How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
 MAX_OVERRUN_CAPS = 1.0
 
@@ -86,6 +91,7 @@ class ObservationRouter:
         self._readers: dict[int, HoldContextReader] = {}
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
         self._analysis_lock = asyncio.Lock()
+        self._pacer = Pacer(clock, BATCH_SIZE)
         services.rounds.add_listener(lambda _: self._drop_finished_readers())
 
     async def run(self) -> None:
@@ -115,6 +121,12 @@ class ObservationRouter:
             observation = Observation(loop_id, round_id, 0.0, 0.0, [], [], {}, VoidReason.MISSING_PHASE)
         reader = self._get_reader(active_round.index)
         reader.publish_hold(observation, self._writer)
+        plan, settings = active_round.index.plan, active_round.index.topology.settings
+        if len(plan.holds) >= MIN_PACED_HOLD_COUNT:
+            deadline = observation.end + PACING_REST_FRACTION * min(
+                settings.min_rest_seconds, MAX_PACED_REST_SECONDS
+            )
+            await self._pacer.wait_for_turn(deadline, active_round.is_closed)
         retry_seconds = self._timing.retry_seconds
         context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
         async with self._save_limit:
