@@ -196,7 +196,6 @@ class Plant:
     def _build_responses(
         self, actuator: _Actuator, model: ChannelModel, couplings: list[Coupling]
     ) -> list[LaggedResponse]:
-        """The lag is linear, so a channel's state is the sum of one response per term of its target."""
         responses = []
         if model.own_gain and actuator.loop.parameters:
             compute_target = partial(_compute_own_target, model.own_gain, self._noise)

@@ -9,7 +9,7 @@ from collections.abc import Callable, Sequence
 import numpy as np
 
 from vantra.simulation.scenario import ChannelModel, Disturbance
-from vantra.simulation.trajectory import LaggedResponse
+from vantra.simulation.trajectory import ChannelState, LaggedResponse
 
 WALK_REFERENCE_SECONDS = 15.0
 _BATCH_SIZE = 2048
@@ -58,7 +58,7 @@ class Sensor:
         "_last_reading",
         "_model",
         "_noise",
-        "_responses",
+        "_state",
         "_stuck_until",
         "_time",
         "_trace",
@@ -77,7 +77,7 @@ class Sensor:
         noise: NoiseSource,
     ) -> None:
         self._model = model
-        self._responses = tuple(responses)
+        self._state = ChannelState(responses)
         self._disturbances = tuple(disturbances)
         self._trace = trace
         self._trial_seconds = trial_seconds
@@ -96,9 +96,9 @@ class Sensor:
         if time < self._time:
             time = self._time
         elapsed, self._time = time - self._time, time
-        value = model.offset + model.ramp_per_hour * time / 3600.0
-        for response in self._responses:
-            value += response.compute_state(time - model.delay_seconds)
+        if (value := self._state.settled_value) is None:
+            value = self._state.compute_value(time - model.delay_seconds)
+        value += model.offset + model.ramp_per_hour * time / 3600.0
 
         if trace := self._trace:
             noise = trace[int(self._trace_start + time / self._trial_seconds) % len(trace)]

@@ -27,6 +27,7 @@ class Trajectory:
         "_positions",
         "_starts",
         "constant_since",
+        "dependents",
         "retention_seconds",
         "trial_seconds",
     )
@@ -35,6 +36,7 @@ class Trajectory:
         self.trial_seconds = trial_seconds
         self.retention_seconds = 0.0
         self.constant_since = math.nan  # The start of the last segment; NaN while it explores.
+        self.dependents: list[ChannelState] = []
         self._key = key.encode()
         self._format = struct.Struct(f"<{parameter_count}i")
         self._starts = [first_trial_time]  # The first segment also extends into the past.
@@ -50,6 +52,8 @@ class Trajectory:
         starts.append(time)
         self._positions.append(positions)
         self.constant_since = math.nan if positions is None else time
+        for dependent in self.dependents:
+            dependent.settled_value = None
         if len(starts) > self._capacity:
             expired_count = max(0, bisect_right(starts, time - self.retention_seconds) - 4)
             del starts[:expired_count], self._positions[:expired_count]
@@ -91,7 +95,7 @@ class LaggedResponse:
         "_target",
         "_time",
         "_time_constant",
-        "_trajectory",
+        "trajectory",
     )
 
     def __init__(
@@ -101,21 +105,26 @@ class LaggedResponse:
         time_constant: float,
         memory_seconds: float,
     ) -> None:
-        self._trajectory = trajectory
+        self.trajectory = trajectory
         self._compute_target = compute_target
         self._time_constant = time_constant
         self._memory_seconds = memory_seconds
         self._time = self._step_start = -math.inf
         self._state = self._target = 0.0
 
+    @property
+    def is_settled(self) -> bool:
+        """Whether the state stays as it is until the trajectory's next segment."""
+        return self._time >= self.trajectory.constant_since + self._memory_seconds
+
     def compute_state(self, time: float) -> float:
         """Return the state at `time`, which must not decrease between calls."""
         time_constant = self._time_constant
-        if self._step_start != self._trajectory.constant_since:
+        if self._step_start != self.trajectory.constant_since:
             if self._time < time - self._memory_seconds:
                 self._time, self._state = time - self._memory_seconds, 0.0
             while True:
-                start, end, positions = self._trajectory.get_step(self._time)
+                start, end, positions = self.trajectory.get_step(self._time)
                 if start != self._step_start:
                     self._step_start, self._target = start, self._compute_target(positions)
                 if end > time:
@@ -127,3 +136,24 @@ class LaggedResponse:
         self._state -= (self._target - self._state) * math.expm1((self._time - time) / time_constant)
         self._time = time
         return self._state
+
+
+class ChannelState:
+    """The lag is linear, so a channel's state is the sum of one response per term of its target."""
+
+    __slots__ = ("_responses", "settled_value")
+
+    def __init__(self, responses: Sequence[LaggedResponse]) -> None:
+        self.settled_value: float | None = None  # While it is set, `compute_value` would return it.
+        self._responses = responses
+        for response in responses:
+            response.trajectory.dependents.append(self)
+
+    def compute_value(self, time: float) -> float:
+        value, is_settled = 0.0, True
+        for response in self._responses:
+            value += response.compute_state(time)
+            is_settled = is_settled and response.is_settled
+        if is_settled:
+            self.settled_value = value
+        return value

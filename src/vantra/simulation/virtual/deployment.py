@@ -13,6 +13,7 @@ from vantra.protocol.views import VerdictRow
 from vantra.simulation.plant import Plant
 from vantra.simulation.run_record import ActuationRow
 from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
+from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.event_loop import SimulationError, VirtualEventLoop
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.loop_host import LoopHost
@@ -55,6 +56,8 @@ class Deployment:
         self._unix_offset = previous.unix_time + SWEEP_INTERVAL_SECONDS if previous else FIRST_UNIX_TIME
         self._rng = random.Random(f"{seed}/operator")
         self.nodes = [NodeHost(self.store, i, seed, self._unix_offset, timing) for i in range(node_count)]
+        for node in self.nodes:
+            node.has_analysis_process = len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count
         self.loops = {
             loop.id: LoopHost(loop, scenario, self.plant, self.network, self.nodes, seed)
             for loop in scenario.fleet.loops

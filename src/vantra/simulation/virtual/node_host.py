@@ -7,6 +7,7 @@ from vantra.coordinator.node import Coordinator
 from vantra.coordinator.stop_storage import MemoryStopStorage
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
+from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import ServerSession
 from vantra.simulation.virtual.store import StoreClient, StoreCluster
@@ -17,6 +18,7 @@ SIMULATED_TIMING = CoordinatorTiming(heartbeat_seconds=20.0, quorum_timeout_seco
 
 class NodeHost(Host):
     coordinator: Coordinator
+    has_analysis_process = False
 
     def __init__(
         self, store: StoreCluster, index: int, seed: int, unix_offset: float, timing: CoordinatorTiming
@@ -46,5 +48,6 @@ class NodeHost(Host):
             get_unix_time=lambda: self.unix_offset + self.event_loop.now,
             timing=self._timing,
             stop_storage=self._stop_storage,
+            analysis_process=VirtualAnalysisProcess() if self.has_analysis_process else None,
         )
         await self.coordinator.run()

@@ -1,0 +1,45 @@
+"""Runs a simulated coordinator's detector on another core without losing reproducibility."""
+
+import asyncio
+import subprocess
+from collections.abc import Sequence
+
+import msgspec
+
+from vantra.coordinator.analysis_process import (
+    CHILD_COMMAND,
+    LENGTH_BYTES,
+    AnalysisArguments,
+    AnalysisProcess,
+)
+from vantra.coordinator.batching import BATCH_SIZE
+from vantra.detection.analysis import HoldAnalysis
+from vantra.simulation.virtual.event_loop import SimulationError
+
+# The virtual duration of a batch, whatever its real one. The simulation runs on meanwhile.
+# A full batch indicates a backlog, which a long duration would let grow.
+BATCH_SECONDS = 18.0
+FULL_BATCH_SECONDS = 3.0
+
+
+class VirtualAnalysisProcess(AnalysisProcess):
+    min_loop_count = 100
+
+    def __init__(self) -> None:
+        super().__init__()
+        # Started at once, so that the children load the detector while the agents connect.
+        self._child = subprocess.Popen(CHILD_COMMAND, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+
+    async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[HoldAnalysis | None]:
+        child = self._child
+        assert child.stdin and child.stdout
+        child.stdin.write(self.encode_batch(batch))
+        child.stdin.flush()
+        await asyncio.sleep(BATCH_SECONDS if len(batch) < BATCH_SIZE else FULL_BATCH_SECONDS)
+        if not (data := child.stdout.read(int.from_bytes(child.stdout.read(LENGTH_BYTES)))):
+            raise SimulationError(f"the analysis process exited with returncode={child.wait()}")
+        return msgspec.msgpack.decode(data, type=list[HoldAnalysis | None])
+
+    async def close(self) -> None:
+        with self._child as child:
+            child.kill()
