@@ -15,6 +15,9 @@ from vantra.protocol.verdicts import ReceiverState
 # A weaker suspect adds less noise than holding it would cost; relative to the weakest suspect.
 NOISY_EFFECT = 1.3
 MAX_STALLED_SENDERS = 2
+HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
+# After this many failed confirmations, a harmful test loses its priority over the pair's other tests.
+HARMFUL_ATTEMPTS = 2
 
 
 class Ledger:
@@ -42,7 +45,12 @@ class Ledger:
         scores = np.abs(suspects["effect"]) / suspects["error"] / (1.0 + suspects["failure_count"])
         # A sender's receivers share one train if they agree on the probe, so the first is preferred.
         scores *= np.where(suspects["probe"] == 0, 1.5, 1.0)
-        order = np.argsort(scores, kind="stable")
+        # A verdict names one push, and a monotonic coupling helps at one extreme and harms at the other.
+        signs = np.array([HARMFUL_SIGNS[model.configuration.goal] for model in self.evidence.channels])
+        harms = signs[suspects["channel"]] * suspects["effect"]
+        is_small = harms + suspects["error"] < self.min_effects[indexes]  # False while it is NaN.
+        is_harmful = (harms > 0) & ~is_small & (suspects["failure_count"] < HARMFUL_ATTEMPTS)
+        order = np.lexsort((scores, is_harmful))
         return dict(zip(suspects["sender"][order].tolist(), indexes[order].tolist(), strict=True))
 
     def compute_neighbor_effects(self) -> FloatArray:
