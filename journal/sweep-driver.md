@@ -42,3 +42,18 @@ What failed:
   interpreter time in a burst of 40,000. One watch now serves all rounds.
 - Notifying every session and every waiting round of each round event. With 800 independent components, that
   was 5.8 million calls and 101 of 181 profiled seconds.
+
+## The last confirmation under frequent faults
+
+When only two loops still hold, every injected fault hits them: six an hour. A 21-minute train then
+rarely completes. These are totals over 20 generated 8-loop fleets with faults and 5% coupled pairs:
+
+| Option | Rounds | Held loop-hours | Undecided pairs |
+| --- | --- | --- | --- |
+| Every round counts toward the limit | 1,102 | 824 | 2 |
+| A quarter of the hold cap for a sender that is often interrupted | 1,840 | 873 | 8 |
+| A fully voided round counts as a quarter (chosen) | 1,496 | 1,134 | 1 |
+
+Shorter holds were expected to help, but faults also accumulate during the rest, and a split train needs
+several successes. The chosen option changes only the two fleets that had given up. One of them still gives up
+after 426 rounds.

@@ -39,6 +39,8 @@ IMMEDIATE_RETRIES = {
     VoidReason.AGENT_RESTARTED: 80,
     VoidReason.NOT_STARTED: 80,
 }
+# A push beyond the owner's limits is refused every time; a hold also has this reason after a pause.
+IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {VoidReason.LOCAL_LIMIT: 2}
 FIRST_BACKOFF_SECONDS = 1800.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
 # Limits on the time without a plannable round, with and without an obstacle that may disappear.
@@ -195,7 +197,7 @@ class SweepRules:
         elif not blocked.isdisjoint(loop.resources):
             obstacles.append(Obstacle(UndecidedReason.LOOP_OFFLINE, affects_holds=False))
         for failures, affects_holds in ((account.hold_failures, True), (account.send_failures, False)):
-            if now < compute_retry_time(failures):
+            if now < compute_retry_time(failures, affects_holds):
                 obstacles.append(Obstacle(_classify_failure(failures.last_reason), affects_holds))
         return obstacles
 
@@ -236,10 +238,11 @@ class SweepRules:
         return max(remaining, 0)
 
 
-def compute_retry_time(failures: Failures) -> float:
+def compute_retry_time(failures: Failures, is_hold: bool) -> float:
     if failures.last_reason is None:
         return -math.inf
-    exponent = failures.count - 1 - IMMEDIATE_RETRIES.get(failures.last_reason, DEFAULT_IMMEDIATE_RETRIES)
+    retries = IMMEDIATE_RETRIES if is_hold else IMMEDIATE_SEND_RETRIES
+    exponent = failures.count - 1 - retries.get(failures.last_reason, DEFAULT_IMMEDIATE_RETRIES)
     if exponent < 0:
         return -math.inf
     return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
