@@ -1,32 +1,35 @@
 import asyncio
-from collections import Counter
 from types import SimpleNamespace
 
 import pytest
 
 from tests.agent.harness import use_virtual_time
-from vantra.coordinator.pacing import MAX_PAUSE_SECONDS, Pacer
+from vantra.coordinator.pacing import AnalysisPacer
+
+BATCH_SIZE = 4
 
 
 @pytest.mark.parametrize(
-    ("available_seconds", "is_urgent", "expected_counts"),
+    ("round_seconds", "rest_seconds", "is_closed", "expected_delays"),
     [
-        (3, False, {1: 4, 2: 4, 3: 4}),
-        (1000, False, {MAX_PAUSE_SECONDS * index: 4 for index in (1, 2, 3)}),
-        (-1, False, {0: 12}),
-        (1000, True, {0: 12}),
+        pytest.param(0, 12, False, [1, 2, 3], id="spread_until_due"),
+        pytest.param(0, 900, False, [1.5, 3, 4.5], id="bounded_pause"),
+        pytest.param(2, 0, False, [1.5, 2, 2], id="slow_until_the_round_ends"),
+        pytest.param(-10, 12, False, [0, 0, 0], id="overdue"),
+        pytest.param(100, 900, True, [0, 0, 0], id="cancelled"),
     ],
 )
 @use_virtual_time
-async def test_batches_are_spread_until_the_deadline(available_seconds, is_urgent, expected_counts):
-    get_time = asyncio.get_running_loop().time
-    pacer, started_at = Pacer(SimpleNamespace(speed=1.0, get_time=get_time), batch_size=4), get_time()
-    event = asyncio.Event()
-    if is_urgent:
+async def test_batch_delays(round_seconds, rest_seconds, is_closed, expected_delays):
+    clock, event = SimpleNamespace(speed=1.0, get_time=asyncio.get_running_loop().time), asyncio.Event()
+    started_at = clock.get_time()
+    pacer = AnalysisPacer(clock, BATCH_SIZE, started_at + round_seconds, rest_seconds, event)
+    if is_closed:
         event.set()
 
     async def measure_delay():
-        await pacer.wait_for_turn(started_at + available_seconds, event)
-        return round(get_time() - started_at, 3)
+        await pacer.wait_for_turn()
+        return clock.get_time() - started_at
 
-    assert Counter(await asyncio.gather(*(measure_delay() for _ in range(12)))) == expected_counts
+    delays = await asyncio.gather(*(measure_delay() for _ in range(3 * BATCH_SIZE)))
+    assert delays == pytest.approx(sorted(expected_delays * BATCH_SIZE), abs=1e-3)

@@ -13,8 +13,9 @@ from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore
 from vantra.coordinator.hold_context import HoldContextReader
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.outcomes import HoldReport, build_report_put
-from vantra.coordinator.pacing import Pacer
+from vantra.coordinator.pacing import AnalysisPacer
 from vantra.coordinator.quarantines import Quarantines
+from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.sweep_services import SweepServices
@@ -32,10 +33,7 @@ logger = logging.getLogger(__name__)
 
 # One batch is loaded while a second is analysed and a third is saved.
 MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
-# The analyses of a round with this many holds are spread over this fraction of the rest that follows it.
 MIN_PACED_HOLD_COUNT = 2000
-PACING_REST_FRACTION = 0.25
-MAX_PACED_REST_SECONDS = 1200.0  # Keeps the analyses within the planner's report timeout.
 # How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
 MAX_OVERRUN_CAPS = 1.0
 
@@ -91,8 +89,8 @@ class ObservationRouter:
         self._readers: dict[int, HoldContextReader] = {}
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
         self._analysis_lock = asyncio.Lock()
-        self._pacer = Pacer(clock, BATCH_SIZE)
-        services.rounds.add_listener(lambda _: self._drop_finished_readers())
+        self._pacers: dict[int, AnalysisPacer] = {}
+        services.rounds.add_listener(lambda _: self._drop_finished_rounds())
 
     async def run(self) -> None:
         try:
@@ -121,12 +119,8 @@ class ObservationRouter:
             observation = Observation(loop_id, round_id, 0.0, 0.0, [], [], {}, VoidReason.MISSING_PHASE)
         reader = self._get_reader(active_round.index)
         reader.publish_hold(observation, self._writer)
-        plan, settings = active_round.index.plan, active_round.index.topology.settings
-        if len(plan.holds) >= MIN_PACED_HOLD_COUNT:
-            deadline = observation.end + PACING_REST_FRACTION * min(
-                settings.min_rest_seconds, MAX_PACED_REST_SECONDS
-            )
-            await self._pacer.wait_for_turn(deadline, active_round.is_closed)
+        if len(active_round.index.holds) >= MIN_PACED_HOLD_COUNT:
+            await self._get_pacer(active_round).wait_for_turn()
         retry_seconds = self._timing.retry_seconds
         context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
         async with self._save_limit:
@@ -186,6 +180,15 @@ class ObservationRouter:
             )
         return self._readers[index.plan.id]
 
-    def _drop_finished_readers(self) -> None:
+    def _get_pacer(self, active_round: ActiveRound) -> AnalysisPacer:
+        plan, settings = active_round.index.plan, active_round.index.topology.settings
+        if plan.id not in self._pacers:
+            self._pacers[plan.id] = AnalysisPacer(
+                self._clock, BATCH_SIZE, plan.end, settings.min_rest_seconds, active_round.is_closed
+            )
+        return self._pacers[plan.id]
+
+    def _drop_finished_rounds(self) -> None:
         rounds = self._services.rounds.rounds
         self._readers = {round_id: reader for round_id, reader in self._readers.items() if round_id in rounds}
+        self._pacers = {round_id: pacer for round_id, pacer in self._pacers.items() if round_id in rounds}

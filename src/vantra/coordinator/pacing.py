@@ -1,35 +1,46 @@
-"""Spreads a burst of work over the time that is available for it."""
+"""Spreads the analyses of a large round, so that they delay neither its leases nor readers."""
 
 import asyncio
 
 from vantra.clock import Clock
 
-MAX_PAUSE_SECONDS = 2.0  # Plant time.
+MAX_PAUSE_SECONDS = 1.5  # Event-loop time between two batches.
+# The analyses are due after this fraction of the rest, and always within the planner's report timeout.
+REST_FRACTION = 0.25
+MAX_DELAY_SECONDS = 300.0
 
 
-class Pacer:
-    """Admits callers in order, `batch_size` at a time, just fast enough to admit all by their deadline."""
+class AnalysisPacer:
+    """Admits the analyses of one round in order, `batch_size` at a time.
 
-    def __init__(self, clock: Clock, batch_size: int) -> None:
+    Until `round_end`, batches are `MAX_PAUSE_SECONDS` apart. Afterwards the pause shrinks as far as the due
+    time requires. Once `is_closed` is set, there is no pause.
+    """
+
+    def __init__(
+        self, clock: Clock, batch_size: int, round_end: float, rest_seconds: float, is_closed: asyncio.Event
+    ) -> None:
         self._clock = clock
         self._batch_size = batch_size
+        self._round_end = round_end
+        self._due_time = round_end + min(REST_FRACTION * rest_seconds, MAX_DELAY_SECONDS)
+        self._is_closed = is_closed
         self._lock = asyncio.Lock()
         self._waiting_count = 0
         self._admitted_count = 0
 
-    async def wait_for_turn(self, deadline: float, is_urgent: asyncio.Event) -> None:
-        """Once `is_urgent` is set, this caller adds no pause."""
+    async def wait_for_turn(self) -> None:
         self._waiting_count += 1
         try:
             async with self._lock:
-                if self._admitted_count % self._batch_size == 0 and not is_urgent.is_set():
-                    await self._pause_before_batch(deadline)
+                if self._admitted_count % self._batch_size == 0 and not self._is_closed.is_set():
+                    await asyncio.sleep(0)  # Counts the callers that arrived with this one.
+                    await asyncio.sleep(self._compute_pause_seconds())
                 self._admitted_count += 1
         finally:
             self._waiting_count -= 1
 
-    async def _pause_before_batch(self, deadline: float) -> None:
-        await asyncio.sleep(0)  # Counts the callers that arrived with this one.
-        remaining_seconds = max(0.0, deadline - self._clock.get_time()) / self._clock.speed
-        batch_count = max(1.0, self._waiting_count / self._batch_size)
-        await asyncio.sleep(min(remaining_seconds / batch_count, MAX_PAUSE_SECONDS / self._clock.speed))
+    def _compute_pause_seconds(self) -> float:
+        now, batch_count = self._clock.get_time(), max(1.0, self._waiting_count / self._batch_size)
+        plant_seconds = max(self._round_end - now, (self._due_time - now) / batch_count, 0.0)
+        return min(plant_seconds / self._clock.speed, MAX_PAUSE_SECONDS)
