@@ -86,7 +86,7 @@ def report_counts(rate: float, name: str, counts: Counter[str]) -> bool:
 
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--pairs", type=int, default=1_000_000, help="Uncoupled pairs per rate.")
+    parser.add_argument("--pairs", type=int, default=1_050_000, help="Uncoupled pairs per rate.")
     parser.add_argument("--rates", type=float, nargs="+", default=[0.01, 0.001, 0.0001])
     parser.add_argument("--kinds", nargs="*", choices=SIGNAL_KINDS, default=list(SIGNAL_KINDS))
     parser.add_argument("--traces", type=Path, help="A directory of *.dat files; each becomes a kind.")

@@ -121,7 +121,7 @@ async def test_operator_releases_only_an_expired_lease_and_is_audited(cluster):
         await node.quarantines.release_quarantine("a", "operator", "host is powered off")
     await cluster.sleep_until(grant.expires_at + 1)
     await node.quarantines.release_quarantine("a", "operator", "host is powered off")
-    (record,) = await node.audit.list_records()
+    record, _ = await node.audit.list_records()
     assert (record.actor, record.action, record.detail) == (
         "operator",
         "release_quarantine",

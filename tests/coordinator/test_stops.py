@@ -45,7 +45,11 @@ async def test_stop_survives_the_restart_of_all_nodes_until_cleared(cluster):
     await asyncio.sleep(1)
     assert get_stop_ids(agent) == ()
     assert isinstance(await agent.acquire_lease(experiment), LeaseGranted)
-    assert [x.action for x in await cluster.nodes[0].audit.list_records()] == ["clear_stop", "create_stop"]
+    assert [x.action for x in await cluster.nodes[0].audit.list_records()] == [
+        "clear_stop",
+        "create_stop",
+        "apply_fleet",
+    ]
 
 
 @run_on_cluster
