@@ -16,6 +16,7 @@ from vantra.planning.sweep_ledger import (
     DAY_SECONDS,
     WEEK_SECONDS,
     Failures,
+    RoundUsage,
     SweepAccount,
     SweepLedger,
     is_guardrail_reason,
@@ -38,15 +39,15 @@ IMMEDIATE_RETRIES = {
     VoidReason.AGENT_RESTARTED: 80,
     VoidReason.NOT_STARTED: 80,
 }
+# A push beyond the owner's limits is refused every time; a hold also has this reason after a pause.
+IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {VoidReason.LOCAL_LIMIT: 2}
 FIRST_BACKOFF_SECONDS = 1800.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
 # Limits on the time without a plannable round, with and without an obstacle that may disappear.
 TRANSIENT_TIMEOUT_SECONDS = DAY_SECONDS
 PERMANENT_TIMEOUT_SECONDS = 1800.0
-# A sender with this many more voided than completed rounds gets this fraction of its hold cap.
-MIN_VOID_SURPLUS = 4
-SHORT_HOLD_FRACTION = 0.25
 MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
+VOIDED_ROUND_WEIGHT = 0.25  # Toward that limit, of a round without a completed experiment.
 
 _PERMANENT_REASONS = frozenset(
     {
@@ -70,8 +71,12 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     """What a component has spent since its count of open pairs became `open_count`."""
 
     open_count: int
-    round_count: int = 0
+    round_count: float = 0.0
     stalled_seconds: float = 0.0
+
+    def add_round(self, usage: RoundUsage) -> "ComponentEffort":
+        weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
+        return msgspec.structs.replace(self, round_count=self.round_count + weight)
 
 
 class Obstacle(msgspec.Struct, frozen=True, gc=False):
@@ -155,20 +160,6 @@ class SweepRules:
                 result.obstacles[loop.id] = obstacles
         return result
 
-    def shorten_holds(self, topology: Topology, constraints: RoundConstraints) -> RoundConstraints | None:
-        """Limit the senders that are often interrupted, if any. A fault is less likely in a short hold."""
-        shortened = {}
-        for loop_id, constraint in constraints.loops.items():
-            if (account := self._ledger.accounts.get(loop_id)) and account.void_surplus >= MIN_VOID_SURPLUS:
-                seconds = SHORT_HOLD_FRACTION * topology.loops[loop_id].get_max_hold_seconds(
-                    topology.settings
-                )
-                seconds = min(seconds, constraint.remaining_hold_seconds)
-                shortened[loop_id] = msgspec.structs.replace(constraint, remaining_hold_seconds=seconds)
-        return (
-            msgspec.structs.replace(constraints, loops=constraints.loops | shortened) if shortened else None
-        )
-
     def exceeds_budget(self, plan: RoundPlan) -> bool:
         """Return whether a weekly hold budget was lowered too far for `plan`, which is not in the ledger."""
         for hold in plan.holds:
@@ -206,7 +197,7 @@ class SweepRules:
         elif not blocked.isdisjoint(loop.resources):
             obstacles.append(Obstacle(UndecidedReason.LOOP_OFFLINE, affects_holds=False))
         for failures, affects_holds in ((account.hold_failures, True), (account.send_failures, False)):
-            if now < compute_retry_time(failures):
+            if now < compute_retry_time(failures, affects_holds):
                 obstacles.append(Obstacle(_classify_failure(failures.last_reason), affects_holds))
         return obstacles
 
@@ -247,10 +238,11 @@ class SweepRules:
         return max(remaining, 0)
 
 
-def compute_retry_time(failures: Failures) -> float:
+def compute_retry_time(failures: Failures, is_hold: bool) -> float:
     if failures.last_reason is None:
         return -math.inf
-    exponent = failures.count - 1 - IMMEDIATE_RETRIES.get(failures.last_reason, DEFAULT_IMMEDIATE_RETRIES)
+    retries = IMMEDIATE_RETRIES if is_hold else IMMEDIATE_SEND_RETRIES
+    exponent = failures.count - 1 - retries.get(failures.last_reason, DEFAULT_IMMEDIATE_RETRIES)
     if exponent < 0:
         return -math.inf
     return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
