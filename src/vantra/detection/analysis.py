@@ -125,8 +125,7 @@ class _HoldAnalyzer:
         """Restart the tests that assumed a wrong lag. False-alarm budgets and effort counts remain."""
         tests, model = self.ledger.tests, self.ledger.evidence.channels[channel]
         lag, trial_seconds = get_coupling_lag(model), self.ledger.trial_seconds
-        # A delay well below the time constant shifts the response but hardly attenuates it.
-        seconds = math.hypot(lag.time_constant, lag.delay)
+        seconds = lag.effective_seconds
         if is_lag_longer(seconds, model.min_lag_seconds, trial_seconds):
             is_discarded = tests["channel"] == channel
             model.noise, model.min_lag_seconds, model.cleared_min_effect = NoiseModel(), seconds, 0.0
@@ -159,8 +158,8 @@ class _HoldAnalyzer:
             model.noise = previous_noise
             measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
         lag = get_coupling_lag(model)
-        model.min_lag_seconds = min(model.min_lag_seconds, lag.time_constant + lag.delay)
-        model.max_lag_seconds = max(model.max_lag_seconds, lag.time_constant + lag.delay)
+        model.min_lag_seconds = min(model.min_lag_seconds, lag.effective_seconds)
+        model.max_lag_seconds = max(model.max_lag_seconds, lag.effective_seconds)
         return measurement
 
     def _analyze_channel(self, channel: int, pushes: list[Push], readings: Readings) -> None:

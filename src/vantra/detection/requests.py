@@ -21,9 +21,6 @@ from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
 # Standard deviations by which an uncoupled test should pass its first look, and a later one.
 FIRST_LOOK_MARGIN = 1.7
 LATER_LOOK_MARGIN = 1.5
-# A slow channel shares little of its first pass, so a retest costs hardly more per pulse.
-SLOW_FIRST_LOOK_MARGIN = 1.1
-SLOW_TIME_CONSTANT_TRIALS = 3.0
 # The same for a coupled pair's confirmation.
 CONFIRMATION_MARGIN = 1.3
 # A screening pulse lasts this many trials plus this many time constants.
@@ -68,14 +65,12 @@ def _describe_pulse(ledger: Ledger, model: ChannelModel) -> tuple[float, float, 
     return trials * trial_seconds, time_constant, information / (trials * trial_seconds - time_constant)
 
 
-def _compute_screening_information(
-    ledger: Ledger, indexes: NDArray[np.intp], first_margins: FloatArray
-) -> FloatArray:
+def _compute_screening_information(ledger: Ledger, indexes: NDArray[np.intp]) -> FloatArray:
     """Return the information after which each test, if uncoupled, is likely to be cleared."""
     tests, min_effects = ledger.tests[indexes], ledger.min_effects[indexes]
     known = np.nan_to_num((min_effects / tests["error"]) ** 2)
     sizes = np.nan_to_num(np.abs(tests["effect"]) / min_effects)
-    margins = np.where(tests["look_count"] == 0, first_margins[tests["channel"]], LATER_LOOK_MARGIN)
+    margins = np.where(tests["look_count"] == 0, FIRST_LOOK_MARGIN, LATER_LOOK_MARGIN)
     total = known + _INFORMATION_GRID
     # A significant estimate is a weak coupling, which more data does not pull toward zero.
     persistent = np.where(sizes**2 * known > screening.SUSPECT_SCORE**2, 0.8 * _INFORMATION_GRID, 0.0)
@@ -123,11 +118,9 @@ def build_payload(ledger: Ledger) -> bytes:
     for name in ("sender", "channel", "probe"):
         requests[name] = selected[name]
     requests["is_first"][: len(screened)] = ~(tests["error"][screened] < 0.6 * ledger.min_effects[screened])
-    is_slow = pulses[:, 1] > SLOW_TIME_CONSTANT_TRIALS * ledger.trial_seconds
-    margins = np.where(is_slow, SLOW_FIRST_LOOK_MARGIN, FIRST_LOOK_MARGIN)
     _, lost_seconds, rates = pulses[tests["channel"][screened]].T
     requests["seconds"][: len(screened)] = (
-        lost_seconds + _compute_screening_information(ledger, screened, margins) / rates
+        lost_seconds + _compute_screening_information(ledger, screened) / rates
     )
     for request, index in zip(requests[len(screened) :], confirmed, strict=True):
         request["cell_count"], request["seconds"] = _size_train(

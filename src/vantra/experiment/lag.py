@@ -11,6 +11,11 @@ class Lag(msgspec.Struct, frozen=True, array_like=True):
     time_constant: float
     delay: float = 0.0
 
+    @property
+    def effective_seconds(self) -> float:
+        """A delay well below the time constant shifts a response, but hardly attenuates it."""
+        return float(np.hypot(self.time_constant, self.delay))
+
     def compute_step_responses(self, times: FloatArray, step_times: FloatArray) -> FloatArray:
         """Return the unit step response at `times`, with one row per step."""
         elapsed = np.maximum(times - step_times[:, None] - self.delay, 0.0)

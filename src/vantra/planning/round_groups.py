@@ -3,12 +3,10 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.planning.round_arrays import IntArray, reduce_groups
+from vantra.planning.round_arrays import IntArray
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 
-# Channels that need pulses this many times longer than the sender's fastest get their own job.
-SLOW_PULSE_RATIO = 2.6
 # A sender is in its first pass while more than this fraction of its requests have no evidence.
 FIRST_PASS_FRACTION = 0.7
 # A sender's trains wait until it has at most this many retests, whose suspects could share them.
@@ -25,17 +23,15 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, I
     can_confirm = np.bincount(requests.senders, is_screening, loop_count) <= MAX_OPEN_RETESTS
     requests = requests.select_rows(is_screening | can_confirm[requests.senders])
     is_train = requests.cell_counts > 0
-    widths = demand.channels["pulse_seconds"][requests.channels]
-    min_widths = reduce_groups(np.minimum, requests.senders, widths, np.full(loop_count, np.inf))
-    groups = 2 * requests.senders + (widths > SLOW_PULSE_RATIO * min_widths[requests.senders])
+    senders = requests.senders
     # A first pass has the same receivers for every probe, so two probes share one lease.
-    is_first_pass = np.bincount(groups, requests.is_first) > FIRST_PASS_FRACTION * np.bincount(groups)
-    variants = np.where(is_first_pass[groups] & ~is_train, requests.probes // 2, requests.probes)
-    keys = (groups * _PROBE_KEY_COUNT + variants) * 2 + is_train
+    is_first_pass = np.bincount(senders, requests.is_first) > FIRST_PASS_FRACTION * np.bincount(senders)
+    variants = np.where(is_first_pass[senders] & ~is_train, requests.probes // 2, requests.probes)
+    keys = (senders * _PROBE_KEY_COUNT + variants) * 2 + is_train
     if fleet.held_limit < loop_count:
         is_split = SPLIT_RATIO * np.diff(fleet.senders.offsets)[requests.senders] > fleet.held_limit
         resources = fleet.channel_resources.values[fleet.channel_resources.offsets[requests.channels]]
-        keys = keys * len(fleet.lock_indexes) + resources * (is_split & is_first_pass[groups])
+        keys = keys * len(fleet.lock_indexes) + resources * (is_split & is_first_pass[senders])
         is_served = _limit_participants(fleet.held_limit, demand, requests, keys)
         requests, keys = requests.select_rows(is_served), keys[is_served]
     return requests, np.unique(keys, return_inverse=True)[1]

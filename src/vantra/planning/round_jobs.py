@@ -11,9 +11,9 @@ from vantra.planning.round_fleet import FleetArrays
 
 # A screening job's push time is this power mean of its requests: near the largest, but not ruled by one.
 SCREENING_MEAN_POWER = 3.0
-MAX_REQUEST_RATIO = 2.5  # To the geometric mean.
+MAX_REQUEST_RATIO = 3.0  # To the geometric mean.
 # Neutral time between pulses, relative to their width.
-GAP_FRACTION = 0.2
+GAP_FRACTION = 0.1
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64

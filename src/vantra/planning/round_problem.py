@@ -23,8 +23,9 @@ URGENCY = 0.15
 CRITICAL_URGENCY = 0.7
 # A train that waits may be shared by more suspects.
 TRAIN_URGENCY_RATIO = 0.3
-# Neutral time on a resource after a job.
-PADDING_TIME_CONSTANTS = 1.9
+# Neutral time on a lagged resource after a job.
+PADDING_TIME_CONSTANTS = 0.9
+PADDING_CELLS = 1.6
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
 # A round is at most this long unless a job needs more, so that results guide the next one.
@@ -65,7 +66,9 @@ def _compute_lock_lengths(
     keys = request_jobs[rows] * lock_count + resources
     entries = np.searchsorted(lock_keys, keys).clip(max=len(lock_keys) - 1)
     lag_cells = demand.lag_cells[requests.channels[rows]]
-    paddings = PADDING_TIME_CONSTANTS * lag_cells * (lock_keys[entries] == keys)
+    paddings = (PADDING_TIME_CONSTANTS * lag_cells + np.minimum(lag_cells, PADDING_CELLS)) * (
+        lock_keys[entries] == keys
+    )
     paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
     lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
     lengths = lengths + np.minimum(paddings, lengths)
