@@ -26,7 +26,7 @@ from tests.api.sample_map import (
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 from vantra.api.routes.export import INCOMPLETE_MARKER, write_chunks
-from vantra.coordinator.map_export import STATES_PER_READ, MapExporter
+from vantra.coordinator.map_export import CONCURRENT_READS, STATES_PER_READ, MapExporter
 from vantra.store.interface import StoreUnavailableError
 
 PARSERS = {
@@ -77,7 +77,10 @@ async def test_export_of_an_earlier_sweep_and_of_a_map_without_couplings(server)
 
 async def test_store_failure_during_read_ahead_fails_the_export(empty_server):
     server = empty_server
-    loops = [build_loop(f"loop-{index}", f"r{index // 4}") for index in range(3 * STATES_PER_READ)]
+    loops = [
+        build_loop(f"loop-{index}", f"r{index // 4}")
+        for index in range(3 * CONCURRENT_READS * STATES_PER_READ)
+    ]
     resources = [{"id": f"r{index}"} for index in range(len(loops) // 4)]
     await server.operator.put("/v1/fleet", {"loops": loops, "resources": resources})
     await save_verdicts(server, {})

@@ -8,6 +8,8 @@ from msgspec.structs import asdict, replace
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from tests.coordinator.sweep_records import build_state, build_verdict
+from vantra.api.export_process import EncoderPool
+from vantra.api.routes.export import encode_live_map
 from vantra.clock import MonotonicClock
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.map_export import MapExporter
@@ -17,6 +19,7 @@ from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import ConflictError, PairScope, Sweep, SweepPolicy, SweepState
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
+from vantra.store.chunks import CHUNK_BYTES
 from vantra.store.fleets import FleetRecord
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import CompactedError
@@ -89,6 +92,11 @@ async def archive_map(node, sweep_id):
     await node.history.save_archive(sweep_id, await node.snapshots.encode_archive(), [])
     sweep = Sweep(sweep_id, "full", SweepState.COMPLETED, 0.0, "", 1)
     await node.store.commit([], [build_history_put(HistoryRecord(sweep, 1))])
+
+
+async def replace_fleet(node, fleet):
+    head, guard = await node.fleets.repository.load_head()
+    await node.fleets.repository.activate_version(head, 2, FleetRecord(fleet), [guard])
 
 
 def list_names(items):
@@ -234,18 +242,19 @@ async def test_matrix_does_not_attribute_a_coupling_to_another_shared_resource(n
     fleet = build_fleet(
         [replace(build_loop(x, channels=channels), resources=("feed", "water")) for x in "ab"]
     )
-    head, guard = await nodes[0].fleets.repository.load_head()
-    await nodes[0].fleets.repository.activate_version(head, 2, FleetRecord(fleet), [guard])
+    await replace_fleet(nodes[0], fleet)
     await save_row(nodes[0], "b", build_verdict("a", "b"))
     assert [(await nodes[1].maps.get_resource_matrix(x)).rows[1] for x in ("feed", "water")] == ["H-", "E-"]
 
 
 async def test_export_is_complete_with_a_small_buffer_and_releases_it_when_abandoned(nodes):
+    await replace_fleet(nodes[0], build_fleet([build_loop(f"r{index}") for index in range(600)]))
     for index in range(600):
         await save_row(nodes[0], f"r{index}", *(build_verdict(x, f"r{index}", 0.0) for x in "abcde"))
     exporter, snapshot = MapExporter(nodes[0].store, 10_000), await nodes[0].snapshots.open_map(None)
     abandoned = exporter.export_rows(snapshot, False)
     await anext(abandoned)
+    await yield_repeatedly(20)
     assert exporter.buffered_bytes > 0
     names = [name async for batch in exporter.export_rows(snapshot, False) for name in list_names(batch)]
     assert len(names) == len(set(names)) == 3000
@@ -259,3 +268,26 @@ async def test_read_does_not_share_a_store_request_that_was_sent_before_it_began
     await save_row(nodes[0], "b", build_verdict("a", "b"))
     assert list_names((await nodes[1].maps.get_loop_couplings("b")).incoming) == ["ab"]
     assert (await earlier).incoming == []
+
+
+@pytest.mark.parametrize("export_format", ["csv", "jsonl"])
+async def test_child_processes_export_the_same_bytes_as_the_worker(nodes, export_format):
+    receivers, repository = [f"r{index}" for index in range(400)], nodes[0].receivers
+    await replace_fleet(nodes[0], build_fleet(list(map(build_loop, receivers))))
+    for receiver in receivers:
+        evidence = random.Random(1).randbytes(2 * CHUNK_BYTES if receiver == "r200" else 10)
+        state = replace(build_state(receiver, [build_verdict("a", receiver, 0.0)]), evidence=evidence)
+        await repository.save_receiver(await repository.load_receiver(receiver), state, None)
+    pooled, inline = [
+        b"".join([x async for x in encode_live_map(nodes[0], export_format, count)]) for count in (0, 401)
+    ]
+    assert pooled == inline
+    assert pooled.count(b"\n") == 400 + (export_format == "csv")
+
+
+async def test_failed_export_process_leaves_the_encoding_to_the_worker():
+    pool = EncoderPool("jsonl")
+    assert await pool.encode_states([]) == b""
+    pool.processes[0].kill()
+    assert await pool.encode_states([]) is None
+    await pool.aclose()

@@ -33,23 +33,36 @@ async def encode_json_lines(batches: AsyncIterable[Sequence[VerdictRow]]) -> Asy
 async def encode_csv(
     batches: AsyncIterable[Sequence[VerdictRow]], row_type: type[VerdictRow]
 ) -> AsyncIterator[bytes]:
-    """Encode RFC 4180 CSV with one column per field of `row_type`.
+    encoder = CsvEncoder(row_type)
+    yield encoder.header
+    async for batch in batches:
+        yield encoder.encode_rows(batch)
+
+
+class CsvEncoder:
+    """Encodes RFC 4180 CSV with one column per field of `row_type`.
 
     A row is encoded as a JSON array without its brackets, because the csv module spends most of its time
     in `repr(float)`. Cells that JSON would encode differently from CSV are passed as `Raw` bytes.
     """
-    # The last cell is always quoted, so that a row without its last bytes is invalid.
-    fields = sorted(msgspec.structs.fields(row_type), key=lambda field: field.name == "tokens")
-    reorder_columns = itemgetter(*(row_type.__struct_fields__.index(field.name) for field in fields))
-    converters: list[Callable[[Any], Iterable[object]]] = [
-        _CSV_CONVERTERS.get(field.type, partial(map, _format_any_cell)) for field in fields
-    ]
-    yield ",".join(field.name for field in fields).encode() + b"\r\n"
-    async for batch in batches:
-        if batch:
-            columns = reorder_columns(list(zip(*map(msgspec.structs.astuple, batch), strict=True)))
-            cells = [convert(column) for convert, column in zip(converters, columns, strict=True)]
-            yield b"\r\n".join([_encoder.encode(row)[1:-1] for row in zip(*cells, strict=True)]) + b"\r\n"
+
+    def __init__(self, row_type: type[VerdictRow]) -> None:
+        # The last cell is always quoted, so that a row without its last bytes is invalid.
+        fields = sorted(msgspec.structs.fields(row_type), key=lambda field: field.name == "tokens")
+        self.header = ",".join(field.name for field in fields).encode() + b"\r\n"
+        self._reorder_columns = itemgetter(
+            *(row_type.__struct_fields__.index(field.name) for field in fields)
+        )
+        self._converters: list[Callable[[Any], Iterable[object]]] = [
+            _CSV_CONVERTERS.get(field.type, partial(map, _format_any_cell)) for field in fields
+        ]
+
+    def encode_rows(self, rows: Sequence[VerdictRow]) -> bytes:
+        if not rows:
+            return b""
+        columns = self._reorder_columns(list(zip(*map(msgspec.structs.astuple, rows), strict=True)))
+        cells = [convert(column) for convert, column in zip(self._converters, columns, strict=True)]
+        return b"\r\n".join([_encoder.encode(row)[1:-1] for row in zip(*cells, strict=True)]) + b"\r\n"
 
 
 @lru_cache(maxsize=65536)
@@ -77,6 +90,10 @@ _CSV_CONVERTERS: dict[object, Callable[[Any], Iterable[object]]] = {
     float | None: lambda column: [_EMPTY_CELL if value is None else value for value in column],
     str: partial(map, _quote_text),
     tuple[int, ...]: _quote_integer_lists,
+}
+ROW_ENCODERS: dict[str, Callable[[Sequence[VerdictRow]], bytes]] = {
+    "csv": CsvEncoder(VerdictRow).encode_rows,
+    "jsonl": _encoder.encode_lines,
 }
 
 

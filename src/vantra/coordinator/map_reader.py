@@ -56,7 +56,7 @@ class MapReader:
     def __init__(
         self, store: Store, fleets: FleetRegistry, snapshots: MapSnapshots, run_blocking: RunBlocking
     ) -> None:
-        self._exporter = MapExporter(store)
+        self.exporter = MapExporter(store)
         self._snapshots = snapshots
         self._run_blocking = run_blocking
         self._directory = _Directory(fleets.topology)
@@ -209,7 +209,7 @@ class MapReader:
         while len(items) <= limit and (batch := receivers[index : index + batch_size]):
             for stored in await snapshot.receivers.load_receivers(batch, revision=snapshot.revision):
                 verdicts = sorted(stored.state.verdicts if stored.state else (), key=_get_pair_position)
-                items += (map_views.build_row(x) for x in verdicts if _get_pair_position(x) > after)
+                items += (views.build_verdict_row(x) for x in verdicts if _get_pair_position(x) > after)
             index, batch_size = index + batch_size, min(2 * batch_size, MAX_STATES_PER_READ)
         return build_page(items, limit, None, snapshot.revision, _get_pair_position)
 
@@ -218,7 +218,7 @@ class MapReader:
     ) -> AsyncGenerator[list[views.VerdictRow], None]:
         """Yield the verdicts of one revision in batches. An archived map has only the coupled ones."""
         snapshot = await self._snapshots.open_map(sweep_id)
-        async with aclosing(self._exporter.export_rows(snapshot, coupled_only)) as batches:
+        async with aclosing(self.exporter.export_rows(snapshot, coupled_only)) as batches:
             async for batch in batches:
                 yield batch
 

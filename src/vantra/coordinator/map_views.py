@@ -17,15 +17,9 @@ from vantra.protocol.views import (
     PairStatus,
     PairSummary,
     ResourceSummary,
-    VerdictRow,
     VerdictView,
 )
 from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
-
-
-def build_row(verdict: Verdict) -> VerdictRow:
-    fields: tuple[Any, ...] = (*astuple(verdict), max(verdict.tokens))
-    return VerdictRow(*fields)
 
 
 def is_harmful(topology: Topology, verdict: Verdict) -> bool | None:

@@ -1,13 +1,14 @@
 """What readers of the map receive. Times are service time; sizes are in the channel's unit."""
 
 from enum import StrEnum
-from typing import Generic, Literal, TypeVar
+from typing import Any, Generic, Literal, TypeVar
 
 import msgspec
+from msgspec.structs import astuple
 
 from vantra.fleet.difference import FleetDifference
 from vantra.fleet.model import Loop
-from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
+from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason, Verdict
 
 DEFAULT_PAGE_SIZE = 100
 MAX_PAGE_SIZE = 10_000
@@ -57,6 +58,11 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     sweep_id: int
     decided_at: float
     token: int
+
+
+def build_verdict_row(verdict: Verdict) -> VerdictRow:
+    fields: tuple[Any, ...] = (*astuple(verdict), max(verdict.tokens))
+    return VerdictRow(*fields)
 
 
 class VerdictView(VerdictRow, frozen=True, gc=False):

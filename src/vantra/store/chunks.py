@@ -86,8 +86,8 @@ async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int
 
     Raises `CompactedError` if the value has since been replaced and `revision` is compacted.
     """
-    if manifest.startswith(_INLINE_FORMAT):
-        return zlib.decompress(manifest[1:])
+    if is_inline(manifest):
+        return decode_inline(manifest)
     if not manifest.startswith(_CHUNKED_FORMAT):
         raise ValueError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
     generation, chunk_count = _MANIFEST.unpack(manifest[1:])
@@ -100,6 +100,14 @@ async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int
             raise CompactedError(f"chunk {chunk_key!r} does not exist at revision {revision}")
         chunks.append(chunk.value)
     return zlib.decompress(b"".join(chunks))
+
+
+def is_inline(manifest: bytes) -> bool:
+    return manifest.startswith(_INLINE_FORMAT)
+
+
+def decode_inline(manifest: bytes) -> bytes:
+    return zlib.decompress(manifest[1:])
 
 
 def list_chunked_deletes(key: str) -> list[Delete]:

@@ -11,7 +11,7 @@ from collections.abc import Sequence
 import msgspec
 
 from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, Verdict
-from vantra.store.chunks import CHUNK_BYTES, resolve_chunked, save_chunked
+from vantra.store.chunks import CHUNK_BYTES, decode_inline, resolve_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
@@ -54,6 +54,10 @@ class StoredReceiver(msgspec.Struct, frozen=True):
 
 def decode_couplings(value: bytes) -> list[Verdict]:
     return _COUPLINGS_CODEC.decode(zlib.decompress(value))
+
+
+def decode_inline_state(manifest: bytes) -> ReceiverState:
+    return _STATE_CODEC.decode(decode_inline(manifest))
 
 
 class ReceiverRepository:

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from contextlib import aclosing, suppress
 from functools import partial
 from typing import Literal, TypeVar
@@ -11,10 +11,15 @@ from typing import Literal, TypeVar
 from aiohttp import HttpVersion11, web
 
 from vantra.api.errors import ApiError
-from vantra.api.export_formats import encode_csv, encode_graphml, encode_json_lines
+from vantra.api.export_formats import ROW_ENCODERS, CsvEncoder, encode_csv, encode_graphml, encode_json_lines
+from vantra.api.export_process import EncoderPool
 from vantra.api.routing import READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
-from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView
+from vantra.coordinator.map_export import map_in_order
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView, build_verdict_row
+from vantra.store.chunks import is_inline
+from vantra.store.interface import Entry
 
 logger = logging.getLogger(__name__)
 routes = RouteTable()
@@ -27,6 +32,11 @@ _WRITE_BYTES = 2**20
 # These bound how long an export delays each turn of the event loop.
 _TIME_SLICE_SECONDS = 0.001
 _PAGE_SIZE = 250
+_STATES_PER_YIELD = 4
+# A smaller fleet does not repay the start of child processes.
+_MIN_POOL_LOOPS = 2000
+_POOL_SIZE = 4
+_MAX_POOLS = 2  # Further concurrent exports are encoded in the worker.
 
 Item = TypeVar("Item")
 
@@ -48,21 +58,45 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
     maps = context.coordinator.maps
     if query.format != "graphml" and not (query.coupled_only or query.sweep):
-        async with aclosing(maps.export_verdicts()) as verdicts:
-            chunks = _encode_rows(query, await _prefetch_batch(verdicts), VerdictRow)
+        async with aclosing(encode_live_map(context.coordinator.services, query.format)) as records:
+            chunks = await _prefetch_item(records)
             return await _send_export(context.request, query, chunks)
     list_couplings = partial(maps.list_couplings, CouplingFilter(), sweep_id=query.sweep)
-    couplings = await _prefetch_batch(_iterate_pages(list_couplings))
+    couplings = await _prefetch_item(_iterate_pages(list_couplings))
     if query.format != "graphml":
-        return await _send_export(context.request, query, _encode_rows(query, couplings, VerdictView))
+        chunks = encode_csv(couplings, VerdictView) if query.format == "csv" else encode_json_lines(couplings)
+        return await _send_export(context.request, query, chunks)
     loops = [] if query.sweep else [loop async for page in _iterate_pages(maps.list_loops) for loop in page]
     return await _send_export(context.request, query, encode_graphml(loops, couplings))
 
 
-def _encode_rows(
-    query: ExportQuery, batches: AsyncIterator[Sequence[VerdictRow]], row_type: type[VerdictRow]
-) -> AsyncIterator[bytes]:
-    return encode_csv(batches, row_type) if query.format == "csv" else encode_json_lines(batches)
+async def encode_live_map(
+    services: SweepServices, export_format: str, min_pool_loops: int = _MIN_POOL_LOOPS
+) -> AsyncGenerator[bytes, None]:
+    snapshot, exporter = await services.snapshots.open_map(None), services.maps.exporter
+    uses_pool = len(snapshot.fleet.topology.loops) >= min_pool_loops and exporter.active_count < _MAX_POOLS
+    pool = EncoderPool(export_format)
+
+    async def encode_entries(entries: list[Entry]) -> bytes:
+        manifests = [entry.value for entry in entries]
+        if uses_pool and all(map(is_inline, manifests)):
+            records = await pool.encode_states(manifests)
+            if records is not None:
+                return records
+        parts = []
+        for entry in entries:
+            state = await snapshot.receivers.resolve_state(entry, snapshot.revision)
+            parts.append(ROW_ENCODERS[export_format](list(map(build_verdict_row, state.verdicts))))
+            if len(parts) % _STATES_PER_YIELD == 0:
+                await asyncio.sleep(0)
+        return b"".join(parts)
+
+    header = CsvEncoder(VerdictRow).header if export_format == "csv" else b""
+    chunks = map_in_order(encode_entries, exporter.iterate_entries(snapshot), _POOL_SIZE if uses_pool else 1)
+    async with aclosing(pool), aclosing(chunks):
+        yield header + await anext(chunks, b"")
+        async for chunk in chunks:
+            yield chunk
 
 
 async def _send_export(
@@ -111,13 +145,13 @@ async def _iterate_pages(list_page: Callable[..., Awaitable[ResultPage[Item]]]) 
             return
 
 
-async def _prefetch_batch(batches: AsyncIterator[list[Item]]) -> AsyncIterator[list[Item]]:
-    """Read the first batch now, so that its failure can still set the HTTP status."""
-    first_batch = await anext(batches, None)
+async def _prefetch_item(items: AsyncIterator[Item]) -> AsyncIterator[Item]:
+    """Read the first of the non-empty `items` now, so that its failure can still set the HTTP status."""
+    first_item = await anext(items)
 
-    async def iterate_batches() -> AsyncIterator[list[Item]]:
-        yield first_batch or []
-        async for batch in batches:
-            yield batch
+    async def iterate_items() -> AsyncIterator[Item]:
+        yield first_item
+        async for item in items:
+            yield item
 
-    return iterate_batches()
+    return iterate_items()
