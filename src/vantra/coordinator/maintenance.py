@@ -24,6 +24,8 @@ from vantra.store.rounds import RoundRepository
 SCANS_PER_LEASE = 2
 MIN_SCAN_SECONDS = 1.0  # Event-loop time.
 SCANS_PER_DELETION = 30
+# Deleting a round of this size stalls the store, so it is done before the next round's grants begin.
+LARGE_ROUND_HOLD_COUNT = 2000
 
 
 class Maintenance:
@@ -38,7 +40,7 @@ class Maintenance:
         self._check_times: dict[str, float] = {}  # By experiment id: when its lease may have expired.
 
     async def run(self, leadership: Leadership) -> None:
-        scan_count = 0
+        scan_count, large_round_ids = 0, set[int]()
         while True:
             lease_seconds = self._plans.fleets.topology.settings.lease_seconds
             interval_seconds = max(lease_seconds / SCANS_PER_LEASE, MIN_SCAN_SECONDS * self._clock.speed)
@@ -46,8 +48,12 @@ class Maintenance:
                 await self._cancel_earlier_timelines(leadership)
                 await self._expire_leases(lease_seconds - interval_seconds if scan_count else 0.0)
                 scan_count += 1
-                if scan_count % SCANS_PER_DELETION == 1:
+                round_ids = {
+                    x.plan.id for x in self._plans.list_rounds() if len(x.holds) >= LARGE_ROUND_HOLD_COUNT
+                }
+                if scan_count % SCANS_PER_DELETION == 1 or large_round_ids - round_ids:
                     await self.delete_old_records()
+                large_round_ids = round_ids
             await sleep_for(self._clock, interval_seconds)
 
     async def delete_old_records(self) -> None:
