@@ -74,7 +74,9 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
                 task.cancel()
                 await asyncio.wait([task])
-    except* (ClusterError, OSError) as errors:
+    except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` wraps what it raises in a group.
+        if not all(isinstance(error, ClusterError | OSError) for error in errors.exceptions):
+            raise
         raise ClusterError(str(errors.exceptions[0])) from errors
 
 
