@@ -155,13 +155,16 @@ class Actuator:
             step_seconds = configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
             idle_seconds = context.now - self._written_at
             # After a pause, a watchdog or the fence may have moved the actuator.
-            is_outdated = self.position is None or idle_seconds > 2 * step_seconds or not self.is_exclusive
+            is_outdated = (
+                self.position is None or not 0 <= idle_seconds <= 2 * step_seconds or not self.is_exclusive
+            )
             if is_outdated and context.has_readback and not self._has_read_position:
                 self._start_readback(move, is_verifying=False)
                 return
             if self.position is not None:
                 step_count = 1 if move.started_at is None else 2
-                seconds = min(idle_seconds, step_count * step_seconds)
+                # After a backward clock step, a negative duration would move away from the target.
+                seconds = min(max(idle_seconds, 0.0), step_count * step_seconds)
                 values = configuration.compute_ramp_step(self.position, values, seconds)
                 values = configuration.owner_limits.clamp_values(values)
         token = move.token if values == move.target or move.token is not None else self.push_token
