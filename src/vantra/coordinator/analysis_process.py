@@ -32,7 +32,7 @@ NICENESS = 10
 # Includes the start of the child. One that takes longer is replaced.
 BATCH_TIMEOUT_SECONDS = 120.0
 LENGTH_BYTES = 8
-CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)
+CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)  # Followed by the niceness.
 
 AnalysisArguments = tuple[ReceiverState, Observation, HoldContext]
 
@@ -74,6 +74,7 @@ class AnalysisProcess:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 self.process = process = self.process or await asyncio.create_subprocess_exec(
                     *CHILD_COMMAND,
+                    str(NICENESS),
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                 )
@@ -141,5 +142,5 @@ if __name__ == "__main__":
     compile_detector()
     gc.freeze()
     gc.set_threshold(100_000)  # Decoding a large fleet would otherwise trigger many full collections.
-    os.nice(NICENESS)
+    os.nice(int(sys.argv[1]))
     _serve_requests()

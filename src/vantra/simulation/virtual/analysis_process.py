@@ -28,7 +28,7 @@ class VirtualAnalysisProcess(AnalysisProcess):
     def __init__(self) -> None:
         super().__init__()
         # Started at once, so that the children load the detector while the agents connect.
-        self._child = subprocess.Popen(CHILD_COMMAND, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self._child = subprocess.Popen([*CHILD_COMMAND, "0"], stdin=subprocess.PIPE, stdout=subprocess.PIPE)
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[HoldAnalysis | None]:
         child = self._child
