@@ -10,7 +10,7 @@ from tests.simulation.schedules import (
     list_failed_checks,
     run_faults,
 )
-from vantra.fleet.model import Channel
+from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.records import VoidReason
 from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, Kind, Target
 from vantra.simulation.scenario import ChannelModel
@@ -88,3 +88,11 @@ def test_short_reference_windows_keep_the_false_alarm_rate():
     result = run_faults(scenario=scenario)
     assert result.violations == []
     assert not exceeds_rate(result.score.false_detections, result.score.uncoupled_pairs, 0.001)
+
+
+def test_backward_clock_step_does_not_reverse_a_ramp():
+    parameters = {"setpoint": Parameter(16, 18, 22, max_slew_rate=0.2)}
+    scenario = create_scenario([create_loop(name, parameters=parameters) for name in "ab"])
+    fault = Fault(Kind.CLOCK_STEP, Target.LOOP, PUSH_TRIGGER, 0, delay_seconds=25, severity=-1)
+    abort = Fault(Kind.OWNER_ABORT, Target.LOOP, PUSH_TRIGGER, 0, delay_seconds=26)
+    assert run_faults(fault, abort, scenario=scenario).violations == []

@@ -89,7 +89,12 @@ class PromiseChecker:
             return "token_without_push"
         start, end = pulses[0][0], pulses[-1][1]
         renewals = [time for time in grant.times if time < end] + [end]
-        if max(b - a for a, b in pairwise(renewals)) > settings.lease_seconds + settings.trial_seconds / 2:
+        # A node measures a lease's duration on its own clock.
+        clock_error = sum(
+            e for host, e in self.history.clock_errors.items() if host not in self.topology.loops
+        )
+        max_seconds = settings.lease_seconds + settings.trial_seconds / 2 + clock_error
+        if max(b - a for a, b in pairwise(renewals)) > max_seconds:
             return "stale_token"
         tolerance = settings.trial_seconds + self.topology.loops[sender].compute_ramp_seconds()
         planned_edges = [edge for pulse in grant.experiment.pulses for edge in (pulse.start, pulse.end)]

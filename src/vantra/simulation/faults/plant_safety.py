@@ -120,7 +120,7 @@ class PlantSafetyChecker:
                 write.actuation in targets
                 and grant.void_reasons.isdisjoint(_URGENT_REASONS)
                 and not self._has_write_fault(loop, start, end)
-                and not self._promises.has_fault([loop.id], _PROCESS_FAULTS, start, end)
+                and not self._promises.has_fault([loop.id], (*_PROCESS_FAULTS, Kind.OWNER_ABORT), start, end)
             ):
                 yield Violation("min_dwell_seconds", f"{loop.id} pushes at {(start, end)}")
 
