@@ -19,13 +19,13 @@ from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
 # A job's urgency is what running it in this round is worth beyond its own held time. It trades held
 # time against the sweep's duration: a fraction of that time, plus a term for the busiest locks.
-URGENCY = 0.15
-CRITICAL_URGENCY = 0.7
+URGENCY = 0.06
+CRITICAL_URGENCY = 1.0
 # A train that waits may be shared by more suspects.
 TRAIN_URGENCY_RATIO = 0.3
 # Neutral time on a lagged resource after a job.
 PADDING_TIME_CONSTANTS = 0.9
-PADDING_CELLS = 1.6
+PADDING_CELLS = 1.9
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
 # A round is at most this long unless a job needs more, so that results guide the next one.
