@@ -55,6 +55,7 @@ class RoundDemand:
         is_available &= available_at <= request.earliest_start + fleet.settings.min_rest_seconds + margins
         window = request.latest_end - self.ready_at[is_available].max(initial=request.earliest_start)
         window -= fleet.cell_seconds + 1  # Waits are rounded up to cells, and the round's start to seconds.
+        self.window_cells = window / fleet.cell_seconds
         budgets = np.minimum([c.remaining_hold_seconds for c in constraints], window)
         slack = np.minimum(request.hold_slack_seconds, MAX_HOLD_SLACK_FRACTION * fleet.max_hold_seconds)
         seconds = np.maximum(np.minimum(fleet.max_hold_seconds - slack, budgets) - margins, 0.0)

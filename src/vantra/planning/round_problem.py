@@ -83,6 +83,7 @@ def _compute_start_ranges(
     earliest_starts = reduce_groups(np.maximum, job_indexes, befores, np.zeros_like(jobs.lengths))
     job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros_like(jobs.lengths))
     horizon = max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (earliest_starts + job_afters).max())
+    horizon = int(min(horizon, demand.window_cells))
     is_sparse = (np.bitwise_count(jobs.probe_masks) > 1).mean() <= SPARSE_ROUND_FRACTION
     if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):
         waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
@@ -111,6 +112,8 @@ def build_problem(
     )
     urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_URGENCY_RATIO, 1.0)
     earliest_starts, latest_starts, horizon = _compute_start_ranges(fleet, demand, jobs, participants)
+    if not (earliest_starts <= latest_starts)[costs > 0].any():
+        return None
     quiet_resources, collision_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
     order = np.argsort(loops, kind="stable")
     return Problem(
