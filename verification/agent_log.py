@@ -6,7 +6,6 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from verification.plant_log import Interval
 from verification.records import AgentEvent, Message, Observation
 
 LEASE_MESSAGES = frozenset({"AcquireLease", "RenewLease", "LeaseGranted", "RevokeLease", "ReleaseLease"})
@@ -33,21 +32,31 @@ class Submission:
     acknowledged_at: float = math.inf
 
 
+@dataclasses.dataclass(slots=True)
+class Disconnection:
+    endpoint: str | None
+    start: float
+    end: float = math.inf  # At the next Welcome.
+
+
 class AgentLog:
     """Each loop's `events` must be in order."""
 
     def __init__(self, events: Iterable[AgentEvent]) -> None:
         self.leases: dict[tuple[str, str], Lease] = {}  # By loop and experiment id.
         self.submissions: defaultdict[str, dict[int, Submission]] = defaultdict(dict)  # By loop and round id.
-        self.disconnections: defaultdict[str, list[Interval]] = defaultdict(list)  # Until the next Welcome.
+        self.disconnections: defaultdict[str, list[Disconnection]] = defaultdict(list)
         self.stop_receipts: defaultdict[str, dict[str, float]] = defaultdict(dict)  # By stop id and loop.
         self._connected_loops: set[str] = set()
+        endpoints: dict[str, str | None] = {}
         for event in events:
             if event.message:
                 self._add_message(event.loop, event.time, event.message)
+            elif event.event == "connected":
+                endpoints[event.loop] = event.endpoint
             elif event.event == "closed" and event.loop in self._connected_loops:
                 self._connected_loops.remove(event.loop)
-                self.disconnections[event.loop].append(Interval(event.time, math.inf))
+                self.disconnections[event.loop].append(Disconnection(endpoints.get(event.loop), event.time))
         self.leases_by_token = {(x.loop, token): x for x in self.leases.values() for token in x.tokens}
 
     def _add_message(self, loop: str, time: float, message: Message) -> None:
@@ -57,7 +66,7 @@ class AgentLog:
         elif message.type == "Welcome" and loop not in self._connected_loops:
             self._connected_loops.add(loop)
             if intervals := self.disconnections[loop]:
-                intervals[-1] = Interval(intervals[-1].start, time)
+                intervals[-1].end = time
         elif observation := message.observation:
             self.submissions[loop].setdefault(observation.round_id, _summarize_observation(observation))
         elif message.type == "ObservationProcessed" and message.round_id in self.submissions[loop]:

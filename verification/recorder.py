@@ -154,5 +154,6 @@ class Recorder:
             clock.get_time(),
             status.result["sweep"] if status.is_successful else None,
             [item["target"] for page in audit_pages for item in page.result["items"]],
+            client.endpoints,
         )
         (client.directory / records.RECORDING_FILE).write_bytes(msgspec.json.encode(recording))

@@ -54,6 +54,7 @@ class AgentEvent(msgspec.Struct, omit_defaults=True):
     loop: str
     event: Literal["connected", "sent", "received", "closed"]
     message: Message | None = None
+    endpoint: str | None = None  # Of a new connection.
 
 
 class Verdict(msgspec.Struct, frozen=True, gc=False):
@@ -131,6 +132,7 @@ class Recording(msgspec.Struct):
     export_end: float
     sweep: dict[str, Any] | None
     audit_targets: list[str]
+    endpoints: list[str] = []
 
     def convert_unix_time(self, unix_time: float) -> float:
         return (unix_time - self.unix_origin) * self.speed

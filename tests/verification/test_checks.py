@@ -317,3 +317,13 @@ def test_each_outage_is_measured_and_limited(outage, seconds, expected_failures)
 def test_every_check_has_a_violating_history():
     covered_checks = {"failover"}.union(*(case.values[1] for case in CASES))
     assert covered_checks == HistoryBuilder().build_report().violations.keys()
+
+
+@pytest.mark.parametrize(("endpoint", "expected_seconds"), [("failed", 7), ("healthy", 3)])
+def test_only_a_session_on_the_failed_node_counts_from_the_failure(endpoint, expected_seconds):
+    history = HistoryBuilder()
+    fail_node(history)
+    history.recording.endpoints = ["healthy", "other", "failed"]
+    history.events += [AgentEvent(0, "b", "connected", endpoint=endpoint), AgentEvent(2006, "b", "closed")]
+    history.add_message(2007, "b", "Welcome")
+    assert history.build_report().failovers[0].agent_seconds == expected_seconds

@@ -83,14 +83,19 @@ def _measure_grant_gap(request_times: list[float], grant_times: list[float], spe
 
 
 def _list_agent_outages(history: History, fault: Injection, start: float) -> dict[str, float]:
-    """An agent notices a silent node late, so its first disconnection counts from the failure."""
+    """An agent notices a silent node late, so its first disconnection from it counts from the failure."""
+    healthy_endpoints = {x for node, x in enumerate(history.recording.endpoints) if node not in fault.nodes}
     outages: dict[str, float] = {}
     for loop, intervals in history.agents.disconnections.items():
         for interval in intervals:
             if start <= interval.start <= fault.end:
                 is_first = loop not in outages and interval.start < fault.repairing
                 end = min(interval.end, history.recording.export_end)
-                outages[loop] = max(outages.get(loop, 0), end - (start if is_first else interval.start))
+                outages[loop] = max(
+                    outages.get(loop, 0),
+                    end
+                    - (start if is_first and interval.endpoint not in healthy_endpoints else interval.start),
+                )
     return outages
 
 
