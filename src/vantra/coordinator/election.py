@@ -33,6 +33,9 @@ EPOCH_KEY = STATE_PREFIX + "epoch"
 NODE_PREFIX = "cluster/nodes/"
 PRESENCE_PREFIX = "presence/"  # A node's keys below it are deleted when it fails.
 MAX_REMOVALS_PER_HEARTBEAT = 32
+# Shares of the quorum timeout. A write sent to a failed etcd leader blocks, so several attempts must fit.
+FIRST_TIMEOUT_SHARE = 0.42
+RETRY_TIMEOUT_SHARE = 0.2
 
 
 class Leadership(msgspec.Struct, frozen=True):
@@ -63,6 +66,7 @@ class Election(Observable[[]]):
         self.leadership: Leadership | None = None
         self.has_quorum = False
         self.is_store_full = False
+        self.quorum_timeout_factor = 1.0
         self._store = store
         self._clock = clock
         self._rng = rng
@@ -114,9 +118,11 @@ class Election(Observable[[]]):
                 await self._publish_time([])
 
     async def _send_heartbeats(self) -> None:
+        event_loop = asyncio.get_running_loop()
         await self._state.wait_until_loaded()
         while True:
             self._sequence += 1
+            retry_at = event_loop.time() + self._timing.retry_seconds
             # A node that knows the service time goes first, so that the timeline continues.
             limit = self._timing.failure_heartbeat_count + (0 if self._clock.is_synchronized else 2)
             if self.leadership:
@@ -125,8 +131,9 @@ class Election(Observable[[]]):
                 await self._claim_leadership()
             elif await self._commit([], [self.build_heartbeat()]):
                 self._silent_heartbeat_count += 1
-            timing = self._timing
-            await asyncio.sleep(timing.retry_seconds if self._failure_count else timing.heartbeat_seconds)
+            await asyncio.sleep(
+                retry_at - event_loop.time() if self._failure_count else self._timing.heartbeat_seconds
+            )
 
     async def _claim_leadership(self) -> None:
         record = self._clock.build_takeover_record(self.record, self.node, self._rng.randrange(1, 2**48))
@@ -162,9 +169,11 @@ class Election(Observable[[]]):
     async def _commit(self, compares: list[Compare], operations: list[Put | Delete]) -> bool:
         timing, event_loop = self._timing, asyncio.get_running_loop()
         revision, is_answered, is_store_full, timeout_seconds = None, True, False, None
-        if self._failure_count and self.has_quorum:
-            remaining_seconds = self._answered_at + timing.quorum_timeout_seconds - event_loop.time()
-            timeout_seconds = max(remaining_seconds + timing.retry_seconds, 4 * timing.retry_seconds)
+        quorum_seconds = self.quorum_timeout_factor * timing.quorum_timeout_seconds
+        if self.has_quorum:
+            timeout_seconds = quorum_seconds * (
+                RETRY_TIMEOUT_SHARE if self._failure_count else FIRST_TIMEOUT_SHARE
+            )
         try:
             async with asyncio.timeout(timeout_seconds):
                 revision = await self._store.commit(compares, operations)
@@ -176,7 +185,7 @@ class Election(Observable[[]]):
         if is_answered:
             self._answered_at = event_loop.time()
         # One failure proves nothing: a pause of this process also makes a request time out.
-        is_recent = event_loop.time() - self._answered_at < timing.quorum_timeout_seconds
+        is_recent = event_loop.time() - self._answered_at < quorum_seconds
         has_quorum = is_recent or (self.has_quorum and self._failure_count < 2)
         if (has_quorum, is_store_full) != (self.has_quorum, self.is_store_full):
             self.has_quorum, self.is_store_full = has_quorum, is_store_full

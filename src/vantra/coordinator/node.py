@@ -31,6 +31,9 @@ from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
 from vantra.store.interface import Store
 
+# A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
+LARGE_FLEET_LOOP_COUNT = 40_000
+
 
 class Coordinator:
     def __init__(
@@ -106,7 +109,7 @@ class Coordinator:
         self._ready = asyncio.Event()
 
         # These listeners precede those of the sessions, so a lease is revoked before its session closes.
-        self.fleets.add_listener(lambda: self._guardrails.set_topology(self.fleets.topology))
+        self.fleets.add_listener(self._apply_fleet)
         services.rounds.add_listener(lambda _: self.leases.revoke_unsafe_leases())
         for source in (self.election, self.stops, self._guardrails):
             source.add_listener(self.leases.revoke_unsafe_leases)
@@ -189,6 +192,11 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._maintenance.run(leadership))
             group.create_task(self.drive_sweeps(leadership))
+
+    def _apply_fleet(self) -> None:
+        topology = self.fleets.topology
+        self._guardrails.set_topology(topology)
+        self.election.quorum_timeout_factor = 1 + min(len(topology.loops) / LARGE_FLEET_LOOP_COUNT, 1)
 
     def _update_readiness(self) -> None:
         is_ready = self._is_loaded and self.service_clock.is_synchronized and self.election.has_quorum

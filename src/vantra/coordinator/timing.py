@@ -10,7 +10,7 @@ class CoordinatorTiming(msgspec.Struct, frozen=True):
     # A node has failed once an observer completed this many heartbeats without seeing one from it.
     failure_heartbeat_count: int = 5
     # A node whose heartbeats have failed for this long closes its sessions, so that agents move on.
-    quorum_timeout_seconds: float = 3.5
+    quorum_timeout_seconds: float = 2.7
     # Delay before a failed store request is repeated.
     retry_seconds: float = 0.25
     # Delay before an unacknowledged message is repeated; it doubles up to 8 times this value.
