@@ -116,7 +116,7 @@ def list_participants(
     senders = _list_senders(
         fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0))
     )
-    is_held = is_served[rows] & (caps[loops] > lengths[rows])
+    is_held = is_served[rows] & (caps[loops] > lengths[rows]) & (loops != requests.senders[rows])
     parts = [
         senders.select_rows(is_feasible),
         receivers.select_rows(is_served),
