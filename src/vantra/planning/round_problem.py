@@ -32,7 +32,7 @@ SPARSE_ROUND_FRACTION = 0.03
 MAX_ROUND_CELLS = 480
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
 FIRST_COLLISION_COST = 2.5
-COLLISION_COST = 50.0
+COLLISION_COST = 6.0
 
 
 def _list_quiet_resources(

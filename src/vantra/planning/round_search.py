@@ -15,10 +15,19 @@ from vantra.planning.round_schedule import (
 # Effort is counted in moves, not seconds, so that a plan is reproducible from its seed.
 MOVES_PER_JOB = 2000  # Per job that the greedy schedule has.
 MAX_PASS_COUNT = 500
+MAX_SCAN_COUNT = 500_000_000  # Participations that removals may have to visit.
 MAX_MOVE_COUNT = 300_000
 # Relative to the moved job's value.
 INITIAL_TEMPERATURE = 0.1
 MAX_DISPLACED_JOBS = 2
+
+
+def _count_passes(problem: Problem, job_count: int, scheduled_count: int) -> int:
+    """Return how often annealing tries to move each job. Mixed channels and crowded resources slow a move."""
+    move_cost = 1 + len(problem.collision_costs) / len(problem.lock_lengths) / 4
+    move_count = min(MOVES_PER_JOB * scheduled_count, MAX_MOVE_COUNT) / move_cost
+    scan_count = int((np.diff(problem.participations.offsets) ** 2).sum())
+    return min(int(move_count / job_count), MAX_SCAN_COUNT // scan_count, MAX_PASS_COUNT, 2 * job_count)
 
 
 def search_schedule(problem: Problem, rng: np.random.Generator) -> Schedule:
@@ -28,10 +37,7 @@ def search_schedule(problem: Problem, rng: np.random.Generator) -> Schedule:
     by_urgency = by_urgency[np.argsort(-problem.delay_costs[by_urgency], kind="stable")]
     insert_jobs(problem, schedule, by_urgency)
     moved = np.zeros((MAX_DISPLACED_JOBS + 2, 2), np.int64)
-    # Mixed channels make a move more expensive, and annealing is kept to a similar time.
-    move_cost = 1 + len(problem.collision_costs) / len(problem.lock_lengths) / 4
-    move_count = min(MOVES_PER_JOB * int((schedule.starts != UNSCHEDULED).sum()), MAX_MOVE_COUNT) / move_cost
-    pass_count = min(int(move_count / len(jobs)), MAX_PASS_COUNT, 2 * len(jobs))
+    pass_count = _count_passes(problem, len(jobs), int((schedule.starts != UNSCHEDULED).sum()))
     for temperature in np.linspace(0.0, INITIAL_TEMPERATURE * min(1.0, pass_count / 50), pass_count)[::-1]:
         anneal_schedule(problem, schedule, jobs, rng.random((len(jobs), 4)), temperature, moved)
     insert_jobs(problem, schedule, by_urgency[schedule.starts[by_urgency] == UNSCHEDULED])
