@@ -37,6 +37,20 @@ Writing 1 MiB blocks instead of each batch, with both versions exporting at the 
 against 27.0, 28.7 and 25.0 s. Beside 100 readers, CSV still misses the target on this machine: 32 s at load 30,
 and 37, 50 and 61 s at load 42 to 46.
 
+## Child processes
+
+On separate machines under a sweep's load, one worker exported 33,000 rows a second: 70 s for the map. It now reads
+four batches at a time, and four child processes decompress, decode and encode them. CSV cells are also converted
+by column after all. Both versions ran alternately on one stored map beside 100 readers, at loads from 20 to 77,
+and their outputs had equal checksums.
+
+| Design | JSON Lines | CSV |
+| --- | --- | --- |
+| One worker | 15.9, 18.5, 28.5 s | 33.2, 53.4, 41.4 s |
+| Child processes (kept) | 7.2, 8.5, 16.3 s | 7.2, 7.1, 21.0 s |
+
+The readers' p99 during the JSON Lines export rose from 29 and 34 ms to 39 and 46 ms in the first two runs.
+
 ## Broken streams
 
 A missing final HTTP chunk is an error to the HTTP client, but `curl > file` keeps the bytes, and JSON Lines or CSV
