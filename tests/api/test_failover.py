@@ -109,3 +109,15 @@ async def test_change_of_unknown_outcome_is_sent_once(method):
             with pytest.raises(ApiError) as error:
                 await client.send_request(method, "/change", body={})
     assert (error.value.code, delivered_paths) == ("unknown_outcome", ["/change"])
+
+
+async def test_json_of_another_server_is_refused():
+    async def handle_request(request):
+        return web.json_response({"status": "ok"})
+
+    async with (
+        RawTestServer(handle_request) as other,
+        ApiClient(str(other.make_url("")), "credential") as client,
+    ):
+        with pytest.raises(ApiError, match="not a Vantra node"):
+            await client.get("/v1/status")

@@ -10,7 +10,7 @@ from aiohttp import web
 
 from vantra.api import agent_socket
 from vantra.api.credentials import Principal, Role
-from vantra.api.errors import ApiError, ErrorBody
+from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
 from vantra.api.routes import credentials, export, fleet, maps, monitoring, safety, sweeps
 from vantra.api.routing import PUBLIC, RequestContext, Route, RouteTable, Services, decode_arguments
@@ -62,6 +62,7 @@ def create_application(services: Services) -> web.Application:
 
 async def _add_headers(request: web.Request, response: web.StreamResponse) -> None:
     response.headers.update(SECURITY_HEADERS)
+    response.headers[API_VERSION_HEADER] = "1"
     response.headers.setdefault("Cache-Control", "no-store")
 
 

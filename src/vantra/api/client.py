@@ -10,7 +10,7 @@ import aiohttp
 import msgspec
 
 from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
-from vantra.api.errors import ApiError, ErrorBody
+from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 4.0
@@ -130,6 +130,9 @@ class ApiClient:
             allow_redirects=False,
             middlewares=() if method == "GET" else (_prevent_resend,),
         )
+        if response.status == 200 and API_VERSION_HEADER not in response.headers:
+            response.close()
+            raise aiohttp.ClientError(f"not a Vantra node: the response has no {API_VERSION_HEADER} header")
         if response.status == 200:
             return response
         async with response:

@@ -2,6 +2,9 @@
 
 import msgspec
 
+# Every response of a node has this header, so a client can tell it from another server's.
+API_VERSION_HEADER = "Vantra-Api-Version"
+
 
 class ErrorBody(msgspec.Struct, frozen=True):
     """`code` is stable and meant for programs; `message` is meant for people."""
