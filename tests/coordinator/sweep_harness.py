@@ -28,11 +28,13 @@ def build_fleet(loops, **settings):
 class SweepHarness(Deployment):
     """Loop "a" raises the channel of loop "b"; no other pair is coupled. Time 0 is Monday 00:00 UTC."""
 
-    def __init__(self, loops=None, node_count=1, gain=10.0, shape="quadratic", **settings):
+    def __init__(self, loops=None, node_count=1, gain=10.0, shape="quadratic", previous=None, **settings):
         loops = loops or [build_loop(loop_id) for loop_id in "abc"]
         channels = {loop.id: {"draw": ChannelModel(sigma=1.0, offset=100.0)} for loop in loops}
         plant = PlantModel(channels, (Coupling("a", "cap", "feed", "b", "draw", shape, gain),))
-        super().__init__(Scenario(build_fleet(loops, **settings), plant), seed=1, node_count=node_count)
+        super().__init__(
+            Scenario(build_fleet(loops, **settings), plant), seed=1, node_count=node_count, previous=previous
+        )
 
     def run_script(self, script):
         async def run_main():

@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from vantra.protocol.records import VoidReason
+from vantra.protocol.verdicts import UndecidedReason
 
 Weekday = Literal["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"]
 
@@ -103,6 +104,8 @@ class SweepProgress(msgspec.Struct, frozen=True):
     held_loop_hours: float = 0.0
     voids: dict[VoidReason, int] = msgspec.field(default_factory=dict)  # Experiments.
     receiver_voids: dict[VoidReason, int] = msgspec.field(default_factory=dict)  # (Experiment, receiver).
+    # While no round can be planned for some open pairs: the count of constrained loops, by reason.
+    waiting_for: dict[UndecidedReason, int] = msgspec.field(default_factory=dict)
 
 
 class Sweep(msgspec.Struct, frozen=True):

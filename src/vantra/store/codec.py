@@ -17,6 +17,7 @@ class StoredFormatError(Exception):
 
 class Codec(Generic[Record]):
     def __init__(self, record_type: type[Record]) -> None:
+        self.record_type = record_type
         self._decoder = msgspec.msgpack.Decoder(record_type)
 
     def encode(self, record: Record) -> bytes:

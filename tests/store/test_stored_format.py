@@ -1,0 +1,90 @@
+"""Pins the stored format, including the detector's evidence and demands inside the records.
+
+A released fixture never changes: a change needs a new `FORMAT_VERSION` and a reader for the old one.
+`python -m tests.store.test_stored_format` writes the fixture of the current version.
+"""
+
+import asyncio
+import importlib
+import pkgutil
+from pathlib import Path
+
+import msgspec
+
+import vantra
+from tests.coordinator.sweep_harness import DAY, SweepHarness
+from vantra.detection.evidence import TEST_DTYPE, Evidence
+from vantra.experiment import demand
+from vantra.protocol.views import PairStatus
+from vantra.simulation.virtual.snapshot import load_snapshot, save_snapshot
+from vantra.store.codec import FORMAT_VERSION, Codec
+
+FIXTURE_DIRECTORY = Path(__file__).with_name(f"format_{FORMAT_VERSION}")
+
+
+def describe_type(node, definitions):
+    """Return the name of a msgspec type, and add its structs and enums to `definitions`."""
+    if isinstance(node, msgspec.inspect.StructType):
+        fields = ", ".join(f"{x.encode_name}: {describe_type(x.type, definitions)}" for x in node.fields)
+        definitions.add(f"{node.cls.__name__} = {'array' if node.array_like else 'map'}({fields})")
+    elif isinstance(node, msgspec.inspect.EnumType):
+        definitions.add(f"{node.cls.__name__} = enum({', '.join(node.cls)})")
+    elif isinstance(node, tuple):
+        return ", ".join(describe_type(item, definitions) for item in node if item is not None)
+    elif isinstance(node, msgspec.inspect.Type):
+        arguments = describe_type(msgspec.structs.astuple(node), definitions)
+        return type(node).__name__.removesuffix("Type") + (f"[{arguments}]" if arguments else "")
+    else:
+        return repr(node)
+    return node.cls.__name__
+
+
+def describe_layout():
+    record_types = [Evidence, demand.DemandPayload]
+    for package in ("api", "coordinator", "store"):
+        for module in pkgutil.iter_modules([str(Path(vantra.__file__).with_name(package))]):
+            values = vars(importlib.import_module(f"vantra.{package}.{module.name}")).values()
+            record_types += (value.record_type for value in values if isinstance(value, Codec))
+    lines = {
+        str(x.descr) for x in (TEST_DTYPE, demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE)
+    }
+    for record_type in record_types:
+        lines.add(describe_type(msgspec.inspect.type_info(record_type), lines))
+    return sorted(lines)
+
+
+def test_record_layouts_are_those_of_the_format_version():
+    assert describe_layout() == (FIXTURE_DIRECTORY / "layout.txt").read_text().splitlines()
+
+
+def test_saved_history_is_readable_and_a_saved_sweep_resumes():
+    harness = SweepHarness(previous=load_snapshot(FIXTURE_DIRECTORY))
+
+    @harness.run_script
+    async def run_test():
+        pair = await harness.call_service("maps.get_pair", "a", "b", sweep_id=1)
+        assert pair.status is PairStatus.COUPLED
+        assert 8 < pair.verdict.effect < 12
+        sweep = await harness.finish_sweep(await harness.call_service("sweeps.resume_sweep"))
+        await harness.assert_complete_map()
+        assert {verdict.sweep_id for verdict in (await harness.read_verdicts()).values()} == {sweep.id} == {2}
+
+
+def write_fixture():
+    harness = SweepHarness()
+    FIXTURE_DIRECTORY.mkdir(exist_ok=True)
+    (FIXTURE_DIRECTORY / "layout.txt").write_text("\n".join(describe_layout()) + "\n")
+
+    @harness.run_script
+    async def save_paused_sweep():
+        await harness.finish_sweep()
+        await harness.start_sweep()
+        await harness.wait_for_push("a")
+        await harness.wait_until(lambda: harness.plant.get_mode("b") == "optimize", "the end of a hold", DAY)
+        await harness.call_service("sweeps.pause_sweep")
+        await asyncio.sleep(600)
+        save_snapshot(await harness.take_snapshot(), FIXTURE_DIRECTORY)
+
+
+if __name__ == "__main__":
+    write_fixture()
