@@ -150,7 +150,14 @@ def test_weekly_hold_budget_spans_sweeps():
         await harness.finish_sweep()
         budget = harness.sum_held_seconds("c") + 500
         await harness.call_service("sweeps.set_policy", SweepPolicy(loop_hold_budget_seconds={"c": budget}))
-        await harness.finish_sweep(timeout=12 * HOUR)
+        waits = []
+        sweep = await harness.wait_for_sweep(
+            await harness.start_sweep(),
+            harness.event_loop.now + 12 * HOUR,
+            lambda _, sweep: waits.append(sweep.progress.waiting_for),
+        )
+        assert {UndecidedReason.HOLD_BUDGET: 1} in waits
+        assert (sweep.state, sweep.progress.waiting_for) == (SweepState.COMPLETED, {})
         assert harness.sum_held_seconds("c") <= budget
         assert set((await harness.read_reasons()).values()) == {UndecidedReason.HOLD_BUDGET}
         assert len(await harness.read_verdicts()) == 6

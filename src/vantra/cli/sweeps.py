@@ -44,6 +44,7 @@ def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
         "started by": sweep["started_by"],
         "duration": finished_at and format_duration(finished_at - sweep["started_at"]),
         "pairs": _format_pair_counts(progress),
+        **({"waiting for loops": progress["waiting_for"]} if progress["waiting_for"] else {}),
         "held loop-hours": f"{progress['held_loop_hours']:.1f}",
         "experiments": "{experiment_count} in {round_count} rounds".format(**progress),
         "voided experiments": progress["voids"] or 0,

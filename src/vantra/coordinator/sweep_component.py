@@ -4,6 +4,8 @@ import asyncio
 import logging
 import math
 import random
+from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
@@ -57,6 +59,7 @@ class Component:
         self.takeover_seconds = max(compute_takeover_seconds(loop, settings) for loop in loops)
         self.max_hold_seconds = max(loop.get_max_hold_seconds(settings) for loop in loops)
         self.has_new_conditions = asyncio.Event()
+        self.waiting_for: Counter[UndecidedReason] = Counter()
 
 
 @dataclass
@@ -92,6 +95,7 @@ class ComponentRunner:
                 await self._run_round(plan)
             else:
                 await self._handle_stall(demands, constraints, has_full_window)
+        self._publish_wait(())
 
     async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
         if not finished_round.is_cancelled:
@@ -178,6 +182,7 @@ class ComponentRunner:
     async def _run_round(self, plan: RoundPlan) -> None:
         active_round = await self.rounds.save_round(self.context, plan)
         self._round_id, self._open_pairs = 0, None
+        self._publish_wait(())
         logger.info(
             "Planned round %d of sweep %d: hold_count=%d experiment_count=%d open_count=%d",
             plan.id,
@@ -197,7 +202,8 @@ class ComponentRunner:
         if reasons := await self.services.run_blocking(pairs.select_final_pairs, constraints.obstacles):
             await self.receivers.abandon_pairs(topology, reasons)
             return
-        timeout_seconds = compute_stall_timeout(pairs.list_obstacles(constraints.obstacles))
+        obstacles = pairs.list_obstacles(constraints.obstacles)
+        timeout_seconds = compute_stall_timeout(obstacles)
         if self.effort.stalled_seconds >= timeout_seconds:
             default = UndecidedReason.TOO_SLOW_FOR_CAP
             if not has_full_window:
@@ -206,6 +212,7 @@ class ComponentRunner:
                 default = UndecidedReason.HELD_FRACTION
             await self._abandon_pairs(demands, constraints, default)
             return
+        self._publish_wait(obstacle.reason for obstacle in obstacles)
         started_at = clock.get_time()
         await wait_for_event(self.component.has_new_conditions, REPLAN_INTERVAL_SECONDS / clock.speed)
         await sleep_for(clock, self._compute_lead_seconds())  # Changes come in bursts.
@@ -233,6 +240,10 @@ class ComponentRunner:
             senders = await self.receivers.load_open_senders(list(demands))
             self._open_pairs = await self.services.run_blocking(OpenPairs, self.component.topology, senders)
         return self._open_pairs
+
+    def _publish_wait(self, reasons: Iterable[UndecidedReason]) -> None:
+        self.component.waiting_for = Counter(reasons)
+        self.receivers.has_progress.set()
 
     async def _save_effort(self, effort: ComponentEffort) -> None:
         self.effort = effort

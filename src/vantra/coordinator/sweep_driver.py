@@ -8,6 +8,7 @@ by starting the next step. Saved rounds continue in the meantime.
 import asyncio
 import logging
 import random
+from collections import Counter
 from contextlib import aclosing
 
 from msgspec.structs import replace
@@ -266,6 +267,9 @@ class SweepDriver:
             await self._receivers.has_progress.wait()
             self._receivers.has_progress.clear()
             progress = self._receivers.add_pair_counts(self._rounds.ledger.totals, sweep.id, scope_size)
+            if sweep.state is SweepState.RUNNING:
+                counts = (component.waiting_for for component in self._components if component.waiting_for)
+                progress = replace(progress, waiting_for=dict(sum(counts, Counter())))
             if self._rounds.ledger.sweep_id == sweep.id and progress != published:
                 try:
                     await self._services.sweeps.repository.save_progress(progress, context.compares)

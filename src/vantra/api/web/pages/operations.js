@@ -76,10 +76,14 @@ function createSweepCard(status) {
       ? "No sweep is scheduled."
       : `Next scheduled sweep: ${formatTime(nextScheduledAt)}.`;
   const presence = `${formatCount(status.online_loop_count)} of ${formatPlural(status.loop_count, "loop")} online.`;
+  const waits = Object.entries(sweep?.progress.waiting_for ?? {}).map(
+    ([reason, count]) => `${reason.replaceAll("_", " ")} (${formatPlural(count, "loop")})`,
+  );
   const buttons = (ACTIONS_BY_STATE[sweep?.state] ?? ["start"]).map(createSweepButton);
   return createCard(
     sweep ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${sweep.state}` : "No sweep yet",
     sweep ? createProgress(status) : createElement("p", {}, "Nothing moves until a sweep starts."),
+    waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),
     blackoutUntil !== null &&
       createNotice("info", `A blackout window prevents holds and pushes until ${formatTime(blackoutUntil)}.`),
     createElement(
