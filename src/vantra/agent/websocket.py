@@ -29,7 +29,7 @@ CLOSE_TIMEOUT_SECONDS = 1.0
 class WebSocketConnection:
     def __init__(self, socket: aiohttp.ClientWebSocketResponse, endpoint: str) -> None:
         self._socket = socket
-        self._endpoint = endpoint
+        self.endpoint = endpoint
         self._frames: deque[bytes] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
@@ -43,11 +43,11 @@ class WebSocketConnection:
     async def receive(self) -> CoordinatorMessage:
         frame = await self._socket.receive()
         if frame.type is not aiohttp.WSMsgType.BINARY:
-            raise ConnectionError(f"{self._endpoint}: {self._socket.exception() or 'the connection closed'}")
+            raise ConnectionError(f"{self.endpoint}: {self._socket.exception() or 'the connection closed'}")
         try:
             message: CoordinatorMessage = decode_coordinator_message(frame.data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
-            raise ConnectionError(f"{self._endpoint}: invalid message: {error}") from error
+            raise ConnectionError(f"{self.endpoint}: invalid message: {error}") from error
         return message
 
     def close(self) -> None:
