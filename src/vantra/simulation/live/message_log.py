@@ -4,7 +4,8 @@ from typing import BinaryIO, Literal
 
 import msgspec
 
-from vantra.agent.transport import Connection, Connector
+from vantra.agent.transport import Connection
+from vantra.agent.websocket import WebSocketConnector
 from vantra.clock import Clock
 from vantra.protocol.messages import AgentMessage, CoordinatorMessage
 
@@ -16,12 +17,13 @@ class MessageRow(msgspec.Struct, frozen=True, omit_defaults=True):
     loop: str
     event: Event
     message: AgentMessage | CoordinatorMessage | None = None
+    endpoint: str | None = None  # Of a new connection.
 
 
 class RecordingConnector:
     """A `Connector` that appends one JSON line to `file` per event of its connections."""
 
-    def __init__(self, connector: Connector, loop_id: str, clock: Clock, file: BinaryIO) -> None:
+    def __init__(self, connector: WebSocketConnector, loop_id: str, clock: Clock, file: BinaryIO) -> None:
         self._connector = connector
         self._loop_id = loop_id
         self._clock = clock
@@ -29,14 +31,19 @@ class RecordingConnector:
 
     async def connect(self) -> Connection:
         connection = await self._connector.connect()
-        self.record_event("connected")
+        self.record_event("connected", endpoint=connection.endpoint)
         return _RecordingConnection(connection, self)
 
     async def close(self) -> None:
         await self._connector.close()
 
-    def record_event(self, event: Event, message: AgentMessage | CoordinatorMessage | None = None) -> None:
-        row = MessageRow(self._clock.get_time(), self._loop_id, event, message)
+    def record_event(
+        self,
+        event: Event,
+        message: AgentMessage | CoordinatorMessage | None = None,
+        endpoint: str | None = None,
+    ) -> None:
+        row = MessageRow(self._clock.get_time(), self._loop_id, event, message, endpoint)
         self._file.write(msgspec.json.encode(row) + b"\n")
 
 

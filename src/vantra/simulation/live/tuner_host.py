@@ -14,7 +14,6 @@ import msgspec
 from vantra import AsyncAgent
 from vantra.agent.endpoints import create_ssl_context
 from vantra.agent.marker import MemoryMarkerStorage
-from vantra.agent.transport import Connector
 from vantra.agent.websocket import WebSocketConnector
 from vantra.clock import MonotonicClock, sleep_for
 from vantra.fleet.model import Loop, Settings
@@ -91,12 +90,10 @@ class TunerHost:
             await self._report_status()
 
     def _create_agent(self, tuner: TunerSettings) -> AsyncAgent:
-        settings, loop, plant = self._settings, tuner.loop, self._plant
-        connector: Connector = WebSocketConnector(
+        settings, loop, plant, log = self._settings, tuner.loop, self._plant, self._message_log
+        connector = WebSocketConnector(
             settings.endpoints, tuner.credential, self._ssl_context, session=self._session
         )
-        if self._message_log:
-            connector = RecordingConnector(connector, loop.id, self._plant_clock, self._message_log)
         max_apply_seconds = loop.max_apply_seconds or DEFAULT_MAX_APPLY_SECONDS
         return AsyncAgent(
             loop.id,
@@ -106,7 +103,7 @@ class TunerHost:
             max_apply_seconds=max_apply_seconds,
             state_directory=settings.state_directory,
             clock=self._clock,
-            connector=connector,
+            connector=RecordingConnector(connector, loop.id, self._plant_clock, log) if log else connector,
             marker_storage=None if settings.state_directory else MemoryMarkerStorage(),
         )
 
