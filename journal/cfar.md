@@ -1,0 +1,39 @@
+# The detection test
+
+## Problem
+
+A threshold must hold its false-alarm rate on noise that drifts, bursts and is quantized, with a few dozen readings
+per pair, and must flag both edges of a push.
+
+## What we took from the radar literature
+
+| method | source opened | taken | left |
+| --- | --- | --- | --- |
+| Cell averaging | Lecture notes "Constant False Alarm Rate (CFAR) Detection" | A threshold is a local noise level times a multiplier. A small error in that level changes the rate by orders of magnitude. | The multiplier assumes a known distribution. |
+| Order statistics | Rohling 1983 (abstract); Fundamentals of Radar Signal Processing, 6.5.6 | Other targets in the reference window must not mask a weak one. Our noise unit is a winsorized mean of blocks, and every other push has its own free amplitude. | One order statistic is 0 on a quantized or idle sensor. |
+| Guard cells | The same chapter | Readings that may lie on either side of an edge are dropped. | Fixed guard cells for lag: fitting the lag keeps those readings. |
+| Sign and rank detectors | Hansen and Olsen 1971; Lim and Kassam 1978 (abstracts) | A test can be conditional on the data and so free of the distribution. | They need exchangeable readings, which drift breaks. We randomize the schedule instead. |
+| Alert and confirm | No source was found | A cheap first look, then fresh data for the few suspects. | |
+| E-values | Ramdas, Grünwald, Vovk and Shafer 2023 | A train that is too short to decide multiplies the level of the next one. | Using them for every train: a plain test has more power at one look. |
+
+## Options
+
+| edge statistic | result |
+| --- | --- |
+| Mean of each push window against its adjacent neutral windows | With cells shorter than the lag, a coupling of 10 noise units failed 8 confirmations. 31 pairs of a 40-loop harsh fleet were open after 60 rounds. |
+| **Rise and fall as two least-squares coefficients through the lag model, studentized per schedule** | None open, at 752 loop-hours instead of 984. Failed confirmations of real couplings fell from 32 to 14. |
+
+The budget is spent by alpha investing: a detection refunds its debit. Real couplings are most of the suspects, so a
+receiver can test each at up to 40 times the configured rate. The measured rate stays far below the configured one,
+because screening passes few uncoupled pairs. The bound does not rely on that.
+
+## Wrong verdicts found on the way
+
+- An unscreened, coupled neighbor that could not push kept exploring. It inflated the noise unit, and with it
+  `min_effect`, until its own coupling of 10 noise units was cleared. Such a unit is now provisional, and clearances
+  are checked again when it falls.
+- A neighbor's coupling passed for the loop's own response with a delay of 180 s. See [lag-estimation.md](lag-estimation.md).
+- One glitch of about 1,000 noise units stayed in a channel's pooled residual sum, so 2.5% of small fleets under faults
+  ended with undecided pairs. The scale now comes from the winsorized blocks, and each hold's weight on the noise shape is capped.
+- Two-sided couplings were confirmed through whichever probe came first, so the map listed only 187 of 292 harmful
+  pairs as harmful. Preferring the probe that goes against the channel's goal lists 287.
