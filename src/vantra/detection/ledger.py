@@ -12,8 +12,6 @@ from vantra.experiment.lag import FloatArray
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState
 
-# A weaker suspect adds less noise than holding it would cost; relative to the weakest suspect.
-NOISY_EFFECT = 1.0
 MAX_STALLED_SENDERS = 2
 HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
 # After this many failed confirmations, a harmful test loses its priority over the pair's other tests.
@@ -74,10 +72,9 @@ class Ledger:
         tests = self.tests
         # A sender that stays unscreened while the others are retested may be what disturbs them.
         is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
-        is_stalled &= self.mark_senders(np.isinf(tests["error"])).sum(axis=1) <= MAX_STALLED_SENDERS
+        if self.settings.max_held_fraction == 1:  # Otherwise the limit bounds how many of them hold.
+            is_stalled &= self.mark_senders(np.isinf(tests["error"])).sum(axis=1) <= MAX_STALLED_SENDERS
         is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_stalled[tests["channel"]])
-        is_noisy = self.mark_senders(
-            is_likely | screening.find_suspects(tests, NOISY_EFFECT * self.min_effects)
-        )
+        is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))
         neighbors["is_noisy"] = is_noisy[channels, senders]
         return neighbors

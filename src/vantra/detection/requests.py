@@ -28,6 +28,9 @@ PULSE_TRIALS = 4.0
 PULSE_TIME_CONSTANTS = 2.0
 # A retest adds at least this fraction of the information already pooled.
 MIN_GROWTH = 0.5
+# With fewer blocks, the error of the noise unit alone can keep a late look from clearing.
+CALIBRATION_BLOCK_COUNT = 10
+
 # A train's duration relative to a screening pulse with the same information, and its excess under lag.
 TRAIN_FACTOR = 2.1
 TRAIN_LAG_FACTOR = 1.0
@@ -117,7 +120,9 @@ def build_payload(ledger: Ledger) -> bytes:
     requests = np.zeros(len(selected), demand.REQUEST_DTYPE)
     for name in ("sender", "channel", "probe"):
         requests[name] = selected[name]
-    requests["is_first"][: len(screened)] = ~(tests["error"][screened] < 0.6 * ledger.min_effects[screened])
+    requests["is_first"][: len(screened)] = (
+        np.isinf(tests["error"]) | (tests["error"] > 0.6 * ledger.min_effects)
+    )[screened]
     _, lost_seconds, rates = pulses[tests["channel"][screened]].T
     requests["seconds"][: len(screened)] = (
         lost_seconds + _compute_screening_information(ledger, screened) / rates
@@ -130,7 +135,9 @@ def build_payload(ledger: Ledger) -> bytes:
     channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
     for index, model in enumerate(models):
         settling_seconds = compute_settling_seconds(model)
-        if model.baseline_count > 1 and not noise.is_calibrated(model.noise):
+        is_screened = np.isfinite(tests["error"][tests["channel"] == index]).mean() > 0.5
+        is_calibrated = noise.count_blocks(model.noise) >= CALIBRATION_BLOCK_COUNT
+        if is_screened and model.baseline_count > 1 and not is_calibrated:
             # The holds so far were too short to show the noise after the transient.
             settling_seconds += (
                 2 * pulses[index, 1] + noise.MIN_BLOCK_COUNT * noise.BLOCK_TRIALS * ledger.trial_seconds
@@ -139,7 +146,7 @@ def build_payload(ledger: Ledger) -> bytes:
             settling_seconds,
             get_coupling_lag(model).delay + pulses[index, 1],
             pulses[index, 0],
-            noise.is_calibrated(model.noise),
+            is_calibrated,
         )
     checksum = demand.compute_layout_checksum(ledger.sender_indexes, (m.configuration.id for m in models))
     payload = demand.DemandPayload(checksum, requests.tobytes(), channels.tobytes(), neighbors.tobytes())

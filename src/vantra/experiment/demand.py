@@ -15,7 +15,7 @@ REQUEST_DTYPE = np.dtype(
         ("sender", "<u2"),
         ("channel", "<u2"),
         ("probe", "<u2"),
-        ("is_first", "?"),  # No evidence exists yet.
+        ("is_first", "?"),  # No useful evidence exists yet.
         ("cell_count", "u1"),  # Least cells of a confirmation train; 0 requests screening.
         ("seconds", "<f4"),  # Screening: total push time. Confirmation: duration of the train.
     ]

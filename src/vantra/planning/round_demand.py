@@ -113,5 +113,8 @@ class RoundDemand:
             senders
         ]
         is_possible &= (cell_counts == 0) | ~is_blocked[channels]
+        # Retests clear nothing until the noise unit is known, which may take every neighbor's first look.
+        is_unscreened = np.bincount(channels, rows["is_first"] & is_possible, channel_count) > 0
+        is_possible &= rows["is_first"] | (self.channels["is_calibrated"] | ~is_unscreened)[channels]
         requests = Requests(receivers, senders, channels, probes, rows["is_first"].copy(), cell_counts, cells)
         self.requests = requests.select_rows(is_possible)

@@ -11,8 +11,9 @@ from vantra.planning.round_fleet import FleetArrays
 FIRST_PASS_FRACTION = 0.7
 # A sender's trains wait until it has at most this many retests, whose suspects could share them.
 MAX_OPEN_RETESTS = 4
-# A first pass is split by resource unless this many times its receivers may hold at once.
+# A sender's jobs are split by resource unless this many times its receivers may hold at once.
 SPLIT_RATIO = 2.0
+
 _PROBE_KEY_COUNT = 64
 
 
@@ -31,7 +32,7 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, I
     if fleet.held_limit < loop_count:
         is_split = SPLIT_RATIO * np.diff(fleet.senders.offsets)[requests.senders] > fleet.held_limit
         resources = fleet.channel_resources.values[fleet.channel_resources.offsets[requests.channels]]
-        keys = keys * len(fleet.lock_indexes) + resources * (is_split & is_first_pass[senders])
+        keys = keys * len(fleet.lock_indexes) + resources * is_split
         is_served = _limit_participants(fleet.held_limit, demand, requests, keys)
         requests, keys = requests.select_rows(is_served), keys[is_served]
     return requests, np.unique(keys, return_inverse=True)[1]

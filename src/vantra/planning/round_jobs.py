@@ -14,6 +14,8 @@ SCREENING_MEAN_POWER = 3.0
 MAX_REQUEST_RATIO = 3.0  # To the geometric mean.
 # Neutral time between pulses, relative to their width.
 GAP_FRACTION = 0.1
+# Repeated pulses are too far from the job's outer references, and need their own; two probes share them.
+REPEATED_GAP_FRACTION = 0.8
 # A train's cell lasts at least this many time constants of its slowest receiver.
 CELL_TIME_CONSTANTS = 1.5
 MAX_TRAIN_CELLS = 64
@@ -85,7 +87,8 @@ def _shape_screening(
     repeats = round_up(push_cells / max_widths).clip(1, MAX_PULSES_PER_PROBE)
     widths = round_nearest(push_cells / repeats) + limits.ramp_cells
     widths = np.maximum(np.minimum(widths, limits.total_cells // 2), limits.phase_cells)
-    gaps = np.maximum(round_nearest(GAP_FRACTION * widths), limits.phase_cells)
+    gap_fractions = np.where(repeats > 1, REPEATED_GAP_FRACTION / probe_counts, GAP_FRACTION)
+    gaps = np.maximum(round_nearest(gap_fractions * widths), limits.phase_cells)
     pulse_counts = np.minimum(repeats * probe_counts, limits.pulse_counts)
     pulse_counts = np.minimum(pulse_counts, limits.total_cells // (widths + gaps))
     return (
