@@ -22,15 +22,15 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweep_ledger import DAY_SECONDS, compute_takeover_seconds
 
 # Held time per second of first-pass pulses and gaps: references, retests, confirmations and idle time.
-HOLD_FACTOR = 1.72
+HOLD_FACTOR = 1.6
 # A channel with several resources forbids more pushes from overlapping, which adds idle time.
 MIXED_CHANNEL_FACTOR = 1.23
 # Drift makes repeated pulses less informative than the first request assumes.
-REPETITION_EXPONENT = 0.65
+REPETITION_EXPONENT = 1.4
 # If a sender's receivers cannot all hold at once, it repeats its pushes for each group of them.
-GROUP_EXPONENT = 0.8
+GROUP_EXPONENT = 1.2
 # Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
-DURATION_FACTOR = 2.2
+DURATION_FACTOR = 2.35
 FINAL_ROUND_COUNT = 6
 # A sender's pulses: typical, and the bound relative to that.
 TYPICAL_CONFIRMATION_PULSES = 12
