@@ -291,3 +291,18 @@ def test_changes_commit_with_their_audit_records_and_a_stale_policy_is_refused()
                 "sweeps.set_policy", SweepPolicy(timezone="Asia/Tokyo"), expected=SweepPolicy()
             )
         assert await harness.call_service("sweeps.get_policy") == policy
+
+
+def test_blackout_follows_a_corrected_wall_clock():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("sweeps.set_policy", SweepPolicy(blackouts=(Blackout("11:00", "15:00"),)))
+        sweep = await harness.start_sweep()
+        await harness.wait_until(lambda: harness.plant.get_mode("a") == "hold", "a hold", DAY)
+        harness.nodes[0].unix_offset -= 12 * HOUR
+        await asyncio.sleep(120)
+        await harness.assert_no_holds(3 * HOUR - harness.event_loop.now)
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()

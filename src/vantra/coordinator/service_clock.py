@@ -42,7 +42,7 @@ class ServiceClock:
         self.local_clock = clock
         self.timeline = 0
         self.is_synchronized = False
-        self._get_unix_time = get_unix_time
+        self.get_unix_time = get_unix_time
         self._max_rate_error = max_rate_error
         self._clock_domain = clock_domain
         self._lower_offset = -math.inf
@@ -62,12 +62,16 @@ class ServiceClock:
 
     def get_time_and_error(self) -> tuple[float, float]:
         if not self.is_synchronized:
-            return self._get_unix_time(), math.inf
+            return self.get_unix_time(), math.inf
         local_time = self.local_clock.get_time()
         estimate = local_time + (self._lower_offset + self._upper_offset) / 2
         self._last_time = max(self._last_time, estimate)
         drift = self._rate_error * abs(local_time - self._measured_at)
         return self._last_time, self._last_time - (local_time + self._lower_offset) + drift
+
+    def get_unix_offset(self) -> float:
+        """Return service time minus this node's wall clock, in whole seconds; 0 on an accelerated clock."""
+        return round(self.get_time() - self._get_unix_time()) if self.speed == 1 else 0
 
     async def sleep_until(self, service_time: float) -> None:
         while (remaining_seconds := service_time - self.get_time()) > 0:
@@ -97,9 +101,11 @@ class ServiceClock:
         self._measured_at, self._handover_error = local_time, record.handover_error
         self.is_synchronized = upper < math.inf
 
-    def build_takeover_record(self, previous: TimeRecord | None, node: str, new_timeline: int) -> TimeRecord:
+    def build_takeover_record(
+        self, previous: TimeRecord | None, node: str, new_timeline: int, unix_time: float
+    ) -> TimeRecord:
         """Return the first record of `node` as leader; it uses `new_timeline` unless synchronized."""
-        local_time, unix_time = self.local_clock.get_time(), self._get_unix_time()
+        local_time = self.local_clock.get_time()
         timeline, handover_error = new_timeline, 0.0
         if previous is None:
             offset = unix_time - local_time
@@ -123,7 +129,7 @@ class ServiceClock:
         return msgspec.structs.replace(
             previous,
             service_time=self.local_clock.get_time() + previous.offset,
-            unix_time=self._get_unix_time(),
+            unix_time=self.get_unix_time(),
             receipts=receipts,
             store_revision=store_revision,
         )

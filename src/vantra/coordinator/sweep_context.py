@@ -37,10 +37,11 @@ class SweepContext:
     head: FleetHead
     fleet: FleetVersion
     compares: list[Compare]  # True while this node leads, and `control` and `head` are current.
+    unix_offset: float
     calendar: SweepCalendar = field(init=False)
 
     def __post_init__(self) -> None:
-        self.calendar = SweepCalendar(self.control.policy)
+        self.calendar = SweepCalendar(self.control.policy, self.unix_offset)
 
 
 async def run_until_first_returns(*coroutines: Coroutine[Any, Any, object]) -> None:

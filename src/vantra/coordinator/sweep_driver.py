@@ -44,6 +44,8 @@ logger = logging.getLogger(__name__)
 MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by more is skipped.
 PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
 FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
+CLOCK_CHECK_SECONDS = 60.0
+MAX_CALENDAR_ERROR_SECONDS = 2
 SCHEDULE_ACTOR = "schedule"
 
 Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
@@ -100,7 +102,9 @@ class SweepDriver:
         control, control_guard = await services.sweeps.repository.load_control()
         head, head_guard = await services.fleets.repository.load_head()
         fleet = await services.fleets.resolve_head(head, head_guard)
-        context = SweepContext(control, head, fleet, [self._fence, control_guard, head_guard])
+        context = SweepContext(
+            control, head, fleet, [self._fence, control_guard, head_guard], services.clock.get_unix_offset()
+        )
         await self._load_fleet_change(context)
         await self._cancel_disallowed_rounds(context)
         sweep = control.active_sweep
@@ -120,6 +124,7 @@ class SweepDriver:
             await run_until_first_returns(
                 self._wait_for_change(control_guard),
                 self._wait_for_change(head_guard),
+                self._wait_for_clock_step(context),
                 *([self._change.activate_version(services, self._cluster, context)] if self._change else []),
                 self._run_sweep(context, sweep) if sweep else self._start_scheduled_sweep(context),
             )
@@ -129,6 +134,17 @@ class SweepDriver:
             async for update in updates:
                 if any(change.revision > guard.revision for change in update.changes):
                     return
+
+    async def _wait_for_clock_step(self, context: SweepContext) -> None:
+        """Schedules and blackouts follow the wall clock, because service time cannot be corrected."""
+        clock, policy = self._services.clock, context.control.policy
+        if not (policy.schedule or policy.blackouts):
+            await asyncio.Event().wait()
+        while abs(clock.get_unix_offset() - context.unix_offset) <= MAX_CALENDAR_ERROR_SECONDS:
+            await asyncio.sleep(CLOCK_CHECK_SECONDS)
+        logger.warning(
+            "The wall clock has moved: unix_offset=%d, was %d", clock.get_unix_offset(), context.unix_offset
+        )
 
     async def _load_fleet_change(self, context: SweepContext) -> None:
         if not (version := context.head.pending_version):

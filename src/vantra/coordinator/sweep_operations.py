@@ -173,7 +173,7 @@ class SweepService:
     async def get_status(self) -> SweepStatus:
         control = await self.repository.load_control_with_progress()
         loop_count = len((await self._fleets.load_current()).topology.loops)
-        calendar, now = SweepCalendar(control.policy), self._clock.get_time()
+        calendar, now = SweepCalendar(control.policy, self._clock.get_unix_offset()), self._clock.get_time()
         window_start, _ = calendar.find_window(now) or (now, now)
         return SweepStatus(
             now,

@@ -1,4 +1,4 @@
-"""The weekly schedule and blackout windows of a policy. Service time is read as Unix time."""
+"""The weekly schedule and blackout windows of a policy. Times are service time."""
 
 import math
 import re
@@ -19,7 +19,9 @@ _SEARCH_DAYS = 15  # Covers every weekly window twice, and so also a change of t
 class SweepCalendar:
     """The constructor raises `ValueError` for an invalid time zone, schedule or blackout."""
 
-    def __init__(self, policy: SweepPolicy) -> None:
+    def __init__(self, policy: SweepPolicy, unix_offset: float = 0.0) -> None:
+        """`unix_offset` is service time minus Unix time."""
+        self._unix_offset = unix_offset
         try:
             self._zone = ZoneInfo(policy.timezone)
         except (ZoneInfoNotFoundError, ValueError, OSError):
@@ -84,7 +86,7 @@ class SweepCalendar:
                 f"{field} is {text!r}: start and end must both be HH:MM, "
                 "or both be ISO 8601 dates and times such as '2030-12-24T18:00'"
             ) from None
-        return parsed.replace(tzinfo=parsed.tzinfo or self._zone).timestamp()
+        return parsed.replace(tzinfo=parsed.tzinfo or self._zone).timestamp() + self._unix_offset
 
     def _list_weekly_intervals(self, around: float) -> list[tuple[float, float]]:
         return [
@@ -94,12 +96,12 @@ class SweepCalendar:
         ]
 
     def _iterate_days(self, around: float, weekdays: Collection[str]) -> Iterator[date]:
-        today = datetime.fromtimestamp(around, self._zone).date()
+        today = datetime.fromtimestamp(around - self._unix_offset, self._zone).date()
         days = (today + timedelta(offset) for offset in range(-1, _SEARCH_DAYS))
         return (day for day in days if _WEEKDAYS[day.weekday()] in weekdays)
 
     def _convert_time(self, day: date, time_of_day: time) -> float:
-        return datetime.combine(day, time_of_day, self._zone).timestamp()
+        return datetime.combine(day, time_of_day, self._zone).timestamp() + self._unix_offset
 
 
 def _parse_time(field: str, text: str) -> time:
