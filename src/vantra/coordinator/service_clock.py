@@ -71,7 +71,7 @@ class ServiceClock:
 
     def get_unix_offset(self) -> float:
         """Return service time minus this node's wall clock, in whole seconds; 0 on an accelerated clock."""
-        return round(self.get_time() - self._get_unix_time()) if self.speed == 1 else 0
+        return round(self.get_time() - self.get_unix_time()) if self.speed == 1 else 0
 
     async def sleep_until(self, service_time: float) -> None:
         while (remaining_seconds := service_time - self.get_time()) > 0:
