@@ -112,7 +112,7 @@ class ScriptedAgent:
             case messages.Welcome():
                 reply = messages.WelcomeReceived(message.version)
             case messages.StopState():
-                reply = messages.StopConfirmed(message.stop_ids)
+                reply = messages.StopConfirmed(message.stop_ids, message.version)
             case messages.Assignment() | messages.CancelRound():
                 reply = messages.RoundReceived(message.round_id, isinstance(message, messages.CancelRound))
             case _:
@@ -160,14 +160,14 @@ class ScriptedCluster:
     def list_leaders(self):
         return [index for index, node in self.nodes.items() if node.is_leader]
 
-    def start_node(self, index, clock=None, **options):
+    def start_node(self, index, clock=None, wall_clock_error=0.0, **options):
         self.links[index] = StoreLink(self.store, self.rng)
         self.nodes[index] = CoordinatorWithoutPlanner(
             f"node/{index}",
             self.links[index],
             clock or SkewedClock(self.rng.uniform(0, 1e6), self.rng.uniform(0.9996, 1.0004)),
             random.Random(self.rng.random()),
-            get_unix_time=self.get_unix_time,
+            get_unix_time=lambda: self.get_unix_time() + wall_clock_error,
             stop_storage=self.storages[index],
             **options,
         )

@@ -94,3 +94,15 @@ async def test_loss_of_all_nodes_keeps_time_monotonic_and_cancels_rounds(cluster
     agent = await cluster.connect_agent(0, "a", round_ids=(1,))
     assert CancelRound(1) in agent.received
     assert await agent.acquire_lease(experiment) == LeaseDenied(experiment.id, False)
+
+
+@run_on_cluster
+async def test_one_wrong_wall_clock_does_not_set_a_new_timeline(cluster):
+    await cluster.start_fleet()
+    await cluster.crash_nodes()
+    cluster.start_node(0, wall_clock_error=86_400)
+    await asyncio.sleep(1)
+    cluster.start_node(1)
+    await asyncio.sleep(10)
+    assert cluster.list_leaders() == [0]
+    assert abs(cluster.get_clock().get_time() - cluster.get_unix_time()) < 1

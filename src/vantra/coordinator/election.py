@@ -10,6 +10,7 @@ import asyncio
 import logging
 import math
 import random
+import statistics
 from collections.abc import Callable, Coroutine
 from typing import Any
 
@@ -33,6 +34,7 @@ EPOCH_KEY = STATE_PREFIX + "epoch"
 NODE_PREFIX = "cluster/nodes/"
 PRESENCE_PREFIX = "presence/"  # A node's keys below it are deleted when it fails.
 MAX_REMOVALS_PER_HEARTBEAT = 32
+MAX_WALL_CLOCK_SKEW_SECONDS = 60.0
 # Shares of the quorum timeout. A write sent to a failed etcd leader blocks, so several attempts must fit.
 FIRST_TIMEOUT_SHARE = 0.42
 RETRY_TIMEOUT_SHARE = 0.2
@@ -45,6 +47,7 @@ class Leadership(msgspec.Struct, frozen=True):
 class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     sequence: int
     local_time: float
+    unix_time: float
 
 
 TIME_CODEC = Codec(TimeRecord)
@@ -73,6 +76,7 @@ class Election(Observable[[]]):
         self._timing = timing
         self._state = Mirror(store, STATE_PREFIX, bytes, self._apply_state)
         self._sequence = 0
+        self._is_wall_clock_skewed = False
         self._answered_at = -math.inf
         self._failure_count = 0
         self._silent_heartbeat_count = 0
@@ -86,7 +90,7 @@ class Election(Observable[[]]):
         return Compare(key, self._state.revisions.get(key.removeprefix(STATE_PREFIX), 0))
 
     def build_heartbeat(self) -> Put:
-        heartbeat = Heartbeat(self._sequence, self._clock.local_clock.get_time())
+        heartbeat = Heartbeat(self._sequence, self._clock.local_clock.get_time(), self._clock.get_unix_time())
         return Put(NODE_PREFIX + self.node, _HEARTBEAT_CODEC.encode(heartbeat))
 
     async def run(self, lead: Callable[[Leadership], Coroutine[Any, Any, None]]) -> None:
@@ -121,6 +125,7 @@ class Election(Observable[[]]):
         event_loop = asyncio.get_running_loop()
         await self._state.wait_until_loaded()
         while True:
+            self._check_wall_clock()
             self._sequence += 1
             retry_at = event_loop.time() + self._timing.retry_seconds
             # A node that knows the service time goes first, so that the timeline continues.
@@ -135,8 +140,44 @@ class Election(Observable[[]]):
                 retry_at - event_loop.time() if self._failure_count else self._timing.heartbeat_seconds
             )
 
+    async def _read_unix_time(self) -> float:
+        """Return the wall clock for a takeover. A new timeline takes the median of the live nodes'.
+
+        Service time never moves back, so of two clocks the earlier one is the safe choice.
+        """
+        if self._clock.is_synchronized:
+            return self._clock.get_unix_time()
+        page = await self._store.get_range(NODE_PREFIX)
+        other_times = [
+            _HEARTBEAT_CODEC.decode(entry.value).unix_time
+            for entry in page.entries
+            if entry.revision > self._state.revision and entry.key != NODE_PREFIX + self.node
+        ]
+        own_time = self._clock.get_unix_time()
+        median = statistics.median_low([own_time, *other_times])
+        return own_time if abs(own_time - median) < self._timing.failure_seconds else median
+
+    def _check_wall_clock(self) -> None:
+        clock = self._clock
+        difference = clock.get_unix_time() - clock.get_time() if clock.speed == 1 else 0.0
+        is_skewed = abs(difference) > MAX_WALL_CLOCK_SKEW_SECONDS
+        if is_skewed and not self._is_wall_clock_skewed:
+            logger.warning(
+                "The wall clock of node %s differs by %.0f s from service time, which schedules follow",
+                self.node,
+                difference,
+            )
+        self._is_wall_clock_skewed = is_skewed
+
     async def _claim_leadership(self) -> None:
-        record = self._clock.build_takeover_record(self.record, self.node, self._rng.randrange(1, 2**48))
+        try:
+            unix_time = await self._read_unix_time()
+        except StoreError:
+            self._silent_heartbeat_count -= 1
+            return
+        record = self._clock.build_takeover_record(
+            self.record, self.node, self._rng.randrange(1, 2**48), unix_time
+        )
         operations = [self.build_heartbeat(), Put(LEADER_KEY, self.node.encode())]
         if record.timeline != self._clock.timeline:
             operations.append(Put(TIMELINE_KEY, b""))

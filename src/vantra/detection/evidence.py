@@ -44,6 +44,7 @@ class ChannelModel(msgspec.Struct, array_like=True):
     is_delay_known: bool = False
     lag_error: float = INITIAL_LAG_ERROR  # Relative standard error of the time constant.
     quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
+    is_dithered: bool = False
     baseline: float = 0.0
     baseline_count: int = 0  # Holds whose baseline differed from the previous hold's.
     stalled_hold_count: int = 0  # Consecutive holds that screened no sender for the first time.

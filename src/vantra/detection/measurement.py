@@ -181,10 +181,11 @@ def measure_channel(
         scale,
     )
     effects, variances = _estimate_effects(model, design, exposure, scale)
-    baseline = compute_median(values[times.searchsorted(neutral_times)] if len(neutral_times) else values)
-    # A level on a quantization boundary alternates between two values without moving.
-    model.baseline_count += abs(baseline - model.baseline) > 1.5 * model.quantum
-    model.baseline = baseline
+    neutral_values = values[times.searchsorted(neutral_times)] if len(neutral_times) else values
+    # A train or an exploring neighbor can cause excursions as short as those of the noise.
+    is_quiet = exposure.compute_variances(times, scale) == 0
+    is_quiet &= ~mark_intervals(times, [push for push in neighbors if push.experiment.train])
+    sensor.update_baseline(model, neutral_values, np.where(is_quiet, values, np.nan))
     if sensor.is_coarse(model):
         variances = variances + model.quantum**2 / 6
     estimates = [

@@ -4,8 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from vantra.detection.evidence import Evidence, Tests
-from vantra.detection.noise import BLOCK_TRIALS, count_blocks
+from vantra.detection.evidence import ChannelModel, Evidence, Tests
+from vantra.detection.noise import BLOCK_TRIALS, compute_shape_weights, count_blocks
+from vantra.detection.regression import SHAPE_UNIT_VARIANCES
 from vantra.detection.sensor import compute_min_effect
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Settings
@@ -24,6 +25,8 @@ REVISION_RATIO = 0.75
 # Relative variance of the estimated noise unit, times the number of differences behind it.
 # White noise gives 0.75; the rest covers the error that all looks at one test share.
 UNIT_VARIANCE = 2.5
+# Strongly correlated noise needs more looks per test, and gets twice that allowance.
+_IS_CORRELATED_SHAPE = SHAPE_UNIT_VARIANCES > 1.1
 
 
 def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) -> FloatArray:
@@ -73,17 +76,17 @@ def revoke_clearances(evidence: Evidence, tests: Tests, settings: Settings) -> l
     return sorted(senders)
 
 
+def _compute_unit_variance(model: ChannelModel) -> float:
+    """Return the relative variance that `min_effect` inherits from the estimated noise unit."""
+    if model.configuration.min_effect_absolute:
+        return 0.0
+    correlated_weight = float(compute_shape_weights(model.noise) @ _IS_CORRELATED_SHAPE)
+    return UNIT_VARIANCE * (1 + correlated_weight) / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
+
+
 def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, settings: Settings) -> None:
     """Clear each test whose confidence bound excludes `min_effect`, and count the look."""
-    # A relative `min_effect` inherits the sampling variance of the noise unit.
-    unit_variances = np.array(
-        [
-            0.0
-            if model.configuration.min_effect_absolute
-            else UNIT_VARIANCE / BLOCK_TRIALS / max(count_blocks(model.noise), 1)
-            for model in evidence.channels
-        ]
-    )
+    unit_variances = np.array([_compute_unit_variance(model) for model in evidence.channels])
     errors = np.sqrt(tests["error"].astype(float) ** 2 + unit_variances[tests["channel"]] * min_effects**2)
     is_look = (
         ~tests["is_cleared"]

@@ -5,6 +5,7 @@ import math
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.design import compute_median
 from vantra.detection.evidence import ChannelModel
 from vantra.detection.noise import is_calibrated
 from vantra.experiment.lag import FloatArray
@@ -32,6 +33,19 @@ def update_quantum(model: ChannelModel, values: FloatArray) -> None:
     model.quantum = quantum if is_lattice else 0.0
 
 
+def update_baseline(model: ChannelModel, neutral_values: FloatArray, values: FloatArray) -> None:
+    """Record the hold's level, and whether noise takes single `values` a quantum to both sides of it."""
+    baseline = compute_median(neutral_values)
+    # A level on a quantization boundary alternates between two values without moving.
+    model.baseline_count += abs(baseline - model.baseline) > 1.5 * model.quantum
+    model.is_dithered &= baseline == model.baseline
+    model.baseline = baseline
+    if model.quantum:
+        levels = np.rint((values - baseline) / model.quantum)
+        excursions = levels[1:-1][(levels[:-2] == 0) & (levels[2:] == 0)]
+        model.is_dithered |= 1 in excursions and -1 in excursions
+
+
 def is_coarse(model: ChannelModel) -> bool:
     """Return whether the noise is too small to dither the quantizer, so that averaging gains nothing.
 
@@ -40,8 +54,11 @@ def is_coarse(model: ChannelModel) -> bool:
     """
     if not model.quantum or not is_calibrated(model.noise):
         return bool(model.quantum)
-    limit = 0.15 + 0.11 / max(model.baseline_count, 1)
-    return model.noise.unit_variance < limit * model.quantum**2
+    return model.noise.unit_variance < 0.1 * model.quantum**2 if model.is_dithered else _may_be_flicker(model)
+
+
+def _may_be_flicker(model: ChannelModel) -> bool:
+    return model.noise.unit_variance < (0.15 + 0.11 / max(model.baseline_count, 1)) * model.quantum**2
 
 
 def find_stuck_readings(model: ChannelModel, values: FloatArray) -> NDArray[np.bool_]:
@@ -73,5 +90,5 @@ def compute_min_effect(model: ChannelModel, settings: Settings) -> float:
         return math.nan
     if model.configuration.min_effect_absolute is not None:
         return model.configuration.min_effect_absolute
-    unit = model.quantum / math.sqrt(12) if is_coarse(model) else model.noise.unit_lower_bound
+    unit = model.quantum / math.sqrt(12) if _may_be_flicker(model) else model.noise.unit_lower_bound
     return settings.min_effect * unit
