@@ -292,3 +292,13 @@ async def test_apply_may_record_and_mutate_its_argument():
     harness.service.assign_round(round_id=2, hold=(3000, 3100))
     await sleep_until(3200)
     assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED, NEUTRAL, TUNED]
+
+
+@use_virtual_time
+async def test_delayed_stop_state_does_not_clear_a_newer_stop():
+    harness = await start_harness()
+    harness.service.send_message(messages.StopState(("stop-1",), version=1))
+    harness.service.send_message(messages.StopState((), version=0))
+    harness.service.assign_round()
+    await sleep_until(1900)
+    assert harness.plant.list_values() == []

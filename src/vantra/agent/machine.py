@@ -71,6 +71,7 @@ class AgentMachine:
         self._known_rounds: dict[int, None] = {}
         self._epoch = 0
         self._welcome_version = -1
+        self._stop_version = 0
         self._control_time = math.inf
         self._monitor_origin: float | None = None
         self._veto_call: Call | None = None
@@ -122,6 +123,7 @@ class AgentMachine:
     def handle_disconnect(self) -> None:
         self.is_connected = False
         self._welcome_version = -1
+        self._stop_version = 0
 
     def end_holds(self, reason: VoidReason) -> None:
         """End the current hold and refuse the scheduled ones."""
@@ -147,7 +149,10 @@ class AgentMachine:
                 self.outbox.acknowledge_message(message.round_id)
             case messages.Welcome():
                 self._handle_welcome(message)
+            case messages.StopState() if message.version < self._stop_version:
+                pass  # A newer state has overtaken it.
             case messages.StopState():
+                self._stop_version = message.version
                 self.stop_ids, self._must_confirm_stop = message.stop_ids, True
                 if message.stop_ids:
                     self.end_holds(VoidReason.EMERGENCY_STOP)
@@ -386,7 +391,7 @@ class AgentMachine:
             is_neutral = self.actuator.has_neutral_proof and not self.recovery.is_state_unknown
             if self._must_confirm_stop and (not self.stop_ids or (is_neutral and self.is_idle)):
                 self._must_confirm_stop = False
-                context.messages.append(messages.StopConfirmed(self.stop_ids))
+                context.messages.append(messages.StopConfirmed(self.stop_ids, self._stop_version))
             if self._must_prove_neutral and is_neutral:
                 self._must_prove_neutral = False
                 context.messages.append(messages.NeutralProven(self._proof_epoch, self.sender.highest_token))

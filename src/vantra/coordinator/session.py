@@ -70,6 +70,7 @@ class Session:
             hello.loop, GuardrailMonitor(hello.loop, services.presence, services.clock)
         )
         self._acknowledged_version = 0
+        self._stop_state: messages.StopState | None = None  # The last one sent.
         self._confirmed_stop_ids: tuple[str, ...] | None = None
         self._assigned_round_ids = set(hello.round_ids)
         self._round_messages: dict[int, messages.Assignment | messages.CancelRound] = {}
@@ -127,6 +128,8 @@ class Session:
     def handle_message(self, message: AgentMessage) -> None:
         """Raises `ValueError` if the message is invalid."""
         if isinstance(message, messages.StopConfirmed):
+            if self._stop_state and message.version < self._stop_state.version:
+                return
             self._confirmed_stop_ids = message.stop_ids
             if not self.hello.is_watchdog:
                 self._services.stops.record_confirmation(self.hello.loop, message.stop_ids)
@@ -283,7 +286,11 @@ class Session:
             outgoing.append(self.welcome)
         if not hello.is_watchdog and (stop_ids := self._get_unconfirmed_stop_ids()) is not None:
             self._confirmed_stop_ids = None
-            outgoing.append(messages.StopState(stop_ids))
+            if self._stop_state is None:
+                self._stop_state = messages.StopState(stop_ids)
+            elif self._stop_state.stop_ids != stop_ids:
+                self._stop_state = messages.StopState(stop_ids, self._stop_state.version + 1)
+            outgoing.append(self._stop_state)
         if self.welcome:
             incarnation = None if hello.is_watchdog else hello.incarnation
             outgoing += self._services.leases.list_proof_requests(hello.loop, incarnation)

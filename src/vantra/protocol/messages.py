@@ -103,6 +103,7 @@ class StopConfirmed(Message, frozen=True):
     """The reply to each `StopState`. Unless `stop_ids` is empty, the loop neither pushes nor holds."""
 
     stop_ids: tuple[str, ...]
+    version: int = 0
 
 
 class Welcome(Message, frozen=True):
@@ -184,6 +185,7 @@ class StopState(Message, frozen=True):
     """The emergency stops in force for the loop; empty if none."""
 
     stop_ids: tuple[str, ...]
+    version: int = 0  # Increases within one connection when `stop_ids` changes.
 
 
 AgentMessage = (
