@@ -195,7 +195,9 @@ class Actuator:
         if move is not self.move:  # A hung call must not delay the return to neutral.
             return context.is_due(call.started_at + context.call_timeout_seconds / 2)
         backoff = 1 << min(move.failure_count, MAX_BACKOFF_EXPONENT)
-        return context.is_due(call.started_at + context.call_timeout_seconds * backoff)
+        # A longer wait would only delay the retry after the actuator has recovered.
+        max_seconds = max(context.call_timeout_seconds, context.configuration.max_apply_seconds)
+        return context.is_due(call.started_at + min(context.call_timeout_seconds * backoff, max_seconds))
 
     def _start_readback(self, move: Move, is_verifying: bool) -> None:
         self._is_verifying = is_verifying
