@@ -161,9 +161,11 @@ def test_plans_respect_limits_and_constraints(scenario, constraints, blocked_res
         request = replace(
             request, demands={x: summarize_demand(topology, s) for x, s in sweep.states.items()}
         )
-        if constrained_plan := RoundPlanner(topology).plan_round(request):
-            check_fleet_limits(topology, constrained_plan)
-            check_constraints(topology, constrained_plan, request)
+        for expects_voids in (False, True):
+            request = replace(request, expects_voids=expects_voids)
+            if constrained_plan := RoundPlanner(topology).plan_round(request):
+                check_fleet_limits(topology, constrained_plan)
+                check_constraints(topology, constrained_plan, request)
         sweep.analyze_holds(sweep.execute_round(plan))
 
 

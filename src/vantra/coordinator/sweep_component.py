@@ -29,6 +29,7 @@ from vantra.planning.sweep_rules import (
     compute_round_limit,
     compute_stall_timeout,
 )
+from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 from vantra.store.sweeps import require_commit
@@ -45,6 +46,16 @@ SCHEDULING_DELAY_SECONDS = 1.0
 MAX_OFFLINE_FRACTION = 0.02
 CONNECTION_INTERVAL_SECONDS = 3.0  # Event-loop time.
 REPLAN_INTERVAL_SECONDS = 600.0
+# Rounds get redundant experiments after about two rounds were lost for these reasons.
+FAULT_REASONS = (
+    VoidReason.LEASE_EXPIRED,
+    VoidReason.AGENT_RESTARTED,
+    VoidReason.NOT_STARTED,
+    VoidReason.LATE_GRANT,
+    VoidReason.LATE_PUSH,
+)
+VOID_FRACTION_WEIGHT = 0.2
+MAX_PLAIN_VOID_FRACTION = 0.3
 
 
 class Component:
@@ -75,6 +86,7 @@ class ComponentRunner:
     effort: ComponentEffort
     _open_pairs: OpenPairs | None = None  # Cached during a stall.
     _round_id: int = 0  # Allocated, and not yet saved.
+    _void_fraction: float = 0.0  # Moving average over rounds of the experiments lost to faults.
 
     async def run(self) -> None:
         clock, topology = self.services.clock, self.component.topology
@@ -99,6 +111,10 @@ class ComponentRunner:
 
     async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
         if not finished_round.is_cancelled:
+            void_fraction = sum(usage.voids.get(reason, 0) for reason in FAULT_REASONS) / max(
+                1, usage.experiment_count
+            )
+            self._void_fraction += VOID_FRACTION_WEIGHT * (void_fraction - self._void_fraction)
             await self._save_effort(self.effort.add_round(usage))
             # Otherwise rounds that are refused at once would use up the limit within minutes.
             if self.services.clock.get_time() < finished_round.index.plan.start:
@@ -168,6 +184,7 @@ class ComponentRunner:
             constraints=constraints.loops,
             blocked_resources=constraints.blocked_resources,
             hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
+            expects_voids=self._void_fraction > MAX_PLAIN_VOID_FRACTION,
             seed=self.rng.getrandbits(63),
         )
         while plan := await self.services.run_blocking(self.component.planner.plan_round, request):

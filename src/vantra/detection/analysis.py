@@ -61,6 +61,7 @@ class _HoldAnalyzer:
         keys = ledger.tests[["sender", "channel", "probe"]][pending].tolist()
         self.test_indexes = dict(zip(keys, pending.tolist(), strict=True))
         self.empty_senders: set[int] = set()
+        self.tested_senders: set[int] = set()
         self.measured_senders: set[int] = set()
         self.empty_reason = UndecidedReason.MISSING_READINGS
 
@@ -227,9 +228,12 @@ class _HoldAnalyzer:
         ledger, evidence = self.ledger, self.ledger.evidence
         sender, channel, probe = ledger.tests[index].item()[:3]
         pair, model = evidence.pairs[sender], evidence.channels[channel]
+        if sender in self.tested_senders:
+            return  # This draw entered the fit of the earlier train, so a carried level would depend on it.
         if not self._are_required_loops_held(channel, push, train):
             self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
             return
+        self.tested_senders.add(sender)
         attempt, pair.attempt = pair.attempt, None
         if attempt is None or (attempt.channel, attempt.probe) != (channel, probe):
             attempt = budget.start_attempt(

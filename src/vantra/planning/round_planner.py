@@ -11,6 +11,7 @@ from vantra.planning.round_fleet import FleetArrays
 from vantra.planning.round_groups import group_requests
 from vantra.planning.round_jobs import Jobs, shape_jobs
 from vantra.planning.round_problem import build_problem
+from vantra.planning.round_redundancy import add_redundancy, shift_experiment
 from vantra.planning.round_request import LoopConstraint, RoundRequest
 from vantra.planning.round_schedule import NO_HOLD, UNSCHEDULED
 from vantra.planning.round_search import compile_planner, search_schedule
@@ -58,9 +59,10 @@ class RoundPlanner:
         selected = np.flatnonzero(is_selected)
         selected = selected[np.argsort(schedule.starts[selected], kind="stable")]
         experiments = self._build_experiments(request, jobs, selected, schedule.starts, origin, rng)
-        return RoundPlan(
+        plan = RoundPlan(
             request.round_id, request.sweep_id, float(times.min()), float(times.max()), holds, experiments
         )
+        return add_redundancy(plan, fleet, demand, request.latest_end, rng) if request.expects_voids else plan
 
     def _add_calibration_holds(self, demand: RoundDemand, requests: Requests, holds: IntArray) -> IntArray:
         """Hold the neighbors of channels whose noise unit is unknown, where the limits allow."""
@@ -146,14 +148,7 @@ class RoundPlanner:
 def shift_round(plan: RoundPlan, seconds: float) -> RoundPlan:
     """Return `plan` delayed by `seconds`."""
     holds = tuple(replace(hold, start=hold.start + seconds, end=hold.end + seconds) for hold in plan.holds)
-    experiments = tuple(
-        replace(
-            experiment,
-            pulses=tuple(Pulse(p.start + seconds, p.end + seconds, p.probe_index) for p in experiment.pulses),
-            train=experiment.train and replace(experiment.train, start=experiment.train.start + seconds),
-        )
-        for experiment in plan.experiments
-    )
+    experiments = tuple(shift_experiment(experiment, seconds) for experiment in plan.experiments)
     return replace(
         plan, start=plan.start + seconds, end=plan.end + seconds, holds=holds, experiments=experiments
     )
