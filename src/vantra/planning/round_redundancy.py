@@ -13,11 +13,8 @@ from vantra.planning.round_demand import RoundDemand
 from vantra.planning.round_fleet import FleetArrays
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan, TrainDesign
 
-# A train this long tests a weak effect, which screening pulses may clear instead. Only a train can
-# confirm it, so this fraction of rounds keeps the train.
-MIN_SPLIT_TRIALS = 32
-KEEP_TRAIN_PROBABILITY = 0.5
-SPLIT_PULSE_COUNT = 2
+# A longer train tests a weak effect, which screening pulses may clear instead. Only a train can confirm it.
+MAX_UNSPLIT_TRIALS = 28
 
 
 def shift_experiment(experiment: Experiment, seconds: float) -> Experiment:
@@ -42,8 +39,8 @@ def add_redundancy(
         experiment = replace(shift_experiment(original, repetition * period), id=next(new_ids))
         if (train := experiment.train) is None:
             experiments.append(experiment)
-        elif _can_split(train, fleet) and rng.random() >= KEEP_TRAIN_PROBABILITY:
-            experiments += _split_train(experiment, train, new_ids)
+        elif _should_split(train, fleet, rng):
+            experiments += _split_train(experiment, train, demand, fleet, new_ids)
         else:
             experiments.append(replace(experiment, pulses=draw_pulses(train, rng)))
             train_ids[original.id].append(experiment.id)
@@ -73,15 +70,24 @@ def _count_repetitions(plan: RoundPlan, fleet: FleetArrays, demand: RoundDemand,
     return max(0, min(math.floor(spare_seconds / (plan.end - plan.start)), copy_count - 1))
 
 
-def _can_split(train: TrainDesign, fleet: FleetArrays) -> bool:
-    is_long = train.cell_count * train.cell_seconds >= MIN_SPLIT_TRIALS * fleet.settings.trial_seconds
-    return is_long and train.cell_count >= 4 * SPLIT_PULSE_COUNT
+def _should_split(train: TrainDesign, fleet: FleetArrays, rng: np.random.Generator) -> bool:
+    """The longer a train, the less likely it is to complete, so the less often it is kept."""
+    trials = train.cell_count * train.cell_seconds / fleet.settings.trial_seconds
+    return bool(rng.random() > (MAX_UNSPLIT_TRIALS / trials) ** 2)
 
 
-def _split_train(experiment: Experiment, train: TrainDesign, new_ids: Iterator[str]) -> Iterator[Experiment]:
-    """Yield single pulses with neutral phases of the same length, in the time of `train`."""
-    width = train.cell_count // (2 * SPLIT_PULSE_COUNT) * train.cell_seconds
-    for index in range(SPLIT_PULSE_COUNT):
-        start = train.start + train.cell_seconds + 2 * index * width
-        pulses = (Pulse(start, start + width, train.probe_index),)
+def _split_train(
+    experiment: Experiment,
+    train: TrainDesign,
+    demand: RoundDemand,
+    fleet: FleetArrays,
+    new_ids: Iterator[str],
+) -> Iterator[Experiment]:
+    """Yield single screening pulses, with neutral phases of the same length, in the time of `train`."""
+    channels = demand.requests.channels[demand.requests.senders == fleet.loop_ids.index(experiment.sender)]
+    width_cells = math.ceil(demand.channels["pulse_seconds"][channels].max() / train.cell_seconds)
+    width_cells = min(width_cells, train.cell_count // 2)
+    for cell in range(width_cells // 2, train.cell_count - width_cells + 1, 2 * width_cells):
+        start = train.start + cell * train.cell_seconds
+        pulses = (Pulse(start, start + width_cells * train.cell_seconds, train.probe_index),)
         yield replace(experiment, id=next(new_ids), pulses=pulses, train=None)
