@@ -19,8 +19,8 @@ from vantra.protocol.messages import (
     encode_message,
 )
 
-# aiohttp pings after this much silence and waits half as long for the pong: 3.75 s in total.
-HEARTBEAT_SECONDS = 2.5
+# aiohttp pings after this much silence and waits half as long for the pong: 3 s in total.
+HEARTBEAT_SECONDS = 2.0
 MIN_HEDGE_SECONDS = 3.0
 CONNECT_TIMEOUT_SECONDS = 15.0
 CLOSE_TIMEOUT_SECONDS = 1.0
