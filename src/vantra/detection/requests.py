@@ -135,7 +135,8 @@ def build_payload(ledger: Ledger) -> bytes:
     channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
     for index, model in enumerate(models):
         settling_seconds = compute_settling_seconds(model)
-        is_screened = np.isfinite(tests["error"][tests["channel"] == index]).mean() > 0.5
+        errors = tests["error"][tests["channel"] == index]
+        is_screened = 2 * np.isfinite(errors).sum() > len(errors)
         is_calibrated = noise.count_blocks(model.noise) >= CALIBRATION_BLOCK_COUNT
         if is_screened and model.baseline_count > 1 and not is_calibrated:
             # The holds so far were too short to show the noise after the transient.
