@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from vantra.coordinator.restore import start_new_epoch
@@ -12,6 +13,7 @@ from vantra.protocol.messages import (
     LeaseGranted,
     NeutralProven,
     ProveNeutral,
+    ReleaseLease,
     RenewLease,
     RevokeLease,
 )
@@ -284,3 +286,16 @@ async def test_restore_refuses_a_wall_clock_earlier_than_the_backup(cluster):
     await cluster.crash_nodes()
     with pytest.raises(ValueError, match="unix_time=1000 "):
         await start_new_epoch(cluster.store, 1000)
+
+
+@run_on_cluster
+async def test_release_in_progress_during_a_timeline_change_stores_no_unbounded_time(cluster):
+    a, _ = await connect_senders(cluster)
+    experiment, grant = await start_push(cluster, a, "a")
+    node = cluster.nodes[0]
+    a.send_message(ReleaseLease(experiment.id, grant.token))
+    record = replace(node.election.record, leader="other", timeline=-1, receipts={})
+    node.service_clock.apply_record(record, node.election.node)
+    await asyncio.sleep(2)
+    await (await cluster.connect_agent(2, "a")).release_lease(experiment, grant.token)
+    assert (await cluster.read_lease(experiment)).closed_at < experiment.end

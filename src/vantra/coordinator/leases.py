@@ -105,7 +105,7 @@ class Leases(Observable[[str]]):
             is_holder = (lease.incarnation, lease.token) == (incarnation, request.token)
             if not (is_holder and index and experiment) or self._find_objection(lease):
                 return lease
-            return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_time_and_error())
+            return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_synchronized_time())
 
         record = await self._update_lease(sender, request.experiment_id, apply_renewal)
         if record and record.lease.token != request.token:
@@ -116,7 +116,7 @@ class Leases(Observable[[str]]):
         experiment = self._find_experiment(sender, request.experiment_id)
 
         def apply_release(lease: Lease) -> Lease:
-            now, error = self._clock.get_time_and_error()
+            now, error = self._clock.get_synchronized_time()
             objection = self._find_objection(lease)
             index = self._plans.get_round(parse_round_id(lease.experiment_id))
             if not (
@@ -256,7 +256,7 @@ class Leases(Observable[[str]]):
         if (
             record
             and record.lease.incarnation == incarnation
-            and rules.is_valid(record.lease, *self._clock.get_time_and_error())
+            and rules.is_valid(record.lease, *self._clock.get_synchronized_time())
         ):
             if not (objection := self._find_objection(record.lease)):
                 return LeaseGranted(experiment_id, record.lease.token, record.lease.expires_at)

@@ -22,7 +22,7 @@ from vantra.fleet.topology import Topology
 from vantra.leasing import rules
 from vantra.leasing.tokens import raise_token_offset
 from vantra.protocol.records import Lease, LeaseState, VoidReason
-from vantra.store.interface import Compare, Put, Store, StoreUnavailableError
+from vantra.store.interface import Compare, Put, Store
 from vantra.store.mirror import Mirror
 
 logger = logging.getLogger(__name__)
@@ -102,8 +102,6 @@ class Quarantines(Observable[[str]]):
         """Free a loop's resources on the operator's word that it is neutral and its process is dead."""
         if not reason.strip():
             raise ValueError(f"reason must say how neutral was verified, got {reason!r}")
-        if not self._clock.is_synchronized:
-            raise StoreUnavailableError("this node has not yet synchronized its clock with the cluster")
         records = await self._read_quarantined_records(loop)
         if not records:
             raise LookupError(f"loop={loop!r} is not quarantined")
@@ -132,7 +130,7 @@ class Quarantines(Observable[[str]]):
 
     async def _close_lease(self, record: LeaseRecord, *extra_puts: Put) -> None:
         lease = rules.void_lease(
-            record.lease, VoidReason.LEASE_EXPIRED, sum(self._clock.get_time_and_error())
+            record.lease, VoidReason.LEASE_EXPIRED, sum(self._clock.get_synchronized_time())
         )
         await self._repository.replace_lease(record, lease, extra_puts)
 
@@ -141,7 +139,7 @@ class Quarantines(Observable[[str]]):
             await self._repository.read_open_record(loop),
             await self._repository.read_record(format_restore_id(loop)),
         ]
-        now = self._clock.get_time()
+        now, _ = self._clock.get_synchronized_time()
         return [r for r in records if r and rules.is_open(r.lease) and not rules.is_valid(r.lease, now, 0.0)]
 
     def _list_records(self) -> list[LeaseRecord]:

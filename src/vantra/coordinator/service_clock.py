@@ -12,6 +12,7 @@ from collections.abc import Callable
 import msgspec
 
 from vantra.clock import Clock, sleep_for
+from vantra.store.interface import StoreUnavailableError
 
 
 class TimeRecord(msgspec.Struct, frozen=True):
@@ -72,6 +73,12 @@ class ServiceClock:
     def get_unix_offset(self) -> float:
         """Return service time minus this node's wall clock, in whole seconds; 0 on an accelerated clock."""
         return round(self.get_time() - self.get_unix_time()) if self.speed == 1 else 0
+
+    def get_synchronized_time(self) -> tuple[float, float]:
+        """Return the time and its finite error, for a stored record. Raises `StoreUnavailableError`."""
+        if not self.is_synchronized:
+            raise StoreUnavailableError("this node has not yet synchronized its clock with the cluster")
+        return self.get_time_and_error()
 
     async def sleep_until(self, service_time: float) -> None:
         while (remaining_seconds := service_time - self.get_time()) > 0:
