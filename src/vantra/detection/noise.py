@@ -12,6 +12,8 @@ BLOCK_TRIALS = 6
 MIN_BLOCK_COUNT = 3
 # One hold with a glitch must not settle the noise shape.
 MAX_HOLD_LOG_LIKELIHOOD = 8.0
+# Standard errors by which the unit of bursty noise is lowered.
+BURST_SCORE = 2.5
 MAX_BLOCK_COUNT = 96
 # Keeps the arithmetic finite on a noiseless channel.
 MIN_VARIANCE = 1e-30
@@ -62,7 +64,9 @@ def _update_unit(noise: NoiseModel) -> None:
     noise.unit_variance = float(variances.sum() / count)
     # Gaussian noise gives a squared coefficient of variation of 3 / BLOCK_TRIALS.
     excess = max(0.0, variances @ variances / count / noise.unit_variance**2 - 1 - 5 / BLOCK_TRIALS)
-    noise.unit_lower_bound = math.sqrt(noise.unit_variance * math.exp(-1.5 * math.sqrt(excess / count)))
+    noise.unit_lower_bound = math.sqrt(
+        noise.unit_variance * math.exp(-BURST_SCORE * math.sqrt(excess / count))
+    )
 
 
 def compute_shape_weights(noise: NoiseModel) -> FloatArray:
