@@ -26,9 +26,9 @@ HOLD_FACTOR = 1.6
 # A channel with several resources forbids more pushes from overlapping, which adds idle time.
 MIXED_CHANNEL_FACTOR = 1.23
 # Drift makes repeated pulses less informative than the first request assumes.
-REPETITION_EXPONENT = 1.4
+REPETITION_EXPONENT = 0.9
 # If a sender's receivers cannot all hold at once, it repeats its pushes for each group of them.
-GROUP_EXPONENT = 1.2
+GROUP_EXPONENT = 1.0
 # Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
 DURATION_FACTOR = 2.35
 FINAL_ROUND_COUNT = 6

@@ -1,0 +1,31 @@
+# Estimating a sweep
+
+## Problem
+
+`vantra plan` must be within 25% of the measured cost from the fleet alone, and quick at 40,000 loops. Simulating
+an assumed plant takes about a minute for 400 loops, so it was not used.
+
+## Model
+
+The detector's own first request gives each channel's push time. A loop holds while the senders of its busiest
+channel push in turn. Fitted factors cover retests, confirmations and idle time. They were fitted on generated
+fleets, so they carry that generator's noise and coupling density, and need a check when the planner changes.
+
+Each row is the ratio of estimated to measured held loop-hours over one fleet of each kind: several sizes, mixed
+and single channels, `min_effect` 1 and 4, a 600 s cap, held fractions, mixed trial periods, equipment limits,
+a harsh plant and a crowded resource.
+
+| Model | Fleets | Ratio |
+| --- | --- | --- |
+| Experiments sized for their slowest channel | 15 | 0.84 to 3.31; mixed trial periods 2.30, harsh 3.31 |
+| Sized for a power mean of their channels, as the planner does | The same | 0.55 to 1.47 |
+| With factors for mixed channels, repeated pulses and held fractions | 16 new | 0.47 to 1.33 |
+| The same, refitted for the final planner | 16 new | 0.76 to 1.18 |
+
+The two lowest ratios of the third row were regressions of the planner at `min_effect` 1 and a held fraction
+of 0.2, which the comparison exposed.
+
+## Bounds
+
+A plan's bounds are enforced, so a tight one leaves pairs undecided. Hold time is bounded at 4 times the estimate
+plus 1,000 trials, and pulses at 20 times. In the last 16 runs, no loop used more than 49% of either bound.
