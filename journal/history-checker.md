@@ -1,0 +1,75 @@
+# Checking the promises from outside
+
+## Problem
+
+The simulation's checks share code and assumptions with the product, and its store has one copy of the data. They
+cannot show that real etcd, TCP, disks and clocks keep the promises. The scorer sees only the final map, so it
+misses a verdict that was read and then lost.
+
+## Design
+
+The checks were written from the promises, the manual and recorded messages, before reading the coordinator, the
+agent or the detector.
+
+| Choice | Rejected | Why |
+| --- | --- | --- |
+| Order reads by each pair's version in real time. | A general linearizability search. | Versions are totally ordered, so sorting suffices: 36,000 reads and 4,500 holds were checked in 7 s. |
+| Start requests at a fixed rate. | A fixed number of readers. | All of them would soon wait on the one silent node, which hides the others' availability. |
+| Add 6 uniquely named writes a second. | Verdicts as the only writes. | Verdicts come in a burst per round, so most power losses would hit no recent write. |
+| Compare reads with the agents' acknowledgments. | Reads against reads only. | That misses an acknowledgment that precedes its save. |
+| Drop packets in a router namespace. | TCP proxies. | A proxy acknowledges packets, and would have hidden the TCP backoff below. |
+| Hit every node in turn. | Ask which node leads. | It needs no trust in the answer, and covers both kinds of leader. |
+| Apply the 5 s limit also to each agent's session. | The fleet's first grant only. | The other nodes keep granting while the failed node's senders get nothing. |
+
+As a test of the checker on real data, a 12-loop cluster was restored twice from one backup in mid-sweep. It reported
+436 lost writes and 1,760 reads that went back, as it should. Tokens kept increasing, no pushes overlapped, and the
+sweep completed with a clean score. It also reported one lease as never closed, because it does not know the proof
+of neutral that follows a restore.
+
+## Findings
+
+No run broke P1 to P7, a token rule or an emergency stop. The failover limit was broken until the fixes below.
+All runs have 400 loops and 3 nodes; times are the longest outage after one node's failure, in seconds.
+
+| Run | Faults | Reads | Grants | Agent sessions | Over 5 s |
+| --- | --- | --- | --- | --- | --- |
+| One machine, first version | 27 | 3.4 | 5.0 | 6.3 | 8 |
+| One machine at load average 50 on 32 cores, after fix 1 | 9 | 3.2 | 4.8 | 9.5 | 9 |
+| Separate machines, d4b7d3d, before fix 1 | 25 | 10.0 | 11.7 | 15.2 | 4 |
+| Separate machines, 0fc18eb, after fixes 1 and 2 | 24 | 3.8 | 3.8 | 6.0 | 5 |
+
+1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
+   320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
+2. **A healed member stayed cut off.** After an 8 s partition, a partition of another node 12 s later stopped all
+   writes for 14 s, in 2 of 9 cases. etcd's peer streams survived the partition and waited in TCP backoff, while the
+   node looked ready because its workers used other members. The supervisor now sets TCP timeouts on those sockets.
+   `--fault partition-successive` reproduced it on one machine (6.7 s without reads).
+3. **Detection took 3.75 to 4.2 s**, which left no time for the handshakes. A node without a quorum now closes its
+   sessions after 2.7 s, and an agent leaves a silent node after 3 s.
+4. **One wrong wall clock moved the calendar for good.** After a power loss of all nodes, the one that was a day ahead
+   set the service time, which blackouts then read as Unix time. A new timeline now starts from the median clock, and
+   calendars follow the leader's current wall clock. No check covers this; it showed in the progress display.
+
+## Review of changed fault tests
+
+Every committed change that removed a line from a fault test, or touched a simulation check, was compared with the
+version before it.
+
+| Commit | Change | Judgment |
+| --- | --- | --- |
+| cdefefb | Rests ignore exactly the delayed writes, not every write fault. | Stricter. |
+| cdefefb | The dwell check skipped pulses shorter than two ramps. | Weaker: empty for long ramps. Replaced in 5892e25 by a check at each target. A ramp may be reversed before it arrives. |
+| 0dfdd8c | 30 more minutes before counting held loops. | Weaker. Reverted in 5892e25. |
+| 0dfdd8c, 5e55685 | Slew and lease durations allow the error injected into the clock that measures them. | Weaker by that error. A process cannot tell a step of its monotonic clock from a suspension. Now stated assumptions. |
+| 934b0fc | After a stop, a hold may last one fleet-wide trial instead of the loop's own. | Weaker for loops with short trials; P5 needs that neutral phase. The limit on pushes is unchanged. |
+| dde1b9e | A hung guardrail read gets one trial of the receiver. | Weaker for a sender with a shorter trial. Now a stated assumption. |
+| 738f084, 5e55685 | Urgent revocations and owner aborts override the dwell time. | The same documented rule; the check had missed those whose release was lost. |
+| 934b0fc, 738f084 | Guard-removal tests have new workloads and 5 seeds. | Stricter with the guard (all seeds pass). Without it, one seed must fail, which still shows that the check can. |
+| 0dfdd8c | A new fault kind changed every seed's schedule. | As strict. Restores are never combined with stops. |
+| 3b98d40 | A replacement agent's ramp carries no token. | As strict: it pins a fix. |
+| 555022e | Scheduled starts are timed by the wall clock. | As strict: still within 5 s. |
+| 7e3a815 | An effect below one quantum of an undithered sensor may stay undecided. | Weaker: it no longer has to be found. Wrongly cleared pairs are still bounded by the miss rate. |
+
+The history checker changed once after a failure. Healthy workers began to shed sessions, and it had counted those
+from the failure of another node. It now counts them from their own disconnection. None of the traced failures
+above came from that.
