@@ -20,9 +20,9 @@ MONITOR = Loop("monitor", ("r1", "r3"), (Channel("temperature", ("r1",), max=50)
 TRIAL_SECONDS = 15
 
 
-async def start_pushes(cluster):
+async def start_pushes(cluster, *extra_loops):
     """Return the monitor, a sender on its guarded resource and a sender on its other resource."""
-    await cluster.start_fleet(build_fleet(MONITOR))
+    await cluster.start_fleet(build_fleet(MONITOR, *extra_loops))
     agents = [await cluster.connect_agent(index, name) for index, name in enumerate(("monitor", "a", "d"))]
     experiments = await cluster.save_round("a", "d", delay=5, duration=80)
     for agent, experiment in zip(agents[1:], experiments, strict=True):
@@ -113,3 +113,14 @@ async def test_no_push_starts_while_the_monitor_is_offline_or_in_violation(clust
     assert isinstance(await sender.acquire_lease(experiment), LeaseDenied)
     await sender.release_lease(experiment, None, void_reason=VoidReason.LEASE_DENIED)
     assert (await cluster.read_lease(experiment)).void_reason is VoidReason.GUARDRAIL_PREEXISTING
+
+
+@run_on_cluster
+async def test_reconnect_timeout_of_a_slow_loop_does_not_extend_that_of_another(cluster):
+    slow_monitor = Loop("slow", ("r2",), (Channel("temperature", max=50),), trial_seconds=120)
+    monitor, sender, _ = await start_pushes(cluster, slow_monitor)
+    (await cluster.connect_agent(1, "slow")).connection.close()
+    await asyncio.sleep(1)
+    monitor.connection.close()
+    await asyncio.sleep(TRIAL_SECONDS)
+    assert get_reasons(sender) == {VoidReason.GUARDRAIL_STALE}

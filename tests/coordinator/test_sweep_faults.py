@@ -4,8 +4,10 @@ import asyncio
 
 import pytest
 
+from tests.coordinator.scripted_cluster import ScriptedAgent
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.fleet.model import Channel
+from vantra.protocol.messages import GuardrailViolation, Hello
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
@@ -115,6 +117,28 @@ def test_guardrail_violation_halves_the_amplitude_and_the_verdicts_record_it():
         pairs = await harness.read_pairs()
         assert pairs["ac"].status is PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE
         assert pairs["ca"].status is PairStatus.UNCOUPLED
+
+
+def test_violation_just_after_a_completed_push_halves_the_amplitude():
+    guarded = build_loop("b", channels=(Channel("draw", max=130.0),), parameters={})
+    harness = SweepHarness([build_loop("a"), guarded], gain=20.0)
+
+    async def report_violation(node):
+        monitor = ScriptedAgent(node)
+        monitor.send_message(Hello("b", "second-connection"))
+        monitor.send_message(GuardrailViolation("draw", 131.0, 0))
+        monitor.connection.close()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.wait_for_push("a")
+        while await harness.call_service("leases.list_open_leases"):
+            await asyncio.sleep(1)
+        await harness.retry_request(report_violation)
+        await harness.finish_sweep(sweep)
+        verdict = (await harness.read_verdicts())["ab"]
+        assert (verdict.coupled, verdict.amplitude) == (True, 0.5)
 
 
 def test_sender_that_violates_a_guardrail_at_every_amplitude_stops_pushing():

@@ -4,11 +4,13 @@ Alarms travel with presence, so every node has them and the sender's own node en
 """
 
 import asyncio
+import math
 from collections.abc import Iterable
 
 from vantra.coordinator.presence import Presence
 from vantra.coordinator.service_clock import ServiceClock
-from vantra.coordinator.tasks import Observable
+from vantra.coordinator.tasks import Observable, wait_for_event
+from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import VoidReason
@@ -16,6 +18,9 @@ from vantra.protocol.records import VoidReason
 # A push continues for this many trials after a loop with a guardrail disconnects, so that an agent
 # can move to another node.
 RECONNECT_TRIALS = 0.5
+# A push can cause a violation until this many lag time constants, plus trials of the reporting loop, later.
+DELAYED_EFFECT_TIME_CONSTANTS = 3
+DELAYED_EFFECT_TRIALS = 2
 
 
 def has_guardrail(loop: Loop) -> bool:
@@ -42,8 +47,9 @@ class Guardrails(Observable[[]]):
         self._guarded_resources: set[str] = set()
         # By resource: the loops on it that have an alarm, or have a guardrail and are offline.
         self._suspects: dict[str, dict[str, Loop]] = {}
-        self._offline_deadlines: dict[str, float] = {}  # Event-loop time, in increasing order.
-        self._has_deadlines = asyncio.Event()
+        self._offline_deadlines: dict[str, float] = {}  # Event-loop time.
+        self._first_deadline = math.inf
+        self._has_earlier_deadline = asyncio.Event()
         presence.add_listener(self._apply_presence)
 
     def set_topology(self, topology: Topology) -> None:
@@ -82,16 +88,19 @@ class Guardrails(Observable[[]]):
     async def run(self) -> None:
         event_loop = asyncio.get_running_loop()
         while True:
-            await self._has_deadlines.wait()
-            first_deadline = next(iter(self._offline_deadlines.values()), 0.0)
-            await asyncio.sleep(first_deadline - event_loop.time())
-            now = max(first_deadline, event_loop.time())
-            self._offline_deadlines = {
-                loop_id: deadline for loop_id, deadline in self._offline_deadlines.items() if deadline > now
-            }
-            if not self._offline_deadlines:
-                self._has_deadlines.clear()
-            self._notify_listeners()
+            await self._has_earlier_deadline.wait()
+            while self._first_deadline < math.inf:
+                self._has_earlier_deadline.clear()
+                await wait_for_event(self._has_earlier_deadline, self._first_deadline - event_loop.time())
+                if not self._has_earlier_deadline.is_set():
+                    self._expire_deadlines(max(self._first_deadline, event_loop.time()))
+
+    def _expire_deadlines(self, now: float) -> None:
+        self._offline_deadlines = {
+            loop_id: deadline for loop_id, deadline in self._offline_deadlines.items() if deadline > now
+        }
+        self._first_deadline = min(self._offline_deadlines.values(), default=math.inf)
+        self._notify_listeners()
 
     def _apply_presence(self, loop_id: str) -> None:
         if not self._topology or not (loop := self._topology.loops.get(loop_id)):
@@ -103,8 +112,10 @@ class Guardrails(Observable[[]]):
             self._notify_listeners()
         else:
             seconds = RECONNECT_TRIALS * loop.get_trial_seconds(self._topology.settings) / self._clock.speed
-            self._offline_deadlines[loop_id] = asyncio.get_running_loop().time() + seconds
-            self._has_deadlines.set()
+            deadline = self._offline_deadlines[loop_id] = asyncio.get_running_loop().time() + seconds
+            if deadline < self._first_deadline:
+                self._first_deadline = deadline
+                self._has_earlier_deadline.set()
 
     def _index_loop(self, loop: Loop) -> bool:
         is_online = self._presence.is_online(loop.id)
@@ -115,3 +126,36 @@ class Guardrails(Observable[[]]):
             elif resource in self._suspects:
                 self._suspects[resource].pop(loop.id, None)
         return is_suspect
+
+
+class ViolationLog:
+    """The leader's memory of when violations began, for those that no lease was open to record."""
+
+    def __init__(self, presence: Presence) -> None:
+        self._presence = presence
+        self._violations: dict[str, set[tuple[int | None, float]]] = {}  # By loop: channel index and start.
+
+    def record_alarms(self, loop_id: str) -> None:
+        for alarm in self._presence.list_alarms(loop_id):
+            if alarm.reason is VoidReason.GUARDRAIL:
+                self._violations.setdefault(loop_id, set()).add((alarm.channel_index, alarm.start))
+
+    def pop_violating_experiments(self, index: RoundIndex) -> set[str]:
+        """Return, for each violation and each resource of its channel, the id of the preceding experiment."""
+        experiment_ids: set[str] = set()
+        for loop_id in self._violations.keys() & index.list_affected_loops() if self._violations else ():
+            loop, experiments = index.topology.loops[loop_id], index.list_reaching_experiments(loop_id)
+            lag_seconds = max((x.lag_seconds for x in loop.channels if x.has_guardrail), default=0.0)
+            max_delay = DELAYED_EFFECT_TIME_CONSTANTS * lag_seconds
+            max_delay += DELAYED_EFFECT_TRIALS * loop.get_trial_seconds(index.topology.settings)
+            for channel_index, start in self._violations.pop(loop_id):
+                resources = _list_guarded_resources(loop, channel_index)
+                latest_by_resource = {
+                    resource: experiment.id
+                    for experiment in experiments
+                    if experiment.start <= start <= experiment.end + max_delay
+                    for resource in index.topology.loops[experiment.sender].resources
+                    if resource in resources
+                }
+                experiment_ids.update(latest_by_resource.values())
+        return experiment_ids

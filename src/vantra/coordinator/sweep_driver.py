@@ -68,6 +68,7 @@ class SweepDriver:
         self._fence = leadership.fence
         self._receivers = SweepReceivers(self._services, self._fence)
         self._rounds = SweepRounds(self._services, self._cluster, self._fence)
+        self._cluster.presence.add_listener(self._rounds.violations.record_alarms)
         self._cluster.presence.add_listener(self._notify_component)
         self._cluster.quarantines.add_listener(self._notify_component)
         self._cluster.stops.add_listener(self._notify_components)
@@ -76,6 +77,7 @@ class SweepDriver:
                 self._receivers.run(), self._rounds.reports.run(), self._run_steps()
             )
         finally:
+            self._cluster.presence.remove_listener(self._rounds.violations.record_alarms)
             self._cluster.presence.remove_listener(self._notify_component)
             self._cluster.quarantines.remove_listener(self._notify_component)
             self._cluster.stops.remove_listener(self._notify_components)
