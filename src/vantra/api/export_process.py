@@ -8,20 +8,19 @@ import asyncio
 import gc
 import logging
 import os
-import signal
 import sys
 from contextlib import suppress
 
 import msgspec
 
 from vantra.api.export_formats import ROW_ENCODERS
+from vantra.coordinator.child_pipes import configure_child_signals, read_frame, send_request, write_frame
 from vantra.protocol.views import build_verdict_row
 from vantra.store.receivers import decode_inline_state
 
 logger = logging.getLogger(__name__)
 
 NICENESS = 5
-LENGTH_BYTES = 8
 READ_BUFFER_BYTES = 8 * 2**20
 
 
@@ -40,13 +39,7 @@ class EncoderPool:
             return None
         try:
             process = self._idle_processes.pop() if self._idle_processes else await self._start_process()
-            assert process.stdin and process.stdout
-            if process.returncode is not None or process.stdin.is_closing():
-                raise BrokenPipeError(f"the child has exited with returncode={process.returncode}")
-            request = msgspec.msgpack.encode(manifests)
-            process.stdin.write(len(request).to_bytes(LENGTH_BYTES) + request)
-            length = int.from_bytes(await process.stdout.readexactly(LENGTH_BYTES))
-            records = await process.stdout.readexactly(length)
+            records = await send_request(process, msgspec.msgpack.encode(manifests))
         except (OSError, EOFError) as error:
             logger.warning("An export process failed: %r", error)
             self._has_failed = True
@@ -71,17 +64,15 @@ class EncoderPool:
 
 
 def _serve_requests(export_format: str) -> None:
-    while length := int.from_bytes(sys.stdin.buffer.read(LENGTH_BYTES)):
-        states = map(decode_inline_state, msgspec.msgpack.decode(sys.stdin.buffer.read(length)))
+    while data := read_frame(sys.stdin.buffer):
+        states = map(decode_inline_state, msgspec.msgpack.decode(data))
         encode_rows = ROW_ENCODERS[export_format]
         records = b"".join([encode_rows(list(map(build_verdict_row, state.verdicts))) for state in states])
-        sys.stdout.buffer.writelines([len(records).to_bytes(LENGTH_BYTES), records])
-        sys.stdout.buffer.flush()
+        write_frame(sys.stdout.buffer, records)
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # An interrupt ends the parent, and so the input.
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    configure_child_signals()
     gc.freeze()
     os.nice(NICENESS)
     _serve_requests(sys.argv[1])

@@ -9,7 +9,6 @@ import gc
 import itertools
 import logging
 import os
-import signal
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
@@ -18,6 +17,7 @@ from weakref import WeakKeyDictionary
 import msgspec
 from threadpoolctl import threadpool_limits
 
+from vantra.coordinator.child_pipes import configure_child_signals, read_frame, send_request, write_frame
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold, compile_detector
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
@@ -31,7 +31,6 @@ logger = logging.getLogger(__name__)
 NICENESS = 10
 # Includes the start of the child. One that takes longer is replaced.
 BATCH_TIMEOUT_SECONDS = 120.0
-LENGTH_BYTES = 8
 CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)  # Followed by the niceness.
 
 AnalysisArguments = tuple[ReceiverState, Observation, HoldContext]
@@ -52,15 +51,10 @@ class _Request(msgspec.Struct, array_like=True):
     jobs: list[_Job] = []
 
 
-def _encode_frame(value: object) -> bytes:
-    data = msgspec.msgpack.encode(value)
-    return len(data).to_bytes(LENGTH_BYTES) + data
-
-
 class AnalysisProcess:
     """The child starts with the first batch. One batch may be in progress at a time."""
 
-    # In a smaller fleet, bursts are too short to repay the memory and start-up of the child.
+    # In a smaller fleet, bursts are too short to amortize the memory and start-up of the child.
     min_loop_count = 2000
 
     def __init__(self) -> None:
@@ -78,12 +72,7 @@ class AnalysisProcess:
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                 )
-                assert process.stdin and process.stdout
-                if process.returncode is not None or process.stdin.is_closing():
-                    raise BrokenPipeError(f"the child has exited with returncode={process.returncode}")
-                process.stdin.write(self.encode_batch(batch))
-                length = int.from_bytes(await process.stdout.readexactly(LENGTH_BYTES))
-                data = await process.stdout.readexactly(length)
+                data = await send_request(process, self.encode_batch(batch))
         except (OSError, EOFError) as error:
             logger.warning("The analysis process failed: %r", error)
             await self.close()
@@ -112,14 +101,14 @@ class AnalysisProcess:
                 _Job(keys[index], state, observation, list(context.leases), dict(context.reported_holds))
             )
         request.retained_keys.update(keys.values())
-        return _encode_frame(request)
+        return msgspec.msgpack.encode(request)
 
 
 def _serve_requests() -> None:
     topologies: dict[int, Topology] = {}
     rounds: dict[int, RoundIndex] = {}
-    while length := int.from_bytes(sys.stdin.buffer.read(LENGTH_BYTES)):
-        request = msgspec.msgpack.decode(sys.stdin.buffer.read(length), type=_Request)
+    while data := read_frame(sys.stdin.buffer):
+        request = msgspec.msgpack.decode(data, type=_Request)
         topologies = {key: value for key, value in topologies.items() if key in request.retained_keys}
         rounds = {key: value for key, value in rounds.items() if key in request.retained_keys}
         topologies.update((key, Topology(fleet)) for key, fleet in request.new_fleets.items())
@@ -131,13 +120,11 @@ def _serve_requests() -> None:
             )
             for job in request.jobs
         ]
-        sys.stdout.buffer.write(_encode_frame(results))
-        sys.stdout.buffer.flush()
+        write_frame(sys.stdout.buffer, msgspec.msgpack.encode(results))
 
 
 if __name__ == "__main__":
-    signal.signal(signal.SIGINT, signal.SIG_IGN)  # An interrupt ends the parent, and so the input.
-    signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+    configure_child_signals()
     threadpool_limits(1)
     compile_detector()
     gc.freeze()

@@ -6,13 +6,9 @@ from collections.abc import Sequence
 
 import msgspec
 
-from vantra.coordinator.analysis_process import (
-    CHILD_COMMAND,
-    LENGTH_BYTES,
-    AnalysisArguments,
-    AnalysisProcess,
-)
+from vantra.coordinator.analysis_process import CHILD_COMMAND, AnalysisArguments, AnalysisProcess
 from vantra.coordinator.batching import BATCH_SIZE
+from vantra.coordinator.child_pipes import read_frame, write_frame
 from vantra.detection.analysis import HoldAnalysis
 from vantra.simulation.virtual.event_loop import SimulationError
 
@@ -33,10 +29,9 @@ class VirtualAnalysisProcess(AnalysisProcess):
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[HoldAnalysis | None]:
         child = self._child
         assert child.stdin and child.stdout
-        child.stdin.write(self.encode_batch(batch))
-        child.stdin.flush()
+        write_frame(child.stdin, self.encode_batch(batch))
         await asyncio.sleep(BATCH_SECONDS if len(batch) < BATCH_SIZE else FULL_BATCH_SECONDS)
-        if not (data := child.stdout.read(int.from_bytes(child.stdout.read(LENGTH_BYTES)))):
+        if not (data := read_frame(child.stdout)):
             raise SimulationError(f"the analysis process exited with returncode={child.wait()}")
         return msgspec.msgpack.decode(data, type=list[HoldAnalysis | None])
 
