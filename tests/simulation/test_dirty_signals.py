@@ -30,7 +30,7 @@ CHANNEL_MODELS = {
 }
 
 
-def simulate(scenario):
+def simulate_sweep(scenario):
     record = run_simulation(scenario, seed=0).build_record()
     couplings = sorted((row.sender, row.receiver) for row in record.verdicts if row.coupled)
     return score_run(scenario, record), couplings
@@ -43,7 +43,7 @@ def replace_plant(scenario, **fields):
 @pytest.mark.parametrize("options", GENERATOR_OPTIONS.values(), ids=GENERATOR_OPTIONS)
 def test_generated_fleet_is_mapped_without_violation(options):
     defaults = {"loop_count": 10, "resource_multiplier": 4, "coupled_fraction": 0.1}
-    score, couplings = simulate(generate_scenario(GeneratorOptions(**defaults | options)))
+    score, couplings = simulate_sweep(generate_scenario(GeneratorOptions(**defaults | options)))
     assert score.violations == []
     assert couplings
 
@@ -52,20 +52,24 @@ def test_generated_fleet_is_mapped_without_violation(options):
 def test_coupling_is_found_on_a_dirty_channel(fields):
     scenario = create_scenario(model=ChannelModel(sigma=1.0, **fields))
     spikes = np.random.default_rng(0).lognormal(sigma=2, size=4000)
-    score, couplings = simulate(dataclasses.replace(scenario, traces={"spikes": list(spikes / spikes.std())}))
+    score, couplings = simulate_sweep(
+        dataclasses.replace(scenario, traces={"spikes": list(spikes / spikes.std())})
+    )
     assert (score.violations, couplings) == ([], [("a", "b")])
 
 
 @pytest.mark.parametrize("kind", ["periodic", "burst", "step"])
 def test_disturbance_is_not_reported_as_a_coupling(kind):
     disturbance = Disturbance("water", kind, interval_seconds=120, amplitude=5, duration_seconds=60)
-    score, couplings = simulate(replace_plant(create_scenario(), disturbances=(disturbance,)))
+    score, couplings = simulate_sweep(replace_plant(create_scenario(), disturbances=(disturbance,)))
     assert (score.violations, couplings) == ([], [("a", "b")])
 
 
 def test_reactive_tuner_does_not_relay_a_coupling():
     scenario = create_scenario(couplings=[create_coupling("a", "b", 20), create_coupling("b", "c", 20)])
-    score, couplings = simulate(replace_plant(scenario, reactive_tuners={"b": ReactiveTuner("temp", 0.05)}))
+    score, couplings = simulate_sweep(
+        replace_plant(scenario, reactive_tuners={"b": ReactiveTuner("temp", 0.05)})
+    )
     assert (score.violations, couplings) == ([], [("a", "b"), ("b", "c")])
 
 

@@ -163,7 +163,7 @@ class Election(Observable[[]]):
         is_skewed = abs(difference) > MAX_WALL_CLOCK_SKEW_SECONDS
         if is_skewed and not self._is_wall_clock_skewed:
             logger.warning(
-                "The wall clock of node %s differs by %.0f s from service time, which schedules follow",
+                "The wall clock of node %s differs by %.0f s from service time",
                 self.node,
                 difference,
             )

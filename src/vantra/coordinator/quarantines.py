@@ -99,7 +99,7 @@ class Quarantines(Observable[[str]]):
         return self.list_alerts()
 
     async def release_quarantine(self, loop: str, actor: str, reason: str) -> None:
-        """Free a loop's resources on the operator's word that it is neutral and its process is dead."""
+        """Free a loop's resources if an operator asserts that it is neutral and its process has exited."""
         if not reason.strip():
             raise ValueError(f"reason must say how neutral was verified, got {reason!r}")
         records = await self._read_quarantined_records(loop)

@@ -123,7 +123,7 @@ class ServiceClock:
             offset = previous.offset
         else:
             outage_seconds = (unix_time - previous.unix_time) * self.speed
-            # Schedules read service time as Unix time, which it can be only at speed 1.
+            # Service time is displayed as Unix time, which it can be only at speed 1.
             service_time = unix_time if self.speed == 1 else previous.service_time + outage_seconds
             offset = max(self._lower_offset, service_time - local_time)
         return TimeRecord(

@@ -109,9 +109,6 @@ class Stops(Observable[[]]):
     def list_stop_ids(self, loop: Loop | None) -> tuple[str, ...]:
         return tuple(stop.id for stop in self.list_stops() if stop.affects_loop(loop))
 
-    def is_loop_stopped(self, loop: Loop) -> bool:
-        return bool(self.list_stop_ids(loop))
-
     def list_stopped_resources(self, topology: Topology) -> frozenset[str]:
         return frozenset(
             resource

@@ -10,7 +10,7 @@ from vantra.detection.evidence import Attempt, Evidence, PairEvidence
 PAIR_SHARE = 0.4
 POOL_SHARE = 0.7
 # Some cleared pairs have a coupling below `min_effect`, and so contribute no budget.
-DONATED_SHARE = 0.9
+TRANSFERRED_SHARE = 0.9
 # Bound on one debit from the pool, as a multiple of `false_alarm_rate` and absolutely.
 MAX_RATE_MULTIPLE = 40
 MAX_POOL_DEBIT = 0.05
@@ -43,7 +43,7 @@ def refund_attempt(evidence: Evidence, attempt: Attempt) -> None:
     evidence.false_alarm_pool += attempt.pool_debit
 
 
-def donate_budget(evidence: Evidence, pair: PairEvidence) -> None:
+def transfer_unused_budget(evidence: Evidence, pair: PairEvidence) -> None:
     """Move a cleared pair's unused budget to the receiver's pool."""
-    evidence.false_alarm_pool += DONATED_SHARE * pair.false_alarm_budget
+    evidence.false_alarm_pool += TRANSFERRED_SHARE * pair.false_alarm_budget
     pair.false_alarm_budget = 0.0

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from vantra.detection import screening
-from vantra.detection.budget import donate_budget
+from vantra.detection.budget import transfer_unused_budget
 from vantra.detection.cfar import EdgeResult
 from vantra.detection.lag_estimation import compute_settling_seconds
 from vantra.detection.ledger import Ledger
@@ -95,7 +95,7 @@ class Decisions:
         ).items():
             pair = ledger.evidence.pairs[sender]
             self.add_verdict(index, pair.tokens, None, float(margins[index]))
-            donate_budget(ledger.evidence, pair)
+            transfer_unused_budget(ledger.evidence, pair)
 
     def abandon_pair(self, sender: int, reason: UndecidedReason) -> None:
         if self._ledger.is_open[sender]:

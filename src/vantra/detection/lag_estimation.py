@@ -137,8 +137,10 @@ def learn_from_pulses(
             if shorter.score < fit.score or scores[0] < scores[1] < math.inf:
                 fit = shorter
         lag, quality, _ = fit
-    is_surprise = lag.time_constant + lag.delay > PLAUSIBLE_LAG_RATIO * expected_seconds + trial_seconds / 2
-    if quality > MIN_QUALITY and is_surprise:
+    exceeds_expected_lag = (
+        lag.time_constant + lag.delay > PLAUSIBLE_LAG_RATIO * expected_seconds + trial_seconds / 2
+    )
+    if quality > MIN_QUALITY and exceeds_expected_lag:
         # A neighbor's coupling can resemble a delayed own response, so it must show without them too.
         quality = min(quality, evaluate_lag(*undisturbed, lag).quality)
     model.has_own_response = quality > MIN_QUALITY or model.measured_lag is not None
@@ -154,4 +156,4 @@ def learn_from_pulses(
     else:
         _set_lag(model, lag, error)
     # An unexpected delay stays open to replacement by the next own pulse.
-    model.is_delay_known = not (is_surprise and lag.delay > trial_seconds)
+    model.is_delay_known = not (exceeds_expected_lag and lag.delay > trial_seconds)

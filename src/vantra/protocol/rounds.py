@@ -12,7 +12,7 @@ class Pulse(msgspec.Struct, frozen=True, array_like=True):
 
 
 class TrainDesign(msgspec.Struct, frozen=True, array_like=True):
-    """The distribution from which a confirmation's pulses were drawn."""
+    """The distribution of a confirmation's pulses: a uniformly random half of the cells are pushed."""
 
     start: float
     cell_seconds: float
@@ -56,6 +56,7 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     start: float
     end: float
     # Experiments whose trains this loop tests for a coupled verdict, fixed before the draw.
+    # Of several trains of one sender, only the first that completes is tested.
     confirmations: tuple[str, ...] = ()
     # Loops whose reported holds the detector needs for those tests.
     required_loops: tuple[str, ...] = ()

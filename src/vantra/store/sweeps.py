@@ -33,7 +33,7 @@ def require_commit(result: Result | None) -> Result:
 
 
 class SweepControl(msgspec.Struct, frozen=True):
-    """Operators write what they want here, and the leader carries it out."""
+    """The desired state, which operators write and the leader reconciles."""
 
     sweep: Sweep | None = None  # The active sweep, or else the last.
     is_opened: bool = True  # False until the pairs of a full sweep are open.

@@ -33,7 +33,7 @@ _WRITE_BYTES = 2**20
 _TIME_SLICE_SECONDS = 0.001
 _PAGE_SIZE = 250
 _STATES_PER_YIELD = 4
-# A smaller fleet does not repay the start of child processes.
+# A smaller fleet does not amortize the start of child processes.
 _MIN_POOL_LOOPS = 2000
 _POOL_SIZE = 4
 _MAX_POOLS = 2  # Further concurrent exports are encoded in the worker.
