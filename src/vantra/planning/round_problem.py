@@ -23,6 +23,8 @@ URGENCY = 0.06
 CRITICAL_URGENCY = 1.0
 # A train that waits may be shared by more suspects.
 TRAIN_URGENCY_RATIO = 0.3
+# A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
+CROWDED_MEMBER_COUNT = 150
 # Neutral time on a lagged resource after a job.
 PADDING_TIME_CONSTANTS = 0.9
 PADDING_CELLS = 1.9
@@ -36,7 +38,12 @@ COLLISION_COST = 6.0
 
 
 def _list_quiet_resources(
-    fleet: FleetArrays, requests: Requests, request_jobs: IntArray, jobs: Jobs, lock_keys: IntArray
+    fleet: FleetArrays,
+    requests: Requests,
+    request_jobs: IntArray,
+    jobs: Jobs,
+    lock_keys: IntArray,
+    values: NDArray[np.float64],
 ) -> tuple[RaggedArray, NDArray[np.float64]]:
     """Return the other resources of each job's mixed channels, and the cost per cell of a push there."""
     mixed = np.flatnonzero((np.diff(fleet.channel_resources.offsets) > 1)[requests.channels])
@@ -45,8 +52,10 @@ def _list_quiet_resources(
     keys, inverse = np.unique(request_jobs[rows] * lock_count + resources, return_inverse=True)
     probe_counts = np.bitwise_count(jobs.probe_masks)[request_jobs[rows]]
     ratios = np.where(probe_counts > 1, FIRST_COLLISION_COST, COLLISION_COST) / probe_counts
+    # A lost window also forfeits its share of the job's value, or a job that serves nobody could pay off.
+    shares = (values / np.bincount(request_jobs))[request_jobs[rows]]
     # Whole numbers add and subtract without rounding errors.
-    costs = np.ceil(np.bincount(inverse, ratios * jobs.lengths[request_jobs[rows]]))
+    costs = np.ceil(np.bincount(inverse, np.maximum(ratios * jobs.lengths[request_jobs[rows]], 1.5 * shares)))
     is_other = ~np.isin(keys, lock_keys)
     job_indexes, resources = np.divmod(keys[is_other], lock_count)
     return group_values(job_indexes, resources, len(jobs.senders)), costs[is_other].astype(float)
@@ -111,10 +120,16 @@ def build_problem(
         URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3
     )
     urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_URGENCY_RATIO, 1.0)
+    member_counts = reduce_groups(
+        np.maximum, lock_jobs, np.bincount(fleet.locks.values)[locks], np.zeros(job_count)
+    )
+    urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)
     earliest_starts, latest_starts, horizon = _compute_start_ranges(fleet, demand, jobs, participants)
     if not (earliest_starts <= latest_starts)[costs > 0].any():
         return None
-    quiet_resources, collision_costs = _list_quiet_resources(fleet, requests, request_jobs, jobs, lock_keys)
+    quiet_resources, collision_costs = _list_quiet_resources(
+        fleet, requests, request_jobs, jobs, lock_keys, costs + urgencies
+    )
     order = np.argsort(loops, kind="stable")
     return Problem(
         lengths=jobs.lengths,
