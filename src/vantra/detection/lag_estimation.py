@@ -97,9 +97,14 @@ def learn_from_settling(
     if not model.is_delay_known:
         max_delay = min(times[-1] / 3, 2 * (known.time_constant + known.delay + trial_seconds))
         delays = np.arange(0.0, max_delay, max(trial_seconds / 2, max_delay / 24))
-    time_constants = known.time_constant * PLAUSIBLE_LAG_RATIO ** np.arange(-1.0, 1.1, 0.5)
+    shortest = longest = known.time_constant
+    if model.measured_lag and model.lag_error > INITIAL_LAG_ERROR:  # The estimate may be far off.
+        declared = model.configuration.lag_seconds or trial_seconds
+        shortest, longest = min(shortest, declared), max(longest, declared)
+    step_count = 4 + math.ceil(2 * math.log(longest / shortest, PLAUSIBLE_LAG_RATIO))
+    time_constants = shortest * PLAUSIBLE_LAG_RATIO ** (np.arange(step_count + 1.0) / 2 - 1)
     lag, quality, _ = search_lag(times, values, _NO_PULSES, time_constants, delays, _get_prior(model))
-    if quality > MIN_QUALITY and time_constants[0] <= lag.time_constant <= time_constants[-1]:
+    if quality > MIN_QUALITY and time_constants[0] <= lag.time_constant <= min(time_constants[-1], times[-1]):
         error = compute_lag_error(times, values, _NO_PULSES, lag)
         if error < MAX_LAG_ERROR:
             _set_lag(
@@ -151,8 +156,11 @@ def learn_from_pulses(
     )
     if error > MAX_LAG_ERROR and 3 * lag.time_constant < trial_seconds:
         _set_lag(model, Lag(0.0, trial_seconds * round(lag.delay / trial_seconds + 0.01)), 1 / quality)
-    elif lag.time_constant > 2 * times[-1] and model.measured_lag is None:  # The hold shows only a ramp.
-        _set_lag(model, Lag(max(2 * float(times[-1]), known.time_constant), lag.delay), MAX_LAG_ERROR)
+    elif lag.time_constant > 2 * times[-1] or error >= MAX_LAG_ERROR:  # The hold shows only a ramp.
+        if model.measured_lag is None:
+            limit = max(2 * float(times[-1]), known.time_constant)
+            _set_lag(model, Lag(min(lag.time_constant, limit), lag.delay), max(error, MAX_LAG_ERROR))
+        return
     else:
         _set_lag(model, lag, error)
     # An unexpected delay stays open to replacement by the next own pulse.
