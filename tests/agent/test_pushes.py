@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -336,3 +337,29 @@ async def test_clock_step_during_a_pulse_voids_the_experiment_and_later_readings
     assert reason == (VoidReason.LEASE_EXPIRED if is_partitioned else VoidReason.CLOCK_ERROR)
     [observation] = harness.service.list_observations()
     assert max([observation.end, *observation.times]) - SERVICE_OFFSET < PULSE_END - 5
+
+
+@pytest.mark.parametrize("is_own_guardrail", [False, True])
+@use_virtual_time
+async def test_hold_does_not_repeat_an_amplitude_that_violated_a_guardrail(is_own_guardrail):
+    harness = await start_harness(GUARDED_LOOP)
+    harness.service.assign_round([(1100, 1200)], [(1300, 1400)])
+    await sleep_until(1150)
+    if is_own_guardrail:
+        harness.plant.temperature = 31
+    else:
+        incarnation = harness.storage.load_marker().incarnations[-1]
+        harness.service.send_message(RevokeLease("1-0", 1, incarnation, VoidReason.GUARDRAIL))
+    await asyncio.sleep(15)
+    harness.plant.temperature = 20
+    await sleep_until(HOLD_END + 30)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]
+    assert set(harness.service.list_void_reasons()) == {VoidReason.GUARDRAIL, VoidReason.CANCELLED}
+
+
+@use_virtual_time
+async def test_veto_result_without_a_truth_value_ends_the_push_and_the_hold():
+    harness = await start_push(can_participate=lambda: get_time() < 1150 or np.ones(2))
+    await asyncio.sleep(30)
+    assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]
+    assert harness.service.list_void_reasons() == [VoidReason.OWNER_VETO]

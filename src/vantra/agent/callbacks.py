@@ -125,9 +125,11 @@ class CallExecutor:
     def _finish_call(self, call: Call, result: Any, error: BaseException | None) -> None:
         if error is None:
             try:
-                is_read = call.kind is CallKind.READ or call.kind is CallKind.READ_PARAMETERS
-                call.result = convert_readings(result) if is_read else result
-            except TypeError as conversion_error:
+                if call.kind is CallKind.READ or call.kind is CallKind.READ_PARAMETERS:
+                    call.result = convert_readings(result)
+                elif call.kind is CallKind.CAN_PARTICIPATE:
+                    call.result = bool(result)
+            except Exception as conversion_error:
                 error = conversion_error
         if error is not None:
             call.error = error

@@ -50,8 +50,7 @@ class Sender:
             self._outbox.add_release(ReleaseLease(experiment.id, None, void_reason=reason))
 
     def abort_experiments(self, reason: VoidReason) -> None:
-        while self._experiments:
-            self.skip_experiment(self._experiments.popleft(), reason)
+        self._skip_scheduled_experiments(reason)
         self._abort_push(reason)
 
     def release_lease(self, release: ReleaseLease) -> None:
@@ -172,7 +171,13 @@ class Sender:
         has_pushed = self.push and self.push.started_pulse_count
         return VoidReason.GUARDRAIL if has_pushed else VoidReason.GUARDRAIL_PREEXISTING
 
+    def _skip_scheduled_experiments(self, reason: VoidReason) -> None:
+        while self._experiments:
+            self.skip_experiment(self._experiments.popleft(), reason)
+
     def _abort_push(self, reason: VoidReason) -> None:
+        if reason is VoidReason.GUARDRAIL:  # Only the next round has a smaller amplitude.
+            self._skip_scheduled_experiments(VoidReason.CANCELLED)
         if self.push:
             self.push.abort(reason)
             self._finish_push(self.push)
