@@ -37,6 +37,7 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 | One machine at load average 50 on 32 cores, after fix 1 | 9 | 3.2 | 4.8 | 9.5 | 9 |
 | Separate machines, d4b7d3d, before fix 1 | 25 | 10.0 | 11.7 | 15.2 | 4 |
 | Separate machines, 0fc18eb, after fixes 1 and 2 | 24 | 3.8 | 3.8 | 6.0 | 5 |
+| Separate machines, 48b29b5, with the node's half of fix 3 | 24 | 3.0 | 3.4 | 4.5 | 0 |
 
 1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
    320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
@@ -68,6 +69,7 @@ version before it.
 | 0dfdd8c | A new fault kind changed every seed's schedule. | As strict. Restores are never combined with stops. |
 | 3b98d40 | A replacement agent's ramp carries no token. | As strict: it pins a fix. |
 | 555022e | Scheduled starts are timed by the wall clock. | As strict: still within 5 s. |
+| 78093af | The export's read-ahead test has a larger map. | As strict: the map still exceeds the read-ahead, which grew, and the assertions are the same. |
 | 7e3a815 | An effect below one quantum of an undithered sensor may stay undecided. | Weaker: it no longer has to be found. Wrongly cleared pairs are still bounded by the miss rate. |
 
 The history checker changed once after a failure. Healthy workers began to shed sessions, and it had counted those
