@@ -29,6 +29,9 @@ __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 
 
 MAX_CARRIED_LEVEL = 0.4
+# After this many failures one train is too weak, so trains are pooled until they earn this level.
+WEAK_FAILURE_COUNT = 2
+WEAK_DECISION_LEVEL = 0.1
 
 
 class HoldAnalysis(msgspec.Struct, frozen=True):
@@ -244,11 +247,13 @@ class _HoldAnalyzer:
         rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
         schedule = recover_schedule(train, push.experiment.pulses)
         edges = cfar.evaluate_edges(schedule, steps, attempt.sign, attempt.level, rng)
-        if edges.is_detection:
+        is_weak = ledger.tests["failure_count"][index] >= WEAK_FAILURE_COUNT
+        is_pooling = math.isinf(edges.threshold) or (is_weak and attempt.level < WEAK_DECISION_LEVEL)
+        if edges.is_detection and not is_pooling:
             budget.refund_attempt(evidence, attempt)
             self.decisions.add_verdict(index, attempt.tokens, edges)
             self.traces.append(_build_trace(ledger.loop.id, model.configuration.id, push, design))
-        elif math.isinf(edges.threshold) and attempt.level * edges.e_value > attempt.initial_level / 2:
+        elif is_pooling and attempt.level * edges.e_value > attempt.initial_level / 4:
             attempt.level = min(attempt.level * edges.e_value, MAX_CARRIED_LEVEL)
             pair.attempt = attempt
         else:

@@ -96,7 +96,9 @@ def evaluate_edges(
     can_decide = level * min(count, count_schedules(len(schedule))) >= 2
     threshold = float(multiplier * errors[0]) if can_decide else math.inf
     rise, fall, rank = float(rises[0]), float(falls[0]), int(ranks[0])
-    e_value = float(rank**-2.0 / np.mean(ranks**-2.0))
+    # Among few schedules a real coupling ranks first; among many, a weak one only ranks high.
+    power = -1.0 if can_decide else -2.0
+    e_value = float(rank**power / np.mean(ranks**power))
     return EdgeResult(
         rise, fall, threshold, rank / count, e_value, min(sign * rise, -sign * fall) > threshold
     )
