@@ -197,6 +197,10 @@ class _HoldAnalyzer:
             self._pool_estimate(sender, index, estimate)
             if is_suspect and push.experiment.train and push.experiment.id in self.hold.confirmations:
                 self._confirm_suspect(index, sign, push, push.experiment.train, measurement.design)
+                if ledger.is_open[sender]:
+                    screening.discard_contradicted_evidence(
+                        ledger.tests, index, estimate.effect, estimate.variance
+                    )
 
     def _pool_estimate(self, sender: int, index: int, estimate: Estimate) -> None:
         tests, pair = self.ledger.tests, self.ledger.evidence.pairs[sender]

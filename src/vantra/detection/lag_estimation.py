@@ -148,6 +148,9 @@ def learn_from_pulses(
     if quality > MIN_QUALITY and exceeds_expected_lag:
         # A neighbor's coupling can resemble a delayed own response, so it must show without them too.
         quality = min(quality, evaluate_lag(*undisturbed, lag).quality)
+    if quality <= MIN_QUALITY and model.measured_lag and model.lag_error >= MAX_LAG_ERROR:
+        # The ramp behind that lag did not repeat, so it was a disturbance. All evidence is outdated.
+        model.measured_lag, model.lag_error, model.min_lag_seconds = None, INITIAL_LAG_ERROR, -math.inf
     model.has_own_response = quality > MIN_QUALITY or model.measured_lag is not None
     if quality <= MIN_QUALITY:
         return

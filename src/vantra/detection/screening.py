@@ -20,6 +20,7 @@ MAX_LOOK_ERROR_RATIO = 0.92
 SUSPECT_SCORE = 4.0
 SUSPECT_EFFECT = 0.62
 PREVIOUS_SUSPECT_SCORE = 1.5
+CONTRADICTION_SCORE = 4.0
 # Clearances are checked again when `min_effect` falls by more than sampling error explains.
 REVISION_RATIO = 0.75
 # Relative variance of the estimated noise unit, times the number of differences behind it.
@@ -46,6 +47,14 @@ def pool_estimate(tests: Tests, index: int, effect: float, variance: float) -> N
     old_weight, weight = float(test["error"]) ** -2, 1 / variance
     test["effect"] = (old_weight * float(test["effect"]) + weight * effect) / (old_weight + weight)
     test["error"] = (old_weight + weight) ** -0.5
+
+
+def discard_contradicted_evidence(tests: Tests, index: int, effect: float, variance: float) -> None:
+    """Screen a suspect again if a train shows far less than its pooled effect, which was then a disturbance."""
+    test = tests[index]
+    pooled = abs(float(test["effect"]))
+    if abs(effect) < min(pooled / 2, pooled - CONTRADICTION_SCORE * variance**0.5):
+        test["effect"], test["error"], test["look_error"] = 0.0, np.inf, np.inf
 
 
 def find_suspects(tests: Tests, min_effects: FloatArray) -> NDArray[np.bool_]:
