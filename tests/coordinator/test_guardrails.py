@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from vantra.fleet.model import Channel, Loop
 from vantra.protocol.messages import (
+    ClockRequest,
     GuardrailHeartbeat,
     GuardrailViolation,
     LeaseDenied,
@@ -124,3 +125,13 @@ async def test_reconnect_timeout_of_a_slow_loop_does_not_extend_that_of_another(
     monitor.connection.close()
     await asyncio.sleep(TRIAL_SECONDS)
     assert get_reasons(sender) == {VoidReason.GUARDRAIL_STALE}
+
+
+@run_on_cluster
+async def test_watchdog_does_not_end_the_silence_of_its_loop(cluster):
+    await start_pushes(cluster)
+    await asyncio.sleep(3 * TRIAL_SECONDS)
+    watchdog = await cluster.connect_agent(0, "monitor", "watchdog", is_watchdog=True)
+    watchdog.send_message(ClockRequest(0))
+    await asyncio.sleep(1)
+    assert [alarm.is_silence for alarm in cluster.nodes[1].presence.list_alarms("monitor")] == [True]

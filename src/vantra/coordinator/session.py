@@ -135,7 +135,8 @@ class Session:
                 self._services.stops.record_confirmation(self.hello.loop, message.stop_ids)
                 self._restart_timer()
         elif self.welcome:
-            self._monitor.record_activity()
+            if not self.hello.is_watchdog:
+                self._monitor.record_activity()
             self._dispatch_message(message, self.welcome)
 
     def _dispatch_message(self, message: AgentMessage, welcome: messages.Welcome) -> None:
