@@ -60,6 +60,8 @@ class Actuator:
         self._call_move: Move | None = None
         self._call_token: int | None = None  # Set if the write's values may be part of a push.
         self._is_verifying = False
+        self._is_displaced = False  # From a write under a token until the next confirmed move without one.
+        self._has_missed_deadline = False
         self._has_read_position = False
         self._written_at = -math.inf
         self._next_call_time = -math.inf
@@ -128,6 +130,7 @@ class Actuator:
 
     def collect_results(self) -> None:
         """Process the calls that have finished or timed out."""
+        self._has_missed_deadline |= self._is_displaced and self._context.now >= self.push_deadline
         call, move = self._call, self._call_move
         if call and move and (call.finished_at is not None or self._is_timed_out(call, move)):
             self._call = None
@@ -176,7 +179,7 @@ class Actuator:
         if token is None or (move.token is None and not move.is_fall):
             actuation = Actuation(values, revoked_token=self.revoked_token)
         else:
-            self.push_token = token
+            self.push_token, self._is_displaced = token, True
             actuation = Actuation(values, token, self.push_deadline - context.now)
         if move.started_at is None:
             move.started_at = context.now
@@ -251,10 +254,22 @@ class Actuator:
         self._delay_retry(move)
 
     def _confirm_move(self, move: Move) -> None:
+        if move.token is None:
+            if self._has_missed_deadline:
+                self._assume_watchdog_ramp()
+            self._is_displaced = self._has_missed_deadline = False
         move.finished_at = self._context.now
         self.position = move.target
         self.push_token = move.token
         self._has_read_position = False
+
+    def _assume_watchdog_ramp(self) -> None:
+        """Past the deadline a watchdog may have been ramping too, and its last step may still land."""
+        configuration, now = self._context.configuration, self._context.now
+        if configuration.ramp_seconds and not configuration.loop.fenced_actuator:
+            seconds = configuration.max_apply_seconds
+            seconds = configuration.settings.lease_seconds if seconds == math.inf else seconds
+            self._unresolved_writes.append(_UnresolvedWrite(None, self.push_token, now, now + seconds))
 
     def _delay_retry(self, move: Move) -> None:
         if move is self.move:
