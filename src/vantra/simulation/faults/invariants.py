@@ -135,7 +135,10 @@ class PromiseChecker:
                 yield Violation("hold_over_cap", f"{loop.id} at {hold}")
             # A delayed write of neutral may take effect after the tuner has resumed.
             delayed_times = {w.time for w in self.history.writes if w.is_delayed and w.loop == loop.id}
-            for rest in checker.list_short_rests(tolerance, delayed_times):
+            # A ramp between two other values may pass through neutral for one step.
+            step_seconds = settings.trial_seconds / 4 if loop.compute_ramp_seconds() else 0.0
+            step_times = {start for start, end in self.timeline.holds[loop.id] if end - start < step_seconds}
+            for rest in checker.list_short_rests(tolerance, delayed_times | step_times):
                 yield Violation("short_rest", f"{loop.id} at {rest}")
             cap_seconds = loop.get_max_hold_seconds(settings) + tolerance
             for start, end in self.timeline.holds[loop.id] if loop.id in self.schedule.watchdog_loops else ():

@@ -119,6 +119,7 @@ class PlantSafetyChecker:
             if (
                 write.actuation in targets
                 and grant.void_reasons.isdisjoint(_URGENT_REASONS)
+                and not self._promises.has_fault(self._service_ids, [Kind.EMERGENCY_STOP], end, end)
                 and not self._has_write_fault(loop, start, end)
                 and not self._promises.has_fault([loop.id], (*_PROCESS_FAULTS, Kind.OWNER_ABORT), start, end)
             ):
