@@ -50,7 +50,7 @@ def pool_estimate(tests: Tests, index: int, effect: float, variance: float) -> N
 
 
 def discard_contradicted_evidence(tests: Tests, index: int, effect: float, variance: float) -> None:
-    """Screen a suspect again if a train shows far less than its pooled effect, which was then a disturbance."""
+    """Screen a suspect again if a train shows far less than its pooled effect: that was a disturbance."""
     test = tests[index]
     pooled = abs(float(test["effect"]))
     if abs(effect) < min(pooled / 2, pooled - CONTRADICTION_SCORE * variance**0.5):
