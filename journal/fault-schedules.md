@@ -1,0 +1,64 @@
+# Seeded fault schedules
+
+## Problem
+
+The promises must hold under combinations of faults that nobody would script. Faults at random times
+mostly hit idle loops, and the service's own records cannot show that the service is wrong.
+
+## Design
+
+Each fault starts at a step of the protocol, and faults come in overlapping bursts. The checks read the
+plant's writes and readings. Fleets of 4 to 9 loops keep a schedule near two CPU-seconds.
+
+Batches of new seeds, each on the code of its time:
+
+| schedules | failed |
+| --- | --- |
+| 240 | 59 |
+| 700 | 21 |
+| 800 | 6 |
+| 3,700 | 15 |
+| 2,000 | 5 |
+| about 9,000 (seeds from 0 again, stopped early) | 9 |
+
+## Defects that they found
+
+| promise | defect |
+| --- | --- |
+| P1 | A watchdog ramped beside a slow agent, and its last step landed after the release. Seen once in about 20,000 schedules. |
+| P5 | A clock step shortened a pulse that was then recorded as completed. |
+| P5 | A stop just after the last edge removed the closing neutral phase. |
+| P5 | A receiver's own stuck push ended 2 s before a neighbor's. A 15 s pulse was cited for a 30 s receiver. |
+| P7 | A watchdog overwrote a recovered tuner. A restart waited out a dwell time beyond the cap. |
+| Limits | A backward clock step reversed a ramp beyond the parameter's extremes. A restore ignored `max_concurrent_pushes`. |
+| Guardrails | Readings paused for two trials at the start of a hold, and were not reported after a clock step. |
+| Stops | A reordered message overrode a newer stop state. Refused rounds used up the retry limit in minutes. |
+| Verdicts | An uncoupled verdict had a NaN threshold. Several retry loops never converged. |
+
+Some failures were errors in the checks: they counted a delayed write or one ramp step as a hold,
+ignored the error injected into a clock, or applied the dwell time to urgent returns. A review of those
+corrections found two that had become too weak, and both were replaced.
+
+## The end of a sweep under constant faults
+
+A scenario's faults wait for an eligible target, so the last sender of a sweep receives all of them.
+Two of three 400-loop fleets were decided by hour 35 except for one weak pair each, and took 291 and
+384 hours. That pair had one train of 600 to 900 s per round.
+
+| option | sweep hours of four 12-loop fleets with `--faults` |
+| --- | --- |
+| Retry at once | 47, 480, 209, 54 |
+| Repeat the round within its holds; split long trains into two pulses | 276, 18, 23, 22 |
+| Repeat; split long trains into screening pulses (chosen) | 28, 24, 33, 19 |
+
+With `--harsh --faults`, a confirmation needs a train of about an hour, and three faults an hour hit its
+sender. No option solved that:
+
+| option | sweep hours of 12-loop fleets | of 400-loop fleets |
+| --- | --- | --- |
+| The chosen one | 43, 61, 159, 251, 547 | 749 |
+| Also split into trains of six cells that carry their level | 44, 117, 156, 207, 423, 1,260 | 281, 1,103 |
+| Also shorten the holds to 2,100 s | 120, 216, 345, 426, 508; one run stopped | |
+
+The fleets of the last column differ between rows. Neither variant was clearly better, so neither was
+kept. A train whose pulses have separate tokens, and whose test tolerates lost pulses, is untried.
