@@ -27,4 +27,4 @@ The true offset never left the chosen interval. A reply outside the interval sho
 
 ## Failover
 
-The first version reconnected at once and abandoned a handshake after 2 s. With 12,500 of 40,000 agents on the killed node, that collapsed: each agent abandoned 4.3 handshakes, which the saturated nodes still processed, and agents were served again after 16 s (median) to 29 s. A slow handshake now continues for 15 s and is hedged with another node after 3 to 6 s. With that, 8,200 agents were served again within 5.5 s. Agents with no lease, imminent experiment or guardrail check delay their first attempt by up to 0.4 s. A delay of up to 3 s was tried first; it left senders of a 400-loop fleet without a session for 6.2 s.
+The first version reconnected at once and abandoned a handshake after 2 s. With 12,500 of 40,000 agents on the killed node, that collapsed: each agent abandoned 4.3 handshakes, which the saturated nodes still processed, and agents were served again after 16 s (median) to 29 s. A slow handshake now continues for 15 s and is hedged with another node after 3 to 6 s. With that, 8,200 agents were served again within 6.0 s. Agents with no lease, imminent experiment or guardrail check delay their first attempt by up to 0.4 s. A delay of up to 3 s was tried first; it left senders of a 400-loop fleet without a session for 6.2 s.
