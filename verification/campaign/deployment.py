@@ -20,6 +20,7 @@ from verification.campaign.network import Network, get_address, mount_memory_dis
 PORTS_PER_NODE = 4
 DISK_MIB = 2048
 LOG_POLL_SECONDS = 0.2
+MEMBER_EXIT_MESSAGE = b"the etcd member exited"
 TUNER_PROCESS_COUNT = 4
 VANTRA = [sys.executable, "-m", "vantra"]
 
@@ -81,9 +82,10 @@ class Deployment:
                 return await self.run_command("status")
 
     async def wait_for_log_message(self, message: bytes) -> None:
-        """Wait until every node has logged `message` since its latest start."""
+        """Wait until every node has logged `message` since its latest start and its member's latest exit."""
         for name in (f"node-{node}" for node in self.nodes):
-            while message not in (self.directory / f"{name}.log").read_bytes()[self._log_offsets[name] :]:
+            path, offset = self.directory / f"{name}.log", self._log_offsets[name]
+            while message not in path.read_bytes()[offset:].rpartition(MEMBER_EXIT_MESSAGE)[2]:
                 await asyncio.sleep(LOG_POLL_SECONDS)
 
     def get_disk(self, node: int) -> Path:
