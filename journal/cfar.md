@@ -27,6 +27,9 @@ The budget is spent by alpha investing: a detection refunds its debit. Real coup
 receiver can test each at up to 40 times the configured rate. The measured rate stays far below the configured one,
 because screening passes few uncoupled pairs. The bound does not rely on that.
 
+Each failure lowers a suspect's next level, so couplings just below `min_effect` could fail 8 times and stay undecided
+(2 of 7,000 fault schedules). After two failures, trains are now pooled through their e-values.
+
 ## Wrong verdicts found on the way
 
 - An unscreened, coupled neighbor that could not push kept exploring. It inflated the noise unit, and with it

@@ -81,7 +81,7 @@ clearing uncoupled pairs is nine tenths of the cost, so the previous map has lit
 | change | loop-hours | sweep hours |
 | --- | --- | --- |
 | A collision costs its overlapping cells | 13,017 | 149 |
-| It costs the whole window, and its retests avoid collisions | 6,793 | 80 |
+| It costs the whole window, and retests avoid collisions (with the detector changes above) | 6,793 | 80 |
 | The same, ignoring collisions in the first pass | 9,968 | 108 |
 | The same, nearly one sender at a time | 6,462 | 111 |
 | One-round planner | 6,182 | 96 |
@@ -90,6 +90,18 @@ clearing uncoupled pairs is nine tenths of the cost, so the previous map has lit
 With one sender at a time most loops optimize, and their couplings add noise to every mixed channel. With many,
 windows collide. Either way there are about 20,000 retests instead of 7,000, and holding their noisy neighbors costs as
 much as holding the receivers.
+
+Cheap collisions caused a livelock on one of five new fleets: two retests for one receiver shared so many held neighbors
+that running them at once paid off, although it voided both. A lost window now also forfeits its share of the job's value.
+
+## Small effects and tight held fractions
+
+| fleet | change | before | after |
+| --- | --- | --- | --- |
+| 50 loops, `min_effect` 1 | Repeated pulses get their own reference gaps | 1,771 (186 h) | 1,208 (88 h) |
+| 70 loops, held fraction 0.2 | Every neighbor's first look comes before retests, until the noise unit has 10 blocks | 1,449 (297 h) | 820 (129 h) |
+
+Both were regressions from tuning on 400-loop fleets at the default settings.
 
 ## Harsh fleets (200 loops, seed 4)
 
@@ -104,6 +116,9 @@ loops, before retests, trains and the fast channels.
 ## Crowded resources
 
 One sender pushes at a time, so a resource's duration is its lock time. A sender there has 15 couplings and always some
-retests, and needs about 90 trials. A week gives each of 500 members 50, because loops rest a third of the time. One
+retests, and needs about 90 trials even without idle time. A week gives each of 500 members 50, because loops rest a third of the time. One
 randomized train that both screens and confirms would need about 41 trials, plus about 25 for the pairs it leaves, plus
 the sender's other resources. It would not fit either, so it was not built.
+
+We measured 510 h, not the 300 that this predicts. Late rounds have few jobs, because each needs most of the coupled
+loops and those are resting. Longer first looks did not help: 4,517 pairs were still open after 392 rounds.
