@@ -1,13 +1,26 @@
-"""TCP timeouts reach a child's peer sockets, and no others."""
+"""TCP timeouts and resets reach a child's peer sockets, and no others."""
 
 import errno
 import os
 import socket
 import subprocess
+from contextlib import contextmanager
 
 import pytest
 
-from vantra.cluster.peer_timeouts import TIMEOUT_MILLISECONDS, set_peer_timeouts
+from vantra.cluster.peer_timeouts import TIMEOUT_MILLISECONDS, reset_peer_streams, set_peer_timeouts
+
+
+@contextmanager
+def share_sockets(sockets):
+    """Yield the pid of a child that has inherited `sockets`."""
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[x.fileno() for x in sockets]) as child:
+        try:
+            yield child.pid
+        except OSError as error:
+            if error.errno in (errno.ENOSYS, errno.EPERM):
+                pytest.skip(f"pidfd_getfd is unavailable: {error}")
+            raise
 
 
 def test_only_peer_sockets_get_timeout():
@@ -19,15 +32,27 @@ def test_only_peer_sockets_get_timeout():
     ):
         peer.setblocking(False)
         sockets = [peer_listener, peer, client_listener, client]
-        with subprocess.Popen(
-            ["cat"], stdin=subprocess.PIPE, pass_fds=[item.fileno() for item in sockets]
-        ) as child:
-            try:
-                set_peer_timeouts(child.pid, client_listener.getsockname()[1], set())
-            except OSError as error:
-                if error.errno in (errno.ENOSYS, errno.EPERM):
-                    pytest.skip(f"pidfd_getfd is unavailable: {error}")
-                raise
+        with share_sockets(sockets) as pid:
+            set_peer_timeouts(pid, client_listener.getsockname()[1], set())
         timeouts = [item.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) for item in sockets]
         assert timeouts == [TIMEOUT_MILLISECONDS, TIMEOUT_MILLISECONDS, 0, 0]
         assert not os.get_blocking(peer.fileno())
+
+
+def test_reset_closes_only_dialed_peer_connections():
+    with (
+        socket.create_server(("127.0.0.1", 0)) as peer_listener,
+        socket.create_server(("127.0.0.1", 0)) as client_listener,
+        socket.create_connection(peer_listener.getsockname()),
+        peer_listener.accept()[0] as accepted,
+        socket.create_connection(peer_listener.getsockname()) as dialed,
+        socket.create_connection(client_listener.getsockname()) as client,
+    ):
+        with share_sockets([peer_listener, accepted, dialed, client]) as pid:
+            client_port = client_listener.getsockname()[1]
+            set_peer_timeouts(pid, client_port, set())  # Raises if the system call is unavailable.
+            reset_peer_streams(pid, client_port, peer_listener.getsockname()[1])
+        assert accepted.send(b"x") == client.send(b"x") == 1
+        assert peer_listener.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
+        with pytest.raises(BrokenPipeError):
+            dialed.send(b"x")

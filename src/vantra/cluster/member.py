@@ -15,7 +15,7 @@ from vantra.cluster.etcd_admin import MemberClient, find_quorum_member
 from vantra.cluster.maintenance import SpaceMaintainer
 from vantra.cluster.member_disk import MemberDisk
 from vantra.cluster.membership import promote_learner, register_learner
-from vantra.cluster.peer_timeouts import maintain_peer_timeouts
+from vantra.cluster.peer_timeouts import maintain_peer_timeouts, reset_peer_streams
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.raft_log import LogState, read_log_state
 from vantra.cluster.recovery_rules import MemberState, Start, decide_start
@@ -25,6 +25,7 @@ from vantra.store.interface import StoreError
 
 POLL_SECONDS = 0.2
 RESTART_DELAY_SECONDS = 1.0
+LAG_CHECK_SECONDS = 1.0
 # A member reports its membership only after this time without a quorum, when it has replayed its log.
 ELECTION_TIMEOUT_SECONDS = 5.0
 
@@ -127,12 +128,30 @@ class MemberSupervisor:
             if pid := process.pid:
                 client_port = self._config.address.etcd_client_port
                 tasks.append(group.create_task(maintain_peer_timeouts(pid, client_port)))
+                tasks.append(group.create_task(self._reset_stalled_streams(pid)))
             try:
                 await self._monitor_quorum(process)
             except OSError as error:
                 logger.error("the etcd member's data is inaccessible: %s", error)
             for task in tasks:
                 task.cancel()
+
+    async def _reset_stalled_streams(self, pid: int) -> None:
+        """Reset the member's streams while it lags behind a quorum, with backoff for a slow link."""
+        address, delay_seconds = self._config.address, LAG_CHECK_SECONDS
+        while True:
+            await asyncio.sleep(delay_seconds)
+            # The second local read excludes an election that ended between the first two reads.
+            if (
+                await self._client.has_quorum()
+                or not await find_quorum_member(self._peers)
+                or await self._client.has_quorum()
+            ):
+                delay_seconds = LAG_CHECK_SECONDS
+            else:
+                logger.warning("the etcd member lags behind a quorum; resetting its peer streams")
+                reset_peer_streams(pid, address.etcd_client_port, address.etcd_peer_port)
+                delay_seconds *= 2
 
     async def _monitor_quorum(self, process: ManagedProcess) -> None:
         """Return when the member has to be started again."""

@@ -1,4 +1,4 @@
-"""Set TCP timeouts on the sockets of the node's etcd process.
+"""Set TCP timeouts on the peer sockets of the node's etcd process, and reset its stalled streams.
 
 etcd 3.5 does not time out a silent Raft stream and has no option that makes it do so. After a partition,
 a stream stays dead until TCP's next retransmission, which can take as long as the partition did. Until
@@ -12,6 +12,7 @@ import logging
 import os
 import socket
 import sys
+from collections.abc import Callable
 from contextlib import suppress
 from pathlib import Path
 
@@ -37,6 +38,28 @@ async def maintain_peer_timeouts(pid: int, client_port: int) -> None:
 
 def set_peer_timeouts(pid: int, client_port: int, configured: set[str]) -> set[str]:
     """Configure the TCP sockets that are not on `client_port`. Return `configured` for the next call."""
+    return _visit_peer_sockets(pid, client_port, _set_timeouts, configured)
+
+
+def reset_peer_streams(pid: int, client_port: int, peer_port: int) -> None:
+    """Close the connections that the member dialed, so that its peers discard what they queued for it.
+
+    A leader answers each heartbeat response of a member that it probes with up to 1 MiB of entries, and
+    each linearizable read causes a heartbeat. A member that was paused thus gets gigabytes of duplicates.
+    A snapshot arrives on an accepted connection, so its transfer continues.
+    """
+
+    def close_dialed_connection(connection: socket.socket) -> None:
+        if connection.getsockname()[1] != peer_port:
+            connection.shutdown(socket.SHUT_RDWR)
+
+    with suppress(OSError):  # `maintain_peer_timeouts` reports a missing permission.
+        _visit_peer_sockets(pid, client_port, close_dialed_connection, set())
+
+
+def _visit_peer_sockets(
+    pid: int, client_port: int, visit_socket: Callable[[socket.socket], None], visited: set[str]
+) -> set[str]:
     if sys.platform != "linux":
         raise OSError(errno.ENOSYS, f"platform {sys.platform} has no pidfd_getfd")
     names = set()
@@ -45,9 +68,11 @@ def set_peer_timeouts(pid: int, client_port: int, configured: set[str]) -> set[s
         for path in Path(f"/proc/{pid}/fd").iterdir():
             try:
                 name = os.readlink(path)
-                if name.startswith("socket:") and name not in configured:
+                if name.startswith("socket:") and name not in visited:
                     with _duplicate_socket(process_descriptor, int(path.name)) as connection:
-                        _configure_socket(connection, client_port)
+                        if _is_peer_socket(connection, client_port):
+                            with suppress(OSError):  # It may be closed, or a listener that lacks an option.
+                                visit_socket(connection)
                 names.add(name)
             except OSError as error:
                 if error.errno not in (
@@ -73,15 +98,17 @@ def _duplicate_socket(process_descriptor: int, target_descriptor: int) -> socket
         raise
 
 
-def _configure_socket(connection: socket.socket, client_port: int) -> None:
+def _is_peer_socket(connection: socket.socket, client_port: int) -> bool:
     if connection.family not in (socket.AF_INET, socket.AF_INET6) or connection.type != socket.SOCK_STREAM:
-        return
+        return False
     ports = {connection.getsockname()[1]}
     with suppress(OSError):  # A listening or connecting socket has no peer.
         ports.add(connection.getpeername()[1])
-    if client_port not in ports:
-        with suppress(OSError):  # A Multipath TCP listener may lack an option.
-            connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
-            connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, TIMEOUT_MILLISECONDS)
+    return client_port not in ports
+
+
+def _set_timeouts(connection: socket.socket) -> None:
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, 2)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, 1)
+    connection.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, TIMEOUT_MILLISECONDS)
