@@ -44,6 +44,8 @@ depend on clocks. Not tried: a separate etcd cluster for leases, and etcd on its
 
 **Handshake cost.** These machines' OpenSSL configuration prefers P-384: 3.9 ms per handshake at the server, against
 0.7 ms with P-256 or X25519. That is about half the cost of a reconnection. The product keeps following the system's policy.
+With 4 workers a node and no round in progress, agents were without a session for up to 5.8 s after one kill and 8.8 s after a
+second. Hedging after 6 to 12 s instead of 3 to 6 s gave 7.3 and 10.6 s on other machines, so the delay stayed.
 
 **The tail.** After round 30, 99% of the pairs were decided, and the open count then fell by only a fifth per round.
 The slowest of 6,000 resources sets the sweep's duration.
