@@ -38,6 +38,7 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 | Separate machines, d4b7d3d, before fix 1 | 25 | 10.0 | 11.7 | 15.2 | 4 |
 | Separate machines, 0fc18eb, after fixes 1 and 2 | 24 | 3.8 | 3.8 | 6.0 | 5 |
 | Separate machines, 48b29b5, with the node's half of fix 3 | 24 | 3.0 | 3.4 | 4.5 | 0 |
+| Separate machines, 33aff1c, after fixes 1 to 4 | 24 | 5.8 | 8.4 | 8.4 | 1 |
 
 1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
    320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
@@ -50,6 +51,13 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 4. **One wrong wall clock moved the calendar for good.** After a power loss of all nodes, the one that was a day ahead
    set the service time, which blackouts then read as Unix time. A new timeline now starts from the median clock, and
    calendars follow the leader's current wall clock. No check covers this; it showed in the progress display.
+5. **A resumed member received gigabytes of duplicates.** Finding 2's symptom came back, now 12 s after a pause, so
+   TCP backoff was not its only cause, and the clean run before it was partly luck. On plain etcd under 8 s leader
+   pauses and constant reads, the member received 0.9 to 1.6 GB for a 1 MB backlog in 3 of 17 cases. This fits a
+   leader that answers each queued heartbeat response with another copy of the entries. The failed run itself had no
+   traffic capture. The supervisor now resets the streams of a member that lags behind a quorum, which makes the
+   leader drop its queue. At 800 Mbit/s, over 38 pauses each, the longest catch-up fell from 6.1 s (2 bursts) to 3.3 s
+   (7 bursts). The reset bounds a burst; it does not prevent one.
 
 ## Review of changed fault tests
 
@@ -69,9 +77,12 @@ version before it.
 | 0dfdd8c | A new fault kind changed every seed's schedule. | As strict. Restores are never combined with stops. |
 | 3b98d40 | A replacement agent's ramp carries no token. | As strict: it pins a fix. |
 | 555022e | Scheduled starts are timed by the wall clock. | As strict: still within 5 s. |
+| 0082c43 | A ramp step of under a quarter trial at neutral is not a hold. Any active stop exempts the dwell time. | The first is as strict in effect. The second is a little wider than the rule, since the stop may be on other resources. |
 | 78093af | The export's read-ahead test has a larger map. | As strict: the map still exceeds the read-ahead, which grew, and the assertions are the same. |
 | 7e3a815 | An effect below one quantum of an undithered sensor may stay undecided. | Weaker: it no longer has to be found. Wrongly cleared pairs are still bounded by the miss rate. |
 
-The history checker changed once after a failure. Healthy workers began to shed sessions, and it had counted those
+The history checker changed twice after a failure. Healthy workers began to shed sessions, and it had counted those
 from the failure of another node. It now counts them from their own disconnection. None of the traced failures
-above came from that.
+above came from that. And the campaign filled a second node's disk while the first was still a learner, which is a
+failure of two nodes: 12 s and then 32 s without reads. It now waits until the member votes (42d9f76, reviewed
+independently as equally strict). `/readyz` does not show that a node's member is a learner; only its log does.
