@@ -23,6 +23,7 @@ class Recovery:
         self._targets: list[Values] = []
         self._started_at = math.inf
         self._neutral_phase_end = -math.inf
+        self._cap_time = math.inf  # Trials resume by then, even if the restore keeps failing.
 
     @property
     def is_active(self) -> bool:
@@ -33,6 +34,9 @@ class Recovery:
         hold = marker.hold
         if hold:  # A watchdog waits for this deadline, so that two ramps do not add up.
             self.hold_marker = replace(hold, deadline=self._context.now + self._compute_timeout())
+            context = self._context
+            one_move_end = context.now + context.call_timeout_seconds + context.configuration.ramp_seconds
+            self._cap_time = max(hold.deadline - context.configuration.trial_seconds / 4, one_move_end)
         if hold and marker.neutral_phase_end is not None and not marker.push:
             latest_time = self._context.now + marker.settings.trial_seconds  # A reboot resets the clock.
             self._neutral_phase_end = min(marker.neutral_phase_end, hold.deadline, latest_time)
@@ -80,7 +84,9 @@ class Recovery:
                 actuator.start_move(tuner.compute_values(context))
         if actuator.move:
             self._started_at = min(self._started_at, context.now)
-            if context.is_due(self._started_at + self._compute_timeout()):
+            if context.is_due(self._started_at + self._compute_timeout()) or (
+                self.hold_marker and actuator.move.failure_count and context.is_due(self._cap_time)
+            ):
                 self.blocks_trials = False
             elif self.hold_marker or self.is_state_unknown:
                 self.blocks_trials = True
