@@ -20,6 +20,7 @@ Batches of new seeds, each on the code of its time:
 | 3,700 | 15 |
 | 2,000 | 5 |
 | about 9,000 (seeds from 0 again, stopped early) | 9 |
+| 10,000 (the same seeds) | 2 |
 
 ## Defects that they found
 
