@@ -28,7 +28,7 @@ of neutral that follows a restore.
 
 ## Findings
 
-No run broke P1 to P7, a token rule or an emergency stop. The failover limit was broken until the fixes below.
+No run broke P1 to P7, a token rule or an emergency stop. The failover limit was broken repeatedly.
 All runs have 400 loops and 3 nodes; times are the longest outage after one node's failure, in seconds.
 
 | Run | Faults | Reads | Grants | Agent sessions | Over 5 s |
@@ -39,6 +39,7 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 | Separate machines, 0fc18eb, after fixes 1 and 2 | 24 | 3.8 | 3.8 | 6.0 | 5 |
 | Separate machines, 48b29b5, with the node's half of fix 3 | 24 | 3.0 | 3.4 | 4.5 | 0 |
 | Separate machines, 33aff1c, after fixes 1 to 4 | 24 | 5.8 | 8.4 | 8.4 | 1 |
+| One machine at load average 55, 33aff1c, without the two double failures below | 28 | 2.6 | 3.7 | 8.0 | 12 |
 
 1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
    320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
@@ -81,8 +82,12 @@ version before it.
 | 78093af | The export's read-ahead test has a larger map. | As strict: the map still exceeds the read-ahead, which grew, and the assertions are the same. |
 | 7e3a815 | An effect below one quantum of an undithered sensor may stay undecided. | Weaker: it no longer has to be found. Wrongly cleared pairs are still bounded by the miss rate. |
 
-The history checker changed twice after a failure. Healthy workers began to shed sessions, and it had counted those
+The history checker changed three times after a failure. Healthy workers began to shed sessions, and it had counted those
 from the failure of another node. It now counts them from their own disconnection. None of the traced failures
 above came from that. And the campaign filled a second node's disk while the first was still a learner, which is a
 failure of two nodes: 12 s and then 32 s without reads. It now waits until the member votes (42d9f76, reviewed
 independently as equally strict). `/readyz` does not show that a node's member is a learner; only its log does.
+
+Last, at 9ab55b1 it reported 6.0 s for 9 agents of a node with a full disk. That node had acknowledged a write every
+0.5 s throughout, and shed those sessions when a round started; the traced ones were without a session for at most 0.41 s.
+A node now counts as serving until its last acknowledged write. The same history was checked again, not recorded again.

@@ -42,7 +42,7 @@ def measure_failovers(history: History) -> list[Failover]:
         # The node had not failed yet when it received a request that it answered during the injection.
         start = max([fault.start, *(x.start for x in reads if x.node == node and x.end < fault.injected)])
         other_nodes = set(range(history.recording.node_count)) - {node}
-        agent_outages = _list_agent_outages(history, fault, start)
+        agent_outages = _list_agent_outages(history, fault, start, writes)
         outages = (
             max(_measure_response_gap(reads, {other}, start, fault.end) for other in other_nodes),
             _measure_response_gap(writes, other_nodes, start, fault.end),
@@ -82,20 +82,26 @@ def _measure_grant_gap(request_times: list[float], grant_times: list[float], spe
     return longest_gap
 
 
-def _list_agent_outages(history: History, fault: Injection, start: float) -> dict[str, float]:
-    """An agent notices a silent node late, so its first disconnection from it counts from the failure."""
+def _list_agent_outages(
+    history: History, fault: Injection, start: float, writes: list[Request]
+) -> dict[str, float]:
+    """An agent notices a silent node late, so its first disconnection from it counts from the failure.
+
+    A node with a full disk keeps serving, so it has not failed before the last write that it acknowledged.
+    """
     healthy_endpoints = {x for node, x in enumerate(history.recording.endpoints) if node not in fault.nodes}
+    own_writes = [x for x in writes if x.node in fault.nodes and start < x.start and x.end < fault.repairing]
     outages: dict[str, float] = {}
     for loop, intervals in history.agents.disconnections.items():
         for interval in intervals:
-            if start <= interval.start <= fault.end:
-                is_first = loop not in outages and interval.start < fault.repairing
-                end = min(interval.end, history.recording.export_end)
-                outages[loop] = max(
-                    outages.get(loop, 0),
-                    end
-                    - (start if is_first and interval.endpoint not in healthy_endpoints else interval.start),
-                )
+            if not start <= interval.start <= fault.end:
+                continue
+            unserved_since = interval.start
+            is_first = loop not in outages and interval.start < fault.repairing
+            if is_first and interval.endpoint not in healthy_endpoints:
+                unserved_since = max([start, *(x.start for x in own_writes if x.end < interval.start)])
+            end = min(interval.end, history.recording.export_end)
+            outages[loop] = max(outages.get(loop, 0), end - unserved_since)
     return outages
 
 
