@@ -75,6 +75,12 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
     assert all("token_without_push" in checks for checks in checks_of_wrong_verdicts)
 
 
+def test_paused_receiver_supplies_no_incomplete_phase():
+    loops = [create_loop("a", channels=()), create_loop("b"), create_loop("c")]
+    fault = Fault(Kind.PAUSE, Target.RECEIVER, "LeaseGranted", duration_seconds=150)
+    assert not collect_failed_checks(fault, scenario=create_scenario(loops, [], min_effect=20))
+
+
 def test_without_phase_validation_a_verdict_cites_an_interrupted_hold(monkeypatch):
     """A receiver leaves its hold at the last falling edge, so the closing neutral phase is missing."""
     faults = [
@@ -91,7 +97,7 @@ def test_without_phase_validation_a_verdict_cites_an_interrupted_hold(monkeypatc
 def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkeypatch):
     commit = MemoryStore.commit
 
-    def run_with_delayed_write(seed, has_compares):
+    def run_with_delayed_write(seed, has_compares, scenario=None):
         """Each receiver's first write is delivered again after its later writes, for a few hours."""
         first_writes, due_writes = {}, []
 
@@ -106,8 +112,9 @@ def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkey
             return await commit(store, compares, operations)
 
         monkeypatch.setattr(MemoryStore, "commit", commit_with_duplicate)
-        return list_failed_checks(run_faults(seed=seed))
+        return list_failed_checks(run_faults(scenario=scenario, seed=seed))
 
+    assert not run_with_delayed_write(0, True, create_scenario(couplings=[], min_effect=20))
     assert not any(run_with_delayed_write(seed, has_compares=True) for seed in SEEDS)
     assert any("lost_verdict" in run_with_delayed_write(seed, has_compares=False) for seed in SEEDS)
 

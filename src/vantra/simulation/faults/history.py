@@ -35,7 +35,8 @@ class StopEpisode:
 class Grant:
     experiment: Experiment
     times: list[float] = dataclasses.field(default_factory=list)  # Of the grant and each renewal.
-    void_reasons: set[VoidReason] = dataclasses.field(default_factory=set)  # Of releases and revocations.
+    # From when each reason can explain the end of a push: a revocation's send time, or always for a release.
+    void_reasons: dict[VoidReason, float] = dataclasses.field(default_factory=dict)
 
 
 class History:
@@ -85,6 +86,9 @@ class History:
                 _, int(token), void_reason=VoidReason() as reason
             ) | messages.RevokeLease(_, token, reason=reason):
                 if (loop_id, token) in self.grants:
-                    self.grants[loop_id, token].void_reasons.add(reason)
+                    reasons = self.grants[loop_id, token].void_reasons
+                    is_release = isinstance(message, messages.ReleaseLease)
+                    time = -math.inf if is_release else self._deployment.event_loop.now
+                    reasons[reason] = min(time, reasons.get(reason, time))
             case messages.ObservationProcessed():
                 self._has_new_result.set()

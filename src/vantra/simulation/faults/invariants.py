@@ -9,11 +9,12 @@ from operator import itemgetter
 
 import msgspec
 
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.views import VerdictRow
 from vantra.simulation.faults.history import History
-from vantra.simulation.faults.injection import WRITE_FAULTS
-from vantra.simulation.faults.schedule import FaultSchedule
+from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, WRITE_FAULTS
+from vantra.simulation.faults.schedule import FaultSchedule, Kind
 from vantra.simulation.run_record import RunRecord
 from vantra.simulation.scoring import EvidenceChecker, HoldChecker, Score
 from vantra.simulation.timeline import Interval, Timeline, has_overlap
@@ -89,12 +90,8 @@ class PromiseChecker:
             return "token_without_push"
         start, end = pulses[0][0], pulses[-1][1]
         renewals = [time for time in grant.times if time < end] + [end]
-        # A node measures a lease's duration on its own clock.
-        clock_error = sum(
-            e for host, e in self.history.clock_errors.items() if host not in self.topology.loops
-        )
-        max_seconds = settings.lease_seconds + settings.trial_seconds / 2 + clock_error
-        if max(b - a for a, b in pairwise(renewals)) > max_seconds:
+        max_seconds = settings.lease_seconds + settings.trial_seconds / 2
+        if any(b - a > max_seconds + self._compute_node_clock_loss(a, b) for a, b in pairwise(renewals)):
             return "stale_token"
         tolerance = settings.trial_seconds + self.topology.loops[sender].compute_ramp_seconds()
         planned_edges = [edge for pulse in grant.experiment.pulses for edge in (pulse.start, pulse.end)]
@@ -112,6 +109,30 @@ class PromiseChecker:
             for time, values in readings[first:last]
         )
         return None if has_reading else "push_without_reading"
+
+    def _compute_node_clock_loss(self, start: float, end: float) -> float:
+        """Return the seconds that the nodes' clocks, on which leases expire, lost from `start` to `end`."""
+        nodes = [host for host in self.history.clock_errors if host not in self.topology.loops]
+        steps = [
+            seconds
+            for time, host, seconds in self.history.clock_steps
+            if host in nodes and start <= time <= end
+        ]
+        has_rate_error = self.has_fault(nodes, [Kind.CLOCK_RATE], start, end)
+        return has_rate_error * MAX_CLOCK_RATE_ERROR * (end - start) - sum(min(step, 0.0) for step in steps)
+
+    def _list_neutral_crossings(self, loop: Loop) -> set[float]:
+        """Return the times at which one step of a ramp between two other values lands on neutral."""
+        neutral = loop.get_neutral_values()
+        writes = [write for write in self.history.writes if write.loop == loop.id]
+        return {
+            write.time
+            for write, following in pairwise(writes if loop.compute_ramp_seconds() else [])
+            if following.time - write.time < self.topology.settings.trial_seconds / 4
+            and any(
+                (write.previous_values[k] - v) * (following.actuation[k] - v) < 0 for k, v in neutral.items()
+            )
+        }
 
     def _check_map_reads(self) -> Iterator[Violation]:
         """P3 and P4."""
@@ -135,9 +156,7 @@ class PromiseChecker:
                 yield Violation("hold_over_cap", f"{loop.id} at {hold}")
             # A delayed write of neutral may take effect after the tuner has resumed.
             delayed_times = {w.time for w in self.history.writes if w.is_delayed and w.loop == loop.id}
-            # A ramp between two other values may pass through neutral for one step.
-            step_seconds = settings.trial_seconds / 4 if loop.compute_ramp_seconds() else 0.0
-            step_times = {start for start, end in self.timeline.holds[loop.id] if end - start < step_seconds}
+            step_times = self._list_neutral_crossings(loop)
             for rest in checker.list_short_rests(tolerance, delayed_times | step_times):
                 yield Violation("short_rest", f"{loop.id} at {rest}")
             cap_seconds = loop.get_max_hold_seconds(settings) + tolerance

@@ -116,14 +116,23 @@ class PlantSafetyChecker:
             targets = [
                 loop.compute_push_values(p.probe_index, experiment.amplitude) for p in experiment.pulses
             ]
+            is_last_pulse = all(
+                p[0] <= start for p in self._promises.pulses[loop.id, write.actuation.token or 0]
+            )
+            is_urgent = any(grant.void_reasons.get(reason, math.inf) <= end for reason in _URGENT_REASONS)
             if (
                 write.actuation in targets
-                and grant.void_reasons.isdisjoint(_URGENT_REASONS)
-                and not self._promises.has_fault(self._service_ids, [Kind.EMERGENCY_STOP], end, end)
+                and not (is_last_pulse and (is_urgent or self._is_stopped(loop, end)))
                 and not self._has_write_fault(loop, start, end)
                 and not self._promises.has_fault([loop.id], (*_PROCESS_FAULTS, Kind.OWNER_ABORT), start, end)
             ):
                 yield Violation("min_dwell_seconds", f"{loop.id} pushes at {(start, end)}")
+
+    def _is_stopped(self, loop: Loop, time: float) -> bool:
+        return self._promises.has_fault(self._service_ids, [Kind.EMERGENCY_STOP], time, time) and any(
+            stop.requested_at <= time and (not stop.resources or set(stop.resources) & set(loop.resources))
+            for stop in self._history.stops
+        )
 
     def _check_push_deadlines(self, loop: Loop) -> Iterator[Violation]:
         """A pulse ends on time if any process or fence can end it."""
