@@ -119,16 +119,19 @@ class PromiseChecker:
             if host in nodes and start <= time <= end
         ]
         has_rate_error = self.has_fault(nodes, [Kind.CLOCK_RATE], start, end)
-        return has_rate_error * MAX_CLOCK_RATE_ERROR * (end - start) - sum(min(step, 0.0) for step in steps)
+        loss = has_rate_error * MAX_CLOCK_RATE_ERROR * (end - start) - sum(min(step, 0.0) for step in steps)
+        return min(loss, sum(self.history.clock_errors[node] for node in nodes))
 
     def _list_neutral_crossings(self, loop: Loop) -> set[float]:
         """Return the times at which one step of a ramp between two other values lands on neutral."""
         neutral = loop.get_neutral_values()
         writes = [write for write in self.history.writes if write.loop == loop.id]
+        step_seconds = self.topology.settings.trial_seconds / 4
+        step_times = {start for start, end in self.timeline.holds[loop.id] if end - start < step_seconds}
         return {
             write.time
             for write, following in pairwise(writes if loop.compute_ramp_seconds() else [])
-            if following.time - write.time < self.topology.settings.trial_seconds / 4
+            if write.time in step_times
             and any(
                 (write.previous_values[k] - v) * (following.actuation[k] - v) < 0 for k, v in neutral.items()
             )
