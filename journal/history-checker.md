@@ -40,6 +40,7 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 | Separate machines, 48b29b5, with the node's half of fix 3 | 24 | 3.0 | 3.4 | 4.5 | 0 |
 | Separate machines, 33aff1c, after fixes 1 to 4 | 24 | 5.8 | 8.4 | 8.4 | 1 |
 | One machine at load average 55, 33aff1c, without the two double failures below | 28 | 2.6 | 3.7 | 8.0 | 12 |
+| Separate machines, 9ab55b1, after fix 5 | 24 | 3.4 | 3.3 | 4.2 | 0 (1 before the checker's last change, below) |
 
 1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
    320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
@@ -88,6 +89,7 @@ above came from that. And the campaign filled a second node's disk while the fir
 failure of two nodes: 12 s and then 32 s without reads. It now waits until the member votes (42d9f76, reviewed
 independently as equally strict). `/readyz` does not show that a node's member is a learner; only its log does.
 
-Last, at 9ab55b1 it reported 6.0 s for 9 agents of a node with a full disk. That node had acknowledged a write every
+Last, at 9ab55b1 it reported 6.7 s for 9 agents of a node with a full disk. That node had acknowledged a write every
 0.5 s throughout, and shed those sessions when a round started; the traced ones were without a session for at most 0.41 s.
 A node now counts as serving until its last acknowledged write. The same history was checked again, not recorded again.
+Three earlier histories still fail with the same 4, 5 and 14 violations.
