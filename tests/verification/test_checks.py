@@ -329,10 +329,14 @@ def test_only_a_session_on_the_failed_node_counts_from_the_failure(endpoint, exp
     assert history.build_report().failovers[0].agent_seconds == expected_seconds
 
 
-@pytest.mark.parametrize(("status", "expected_seconds"), [(503, 7), (200, 3)])
-def test_node_that_acknowledges_writes_has_not_failed_yet(status, expected_seconds):
+@pytest.mark.parametrize(
+    ("kind", "status", "expected_seconds"),
+    [("full-disk", 503, 7), ("full-disk", 200, 3), ("partition", 200, 7)],
+)
+def test_full_node_that_acknowledges_writes_has_not_failed_yet(kind, status, expected_seconds):
     history = HistoryBuilder()
     fail_node(history)
+    history.injections[0].kind = kind
     history.add_request(2004, "POST /v1/credentials/revoke", {"subject": "marker"}, node=2, status=status)
     history.events.append(AgentEvent(2006, "b", "closed"))
     history.add_message(2007, "b", "Welcome")

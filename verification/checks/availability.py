@@ -90,7 +90,10 @@ def _list_agent_outages(
     A node with a full disk keeps serving, so it has not failed before the last write that it acknowledged.
     """
     healthy_endpoints = {x for node, x in enumerate(history.recording.endpoints) if node not in fault.nodes}
-    own_writes = [x for x in writes if x.node in fault.nodes and start < x.start and x.end < fault.repairing]
+    serving_nodes = fault.nodes if fault.kind == "full-disk" else []
+    own_writes = [
+        x for x in writes if x.node in serving_nodes and start < x.start and x.end < fault.repairing
+    ]
     outages: dict[str, float] = {}
     for loop, intervals in history.agents.disconnections.items():
         for interval in intervals:
