@@ -35,6 +35,10 @@ class Jobs(NamedTuple):
     train_cell_counts: IntArray  # 0 for screening.
     lengths: IntArray  # For which the job occupies its locks.
 
+    @property
+    def probe_counts(self) -> IntArray:
+        return np.bitwise_count(self.probe_masks).astype(np.int64)
+
 
 def compute_settling_cells(demand: RoundDemand, requests: Requests) -> IntArray:
     """Return each request's wait for its own transient; under a tight cap, more of it is fitted."""

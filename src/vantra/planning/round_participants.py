@@ -47,7 +47,7 @@ def _list_receivers(
     lengths = jobs.lengths[request_jobs]
     spare = np.maximum(demand.cap_cells[requests.receivers] - settling - lengths - 1, 0) // 2
     # A request assumes references as long as its pulse; more push time lets them be shorter.
-    push_cells = (jobs.width_cells * jobs.pulse_counts / np.bitwise_count(jobs.probe_masks)).clip(min=1)
+    push_cells = (jobs.width_cells * jobs.pulse_counts / jobs.probe_counts).clip(min=1)
     push_cells = push_cells[request_jobs]
     needed = np.minimum(np.minimum(requests.cells, demand.pulse_cells[requests.channels]), push_cells)
     fractions = np.where(jobs.train_cell_counts > 0, TRAIN_REFERENCE_FRACTION, 1.0)

@@ -9,6 +9,7 @@ from vantra.planning.round_arrays import (
     gather_rows,
     group_values,
     reduce_groups,
+    round_nearest,
     round_up,
 )
 from vantra.planning.round_demand import Requests, RoundDemand
@@ -45,12 +46,12 @@ def _list_quiet_resources(
     lock_keys: IntArray,
     values: NDArray[np.float64],
 ) -> tuple[RaggedArray, NDArray[np.float64]]:
-    """Return the other resources of each job's mixed channels, and the cost per cell of a push there."""
+    """Return the other resources of each job's mixed channels, and the cost of a collision on each."""
     mixed = np.flatnonzero((np.diff(fleet.channel_resources.offsets) > 1)[requests.channels])
     owners, resources = gather_rows(fleet.channel_resources, requests.channels[mixed])
     rows, lock_count = mixed[owners], len(fleet.lock_indexes)
     keys, inverse = np.unique(request_jobs[rows] * lock_count + resources, return_inverse=True)
-    probe_counts = np.bitwise_count(jobs.probe_masks)[request_jobs[rows]]
+    probe_counts = jobs.probe_counts[request_jobs[rows]]
     ratios = np.where(probe_counts > 1, FIRST_COLLISION_COST, COLLISION_COST) / probe_counts
     # A lost window also forfeits its share of the job's value, or a job that serves nobody could pay off.
     shares = (values / np.bincount(request_jobs))[request_jobs[rows]]
@@ -80,8 +81,7 @@ def _compute_lock_lengths(
     )
     paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
     lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
-    lengths = lengths + np.minimum(paddings, lengths)
-    return np.asarray(np.rint(lengths), np.int64)
+    return round_nearest(lengths + np.minimum(paddings, lengths))
 
 
 def _compute_start_ranges(
@@ -93,7 +93,7 @@ def _compute_start_ranges(
     job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros_like(jobs.lengths))
     horizon = max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (earliest_starts + job_afters).max())
     horizon = int(min(horizon, demand.window_cells))
-    is_sparse = (np.bitwise_count(jobs.probe_masks) > 1).mean() <= SPARSE_ROUND_FRACTION
+    is_sparse = (jobs.probe_counts > 1).mean() <= SPARSE_ROUND_FRACTION
     if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):
         waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
         earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, earliest_starts)
