@@ -186,6 +186,7 @@ async def run_benchmark(arguments, directory):
                     token=token,
                     closed_at=x.end,
                     pulses=list_planned_pulses(x),
+                    sender_hold=(plan.start, plan.end),
                 )
                 for token, x in enumerate(plan.experiments, start=1)
             ]

@@ -182,7 +182,10 @@ class ScriptedService:
                 return messages.LeaseDenied(experiment_id, is_retryable=True)
             case messages.AcquireLease(experiment_id) | messages.RenewLease(experiment_id):
                 token = self.tokens.setdefault(experiment_id, len(self.tokens) + 1)
-                return messages.LeaseGranted(experiment_id, token, now + self.welcome.settings.lease_seconds)
+                settings = self.welcome.settings
+                return messages.LeaseGranted(
+                    experiment_id, token, now + settings.lease_seconds, settings.trial_seconds
+                )
             case messages.ReleaseLease(experiment_id):
                 return messages.LeaseClosed(experiment_id)
             case messages.SubmitObservation(observation):

@@ -13,6 +13,7 @@ from tests.agent.harness import (
     NEUTRAL,
     PULSE_END,
     PULSE_START,
+    SERVICE_OFFSET,
     TUNED,
     Harness,
     Plant,
@@ -24,7 +25,7 @@ from tests.agent.harness import (
 )
 from vantra import Actuation, ActuatorFence, AgentRunningError, WriteRejectedError
 from vantra.agent.watchdog import Watchdog
-from vantra.protocol.messages import Hello, ReleaseLease, RevokeLease
+from vantra.protocol.messages import Hello, HoldProgress, ReleaseLease, RevokeLease
 from vantra.protocol.records import VoidReason
 
 FENCED_LOOP = replace(LOOP, fenced_actuator=True)
@@ -190,7 +191,7 @@ async def test_watchdog_starts_no_hold_while_only_a_proof_is_outstanding():
 
 @pytest.mark.parametrize("is_crash", [False, True])
 @use_virtual_time
-async def test_completed_experiment_keeps_its_last_neutral_phase(is_crash):
+async def test_interrupted_closing_neutral_phase_is_not_reported_as_held(is_crash):
     harness = await start_push()
     await sleep_until(PULSE_END + 1)
     if is_crash:
@@ -198,9 +199,11 @@ async def test_completed_experiment_keeps_its_last_neutral_phase(is_crash):
         await harness.start_agent()
     else:
         harness.agent.abort_experiment()
-    async with harness.agent.trial():
-        assert harness.service.list_void_reasons() == [None]
-        assert harness.plant.writes[-1][:2] == (pytest.approx(PULSE_END + 15, abs=0.1), TUNED)
+    await sleep_until(PULSE_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+    assert harness.plant.writes[-1][:2] == (pytest.approx(PULSE_END + 1, abs=0.1), TUNED)
+    assert not harness.service.list_messages(HoldProgress)
+    assert all(x.end <= PULSE_END + 1 + SERVICE_OFFSET for x in harness.service.list_observations())
 
 
 @use_virtual_time

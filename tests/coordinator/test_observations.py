@@ -9,9 +9,10 @@ from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import run_on_cluster
 from vantra.coordinator.hold_context import HoldContextReader
+from vantra.coordinator.lease_repository import LOCK_PREFIX
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.receiver import open_pairs, summarize_demand
-from vantra.protocol.messages import ObservationProcessed, SubmitObservation
+from vantra.protocol.messages import HoldProgress, ObservationProcessed, SubmitObservation
 from vantra.protocol.records import LeaseState, Observation, VoidReason
 from vantra.store.receivers import ReceiverRepository
 
@@ -60,6 +61,8 @@ async def test_observation_counts_once_despite_repeats_and_an_unknown_outcome(cl
     await cluster.sleep_until(completed.end)
     await sender.release_lease(completed, grant.token)
     await cluster.sleep_until(cluster.plan.end)
+    sender.send_message(HoldProgress(completed.id, cluster.plan.start, cluster.plan.end))
+    await asyncio.sleep(1)
     cluster.links[1].timed_out_prefix = "receiver/"
     for agent in (receiver, second_session, receiver):
         agent.send_message(SubmitObservation(build_observation(cluster.plan)))
@@ -73,6 +76,42 @@ async def test_observation_counts_once_despite_repeats_and_an_unknown_outcome(cl
     assert (outcome.held_seconds, outcome.pulse_counts) == ({"b": pytest.approx(160)}, {"a": 1})
     assert outcome.missing_loops == ["a", "c", "d"]
     assert (await cluster.read_lease(absent)).state is LeaseState.CANCELLED
+
+
+@pytest.mark.parametrize("report", ["progress", "observation", "foreign_progress"])
+@run_on_cluster
+async def test_context_waits_for_the_hold_that_the_sender_reports(cluster, report):
+    await cluster.start_fleet()
+    sender, next_sender = await cluster.connect_agent(0, "a"), await cluster.connect_agent(0, "b")
+    (experiment,) = await cluster.save_round("a")
+    plan, grant = cluster.plan, await sender.acquire_lease(experiment)
+    await cluster.sleep_until(experiment.end)
+    await sender.release_lease(experiment, grant.token)
+    context = asyncio.create_task(read_context(cluster, build_observation(plan)))
+    await cluster.sleep_until(plan.end + 20)
+    if report == "observation":
+        sender.send_message(SubmitObservation(build_observation(plan, "a")))
+    else:
+        agent = sender if report == "progress" else next_sender
+        agent.send_message(HoldProgress(experiment.id, plan.start, plan.end))
+    (lease,) = (await context).leases
+    assert lease.sender_hold == (None if report == "foreign_progress" else (plan.start, plan.end))
+
+
+@run_on_cluster
+async def test_late_progress_keeps_the_locks_of_the_next_sender(cluster):
+    await cluster.start_fleet()
+    sender, next_sender = await cluster.connect_agent(0, "a"), await cluster.connect_agent(1, "b")
+    (experiment,) = await cluster.save_round("a")
+    plan, grant = cluster.plan, await sender.acquire_lease(experiment)
+    await cluster.sleep_until(experiment.end)
+    await sender.release_lease(experiment, grant.token)
+    await next_sender.acquire_lease(*await cluster.save_round("b"))
+    locks = (await cluster.store.get_range(LOCK_PREFIX)).entries
+    sender.send_message(HoldProgress(experiment.id, plan.start, plan.end))
+    await asyncio.sleep(1)
+    assert (await cluster.read_lease(experiment)).sender_hold == (plan.start, plan.end)
+    assert locks and (await cluster.store.get_range(LOCK_PREFIX)).entries == locks
 
 
 @run_on_cluster

@@ -62,6 +62,17 @@ def test_stale_token_yields_no_verdict(hold, state):
     hold.check_void(reason, leases=leases)
 
 
+@pytest.mark.parametrize("margins", [(4, 60), (60, 4), None], ids=["opening", "closing", "unreported"])
+def test_missing_neutral_phase_of_the_sender_yields_no_verdict(hold, margins):
+    leases = [
+        replace(x, sender_hold=margins and (x.granted_at - margins[0], x.closed_at + margins[1]))
+        if x in hold.leases
+        else x
+        for x in hold.context.leases
+    ]
+    hold.check_void(VoidReason.MISSING_PHASE, leases=leases)
+
+
 def test_missing_lease_record_yields_no_verdict(hold):
     hold.check_void(VoidReason.NOT_STARTED, leases=[x for x in hold.context.leases if x not in hold.leases])
 

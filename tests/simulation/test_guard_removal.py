@@ -62,11 +62,11 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
     assert collect_outcomes() == [(True, [])] * len(SEEDS)
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):
-        leases = []
+        leases, hold = [], (-math.inf, math.inf)
         for lease in context.leases:
             if lease.token and (experiment := context.round_index.experiments.get(lease.experiment_id)):
                 pulses = tuple(AppliedPulse(p.start, p.start, p.end, p.end) for p in experiment.pulses)
-                leases.append(replace(lease, state=LeaseState.COMPLETED, pulses=pulses))
+                leases.append(replace(lease, state=LeaseState.COMPLETED, pulses=pulses, sender_hold=hold))
         return list_pushes(observation, replace(context, leases=leases))
 
     monkeypatch.setattr(phases, "list_pushes", assume_planned_pulses)

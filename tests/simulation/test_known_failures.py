@@ -46,6 +46,12 @@ def list_couplings(result):
     return sorted(pair for pair, is_coupled in get_final_map(result).items() if is_coupled)
 
 
+def find_first_cited_grant(result):
+    """Return the token and the time of the first grant that a final verdict cites."""
+    token, sender = min((min(row.tokens), row.sender) for row in result.history.map_reads[-1])
+    return token, result.history.grants[sender, token].times[0]
+
+
 @pytest.mark.parametrize("fault", FAULTS.values(), ids=FAULTS)
 def test_sweep_is_correct_when(fault):
     result = run_faults(fault)
@@ -58,6 +64,38 @@ def test_trial_longer_than_the_lease_still_reads_each_push_and_renews():
     result = run_faults(scenario=scenario)
     assert (result.violations, list_couplings(result)) == ([], [("a", "b"), ("b", "a")])
     assert VoidReason.LEASE_EXPIRED not in result.sweep.progress.voids
+
+
+@pytest.mark.parametrize(
+    ("kind", "severity", "receiver_trial_seconds"),
+    [
+        (Kind.CLOCK_STEP, 0.45, 15),  # 11 s.
+        (Kind.CLOCK_STEP, 1, 15),
+        (Kind.OWNER_ABORT, 1, 60),
+        (Kind.CRASH, 1, 60),
+    ],
+)
+def test_no_verdict_cites_a_sender_that_left_its_closing_neutral_phase(
+    kind, severity, receiver_trial_seconds
+):
+    loops = [
+        create_loop("a", channels=()),
+        create_loop("b", parameters={}, trial_seconds=receiver_trial_seconds),
+    ]
+    scenario = create_scenario(loops, [], min_effect=20)
+    token, time = find_first_cited_grant(run_faults(scenario=scenario))
+    fault = Fault(kind, Target.LOOP, "ReleaseLease", 1, time, delay_seconds=1, severity=severity)
+    wakeup = Fault(Kind.CONNECTION_RESET, Target.LOOP, "ReleaseLease", 0, time, delay_seconds=5)
+    result = run_faults(fault, wakeup, scenario=scenario)
+    assert result.violations == []
+    assert ("a", token) in result.history.grants and find_first_cited_grant(result)[0] > token
+
+
+def test_sender_that_crashes_after_its_closing_neutral_phase_keeps_its_experiment():
+    scenario = create_scenario(couplings=[])
+    token, time = find_first_cited_grant(run_faults(scenario=scenario))
+    result = run_faults(Fault(Kind.CRASH, Target.LOOP, "HoldProgress", 2400, time, 1), scenario=scenario)
+    assert (result.violations, find_first_cited_grant(result)[0]) == ([], token)
 
 
 def test_own_push_does_not_enter_a_window_in_which_the_loop_receives():

@@ -27,7 +27,6 @@ from vantra.protocol.rounds import Experiment, Hold
 # Caps and rests keep this relative margin for the rate error of the local clock.
 CLOCK_RATE_MARGIN = 0.002
 MAX_ENTRY_FAILURE_COUNT = 4
-MAX_UNVERIFIED_TRIALS = 3.5
 # If the actuator keeps failing, the tuner resumes after this many call timeouts.
 EXIT_TIMEOUT_CALLS = 4
 
@@ -95,7 +94,6 @@ class LocalHold:
         self._observation_start = math.inf  # Service time.
         self._exit_started_at = math.inf
         self._has_emergency_stop = False
-        self._restore_time = -math.inf
 
     @property
     def blocks_trials(self) -> bool:
@@ -113,6 +111,7 @@ class LocalHold:
             self._advance_entering()
         if self.phase is HoldPhase.HELD and is_incarnation_saved:
             self._sender.advance(self._held_at)
+            self._sender.send_hold_progress(self._observation_start)
         if self.phase is HoldPhase.EXITING:
             self._advance_exiting()
 
@@ -124,15 +123,7 @@ class LocalHold:
         skip_reason = reason or VoidReason.NOT_STARTED
         if self.phase is HoldPhase.HELD:
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
-            context = self._context
-            unverified_trials = (
-                context.now - context.clock_verified_at
-            ) / context.configuration.trial_seconds
-            is_verified = reason is None and unverified_trials < MAX_UNVERIFIED_TRIALS
-            verified_until = math.inf if is_verified else context.clock_verified_at + context.clock.offset
-            self._outbox.add_observation(self._build_observation(reason), verified_until)
-            if self._sender.neutral_phase_end is not None:
-                self._restore_time = min(self._sender.neutral_phase_end, self._get_latest_exit_time())
+            self._outbox.add_observation(self._build_observation(reason))
         else:
             for experiment in self.experiments:
                 self._sender.skip_experiment(experiment, skip_reason)
@@ -218,12 +209,6 @@ class LocalHold:
             self.end_hold(None)
         elif self.phase < HoldPhase.HELD and self._is_too_late():
             self.end_hold(VoidReason.NOT_STARTED)
-        else:
-            # A last measurement verifies the times of the readings before they are submitted.
-            sync_time = planned_end - 2 * context.configuration.trial_seconds
-            is_outdated = context.clock.measured_at < sync_time - context.configuration.trial_seconds
-            if is_outdated and context.is_due(sync_time):
-                context.needs_clock_sync = True
 
     def _get_latest_exit_time(self) -> float:
         configuration = self._context.configuration
@@ -291,7 +276,7 @@ class LocalHold:
                 if context.is_due(deadline - configuration.ramp_seconds - configuration.trial_seconds / 2):
                     actuator.move.ignores_dwell = True
                 return
-            if not context.is_due(max(resolution_time, self._restore_time)):
+            if not context.is_due(resolution_time):
                 return
             if self._restore is None and self.marker.restore_values is not None:
                 self._restore = actuator.start_move(self.marker.restore_values)

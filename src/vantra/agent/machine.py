@@ -379,7 +379,6 @@ class AgentMachine:
             hold=hold_marker,
             push=push_marker,
             tuner_values=self.tuner.compute_values(self.context) if push_marker and not hold_marker else None,
-            neutral_phase_end=self.sender.neutral_phase_end,
             pulse_times=self.sender.list_reserved_pulse_times(),
             highest_token=self.sender.highest_token,
             epoch=self._epoch,
@@ -400,5 +399,5 @@ class AgentMachine:
         if self._must_report_availability and not self.recovery.blocks_trials:
             self._must_report_availability = False
             context.messages.append(messages.Availability(max(0.0, self.tuner.rest_until - context.now)))
-        self._clock_sync.send_due_request(self.blocks_trials or self._monitor_origin is not None)
         self.outbox.send_due_messages()
+        self._clock_sync.send_due_request(self.blocks_trials or self._monitor_origin is not None)

@@ -35,7 +35,6 @@ class Marker(msgspec.Struct, frozen=True):
     hold: HoldMarker | None = None
     push: PushMarker | None = None
     tuner_values: dict[str, float] | None = None  # Set while `push` outlasts its hold.
-    neutral_phase_end: float | None = None  # Local time; of the last completed experiment.
     pulse_times: tuple[float, ...] = ()  # Service times counted against `max_pushes_per_day`.
     highest_token: int = 0
     epoch: int = 0

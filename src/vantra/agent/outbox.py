@@ -31,6 +31,22 @@ class _Entry:
     next_time: float = -math.inf
 
 
+@dataclass(slots=True)
+class _UnverifiedObservation:
+    observation: Observation
+    verified_until: float  # Service time.
+    ended_at: float
+    sync_time: float
+
+
+def _add_clock_error(observation: Observation, seconds: float) -> Observation:
+    start = min(observation.start + seconds, observation.end)
+    time_errors = [error + seconds for error in observation.time_errors]
+    return replace(
+        observation, start=start, end=max(start, observation.end - seconds), time_errors=time_errors
+    )
+
+
 def _truncate_observation(observation: Observation, end: float) -> Observation:
     count = bisect.bisect(observation.times, end)
     return replace(
@@ -47,7 +63,7 @@ class Outbox:
     def __init__(self, context: Context) -> None:
         self._context = context
         self._entries: dict[str | int, _Entry] = {}  # By experiment id or round id.
-        self._unverified: list[tuple[Observation, float, float]] = []
+        self._unverified: list[_UnverifiedObservation] = []
 
     def __len__(self) -> int:
         return len(self._entries) + len(self._unverified)
@@ -64,16 +80,22 @@ class Outbox:
         elif entry is None or release.token is not None:
             self._entries[release.experiment_id] = _Entry(release, RELEASE_RETRY_SECONDS)
 
-    def add_observation(self, observation: Observation, verified_until: float = math.inf) -> None:
-        """Times after `verified_until`, a service time, must first pass `verify_observations`."""
-        if verified_until < observation.end and observation.times:
-            self._unverified.append((observation, verified_until, self._context.now))
-            self._context.needs_clock_sync = True
-        else:
-            message = SubmitObservation(observation)
-            entry = self._entries[observation.round_id] = _Entry(message, OBSERVATION_RETRY_SECONDS)
-            if observation.abort_reason is None:
-                entry.next_time = self._context.now + self._compute_observation_delay(observation.loop)
+    def add_observation(self, observation: Observation) -> None:
+        """Queue `observation` until a later clock measurement: a clock step may have ended its hold."""
+        context = self._context
+        if observation.start == observation.end:
+            self._submit_observation(observation)
+            return
+        delay = 0.0 if observation.abort_reason else self._compute_observation_delay(observation.loop)
+        verified_until = min(observation.end, context.clock_verified_at + context.clock.offset)
+        self._unverified.append(
+            _UnverifiedObservation(observation, verified_until, context.now, context.now + delay)
+        )
+
+    def _submit_observation(self, observation: Observation) -> None:
+        self._entries[observation.round_id] = _Entry(
+            SubmitObservation(observation), OBSERVATION_RETRY_SECONDS
+        )
 
     def _compute_observation_delay(self, loop_id: str) -> float:
         context = self._context
@@ -85,16 +107,15 @@ class Outbox:
         """Apply the result of a clock measurement to the observations that wait for one."""
         context = self._context
         waiting, self._unverified = self._unverified, []
-        for observation, verified_until, ended_at in waiting:
+        for item in waiting:
             if discrepancy > context.configuration.settings.trial_seconds / 2:
-                observation = _truncate_observation(observation, verified_until)
+                item.observation = _truncate_observation(item.observation, item.verified_until)
             elif discrepancy:
-                observation = replace(
-                    observation, time_errors=[e + discrepancy for e in observation.time_errors]
-                )
-            self.add_observation(
-                observation, math.inf if context.clock_verified_at >= ended_at else verified_until
-            )
+                item.observation = _add_clock_error(item.observation, discrepancy)
+            if context.clock_verified_at >= item.ended_at:
+                self._submit_observation(item.observation)
+            else:
+                self._unverified.append(item)
 
     def acknowledge_message(self, key: str | int) -> None:
         self._entries.pop(key, None)
@@ -109,6 +130,8 @@ class Outbox:
 
     def send_due_messages(self) -> None:
         context = self._context
+        if self._unverified and context.is_due(self._unverified[0].sync_time):
+            context.needs_clock_sync = True
         for key, entry in list(self._entries.items()):
             if not context.is_due(entry.next_time):
                 continue

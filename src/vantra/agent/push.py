@@ -45,6 +45,7 @@ class Push:
         self.token: int | None = None
         self.release: ReleaseLease | None = None
         self.started_pulse_count = 0
+        self.closing_seconds = 0.0
         self._expires_at = -math.inf  # Service time.
         self._next_request_time = -math.inf
         self._was_denied = False
@@ -68,7 +69,7 @@ class Push:
 
     def handle_grant(self, grant: LeaseGranted) -> None:
         if self.token is None:
-            self.token = grant.token
+            self.token, self.closing_seconds = grant.token, grant.closing_seconds
             self._set_pulse_deadline()
         if grant.token == self.token and grant.expires_at > self._expires_at:
             context = self._context

@@ -22,7 +22,6 @@ class Recovery:
         self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
         self._targets: list[Values] = []
         self._started_at = math.inf
-        self._neutral_phase_end = -math.inf
         self._cap_time = math.inf  # Trials resume by then, even if the restore keeps failing.
 
     @property
@@ -37,9 +36,6 @@ class Recovery:
             context = self._context
             one_move_end = context.now + context.call_timeout_seconds + context.configuration.ramp_seconds
             self._cap_time = max(hold.deadline - context.configuration.trial_seconds / 4, one_move_end)
-        if hold and marker.neutral_phase_end is not None and not marker.push:
-            latest_time = self._context.now + marker.settings.trial_seconds  # A reboot resets the clock.
-            self._neutral_phase_end = min(marker.neutral_phase_end, hold.deadline, latest_time)
         restore_values = hold.restore_values if hold else marker.tuner_values
         self._tuner.values = self._tuner.values or restore_values
         if marker.push:
@@ -59,9 +55,6 @@ class Recovery:
         context, actuator, tuner = self._context, self._actuator, self._tuner
         configuration = context.configuration
         parameters = configuration.loop.parameters
-        if not context.is_due(self._neutral_phase_end):
-            self.blocks_trials = True
-            return
         if self.is_state_unknown and parameters.keys() <= (tuner.values or {}).keys():
             self.is_state_unknown = False  # The tuner has overwritten every parameter.
         if actuator.move and actuator.move.finished_at is not None:

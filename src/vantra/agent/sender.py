@@ -10,7 +10,7 @@ from vantra.agent.marker import PushMarker
 from vantra.agent.outbox import Outbox
 from vantra.agent.push import ACQUIRE_LEAD_TRIALS, MAX_EDGE_DELAY_TRIALS, Push
 from vantra.fleet.model import Loop
-from vantra.protocol.messages import GuardrailViolation, LeaseDenied, LeaseGranted, ReleaseLease
+from vantra.protocol.messages import GuardrailViolation, HoldProgress, LeaseDenied, LeaseGranted, ReleaseLease
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment
 
@@ -18,6 +18,8 @@ from vantra.protocol.rounds import Experiment
 URGENT_REASONS = frozenset(
     {VoidReason.GUARDRAIL, VoidReason.GUARDRAIL_STALE, VoidReason.EMERGENCY_STOP, VoidReason.OWNER_VETO}
 )
+# A timer may fire slightly early, and a clock request before the end of a phase would not verify it.
+_VERIFICATION_DELAY_SECONDS = 1e-3
 
 
 class Sender:
@@ -30,8 +32,7 @@ class Sender:
         self.push: Push | None = None
         self.pulse_times: tuple[float, ...] = ()  # Service times, for `max_pushes_per_day`.
         self.highest_token = 0
-        # An experiment that is reported as completed still needs its last neutral phase.
-        self.neutral_phase_end: float | None = None
+        self._closing_ends: dict[str, float] = {}  # By completed experiment: the end of its neutral phase.
         self._violation: GuardrailViolation | None = None
         self._unproven_releases: dict[str, ReleaseLease] = {}
 
@@ -44,6 +45,7 @@ class Sender:
         self._loop = loop
         self._experiments = deque(sorted(experiments, key=lambda experiment: experiment.start))
         self._violation = None
+        self._closing_ends.clear()
 
     def skip_experiment(self, experiment: Experiment, reason: VoidReason) -> None:
         if experiment.id not in self._unproven_releases:
@@ -102,6 +104,22 @@ class Sender:
                 self.push = Push(
                     context, self._actuator, experiment, self._loop.get_neutral_values(), targets
                 )
+
+    def send_hold_progress(self, hold_start: float) -> None:
+        """Report each closing neutral phase once a clock measurement has verified its duration.
+
+        Call only while the loop is held. `hold_start` is service time.
+        """
+        context, clock = self._context, self._context.clock
+        for experiment_id, end in list(self._closing_ends.items()):
+            if not context.is_due(end + _VERIFICATION_DELAY_SECONDS):
+                continue
+            if context.clock_verified_at < end:
+                context.needs_clock_sync = True
+            else:
+                del self._closing_ends[experiment_id]
+                held_until = context.clock_verified_at + clock.offset - clock.compute_error(context.now)
+                context.messages.append(HoldProgress(experiment_id, min(hold_start, held_until), held_until))
 
     def send_proven_releases(self) -> None:
         if self._unproven_releases and self._actuator.has_neutral_proof:
@@ -195,6 +213,6 @@ class Sender:
             return
         self._unproven_releases[release.experiment_id] = release
         if release.void_reason is None:
-            self.neutral_phase_end = self._context.now + self._context.configuration.settings.trial_seconds
+            self._closing_ends[release.experiment_id] = self._context.now + push.closing_seconds
         else:
             self._actuator.start_move(self._loop.get_neutral_values(), is_fall=True)

@@ -1,12 +1,20 @@
 """Collects what an analysis must know: how each relevant lease ended, and who else was held."""
 
 import asyncio
+import math
 from collections.abc import Sequence
+
+from msgspec.structs import replace
 
 from vantra.clock import sleep_for
 from vantra.coordinator.batch_writer import BatchWriter
 from vantra.coordinator.batching import BATCH_SIZE
-from vantra.coordinator.lease_repository import INCIDENT_VERSION_KEY, RESOURCE_LOCK_PREFIX, LeaseRepository
+from vantra.coordinator.lease_repository import (
+    INCIDENT_VERSION_KEY,
+    RESOURCE_LOCK_PREFIX,
+    LeaseRecord,
+    LeaseRepository,
+)
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.service_clock import ServiceClock
@@ -14,6 +22,7 @@ from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldContext
 from vantra.experiment.round_index import RoundIndex
 from vantra.leasing import rules
+from vantra.protocol.messages import HoldProgress
 from vantra.protocol.records import Lease, LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import Experiment
 from vantra.store.codec import Codec
@@ -47,58 +56,88 @@ class HoldContextReader:
         self._leases = leases
         self._quarantines = quarantines
         self._clock = clock
-        self._timing = timing
         self._settings = index.topology.settings
         self._poll_seconds = max(self._settings.trial_seconds / 8, MIN_POLL_SECONDS * clock.speed)
-        self._closed_leases: dict[str, Lease] = {}
+        self._report_timeout_seconds = max(
+            REPORT_TIMEOUT_TRIALS * self._settings.trial_seconds, timing.report_timeout_seconds * clock.speed
+        )
+        self._final_leases: dict[str, Lease] = {}
+        self._sender_holds: dict[str, tuple[float, float]] = {}  # By experiment id, as reported to this node.
         self._reported_holds: dict[str, tuple[float, float]] = {}
         self._read_limit = asyncio.Semaphore(MAX_CONCURRENT_READS)
 
-    def publish_hold(self, observation: Observation, writer: BatchWriter) -> None:
+    async def publish_progress(self, loop_id: str, progress: HoldProgress) -> None:
+        experiment = self._index.experiments.get(progress.experiment_id)
+        if experiment is None or experiment.sender != loop_id:
+            raise ValueError(f"experiment_id={progress.experiment_id!r} does not belong to loop {loop_id!r}")
+        if not -math.inf < progress.start <= progress.end < math.inf:
+            raise ValueError(f"start={progress.start} and end={progress.end} must be finite and ordered")
+        await self._publish_sender_hold([experiment], (progress.start, progress.end))
+
+    async def publish_hold(self, observation: Observation, writer: BatchWriter) -> None:
         """Make the hold's actual interval known to the analyses, on any node, that require it."""
+        interval = (observation.start, observation.end)
         holds = map(self._index.holds.get, self._index.topology.list_receivers(observation.loop))
         is_required = any(hold and observation.loop in hold.required_loops for hold in holds)
         if is_required and observation.loop not in self._reported_holds:
-            interval = self._reported_holds[observation.loop] = (observation.start, observation.end)
+            self._reported_holds[observation.loop] = interval
             writer.enqueue_value(self._format_hold_key(observation.loop), _INTERVAL_CODEC.encode(interval))
+        experiments = self._index.list_own_experiments(observation.loop)
+        await self._publish_sender_hold(
+            [x for x in experiments if x.start < self._clock.get_time()], interval
+        )
 
     async def read_context(self, observation: Observation) -> HoldContext:
         """Wait until no lease that can affect `observation` is active, or can still be granted."""
         if not observation.times:
             return HoldContext(self._index, [], {})
-        experiments = self._index.list_reaching_experiments(observation.loop)
-        leases = await self._wait_for_leases([x for x in experiments if x.start < observation.end])
+        leases = await self._wait_for_leases(observation)
         reported_holds = await self._wait_for_holds(observation)
         async with self._read_limit:
             leases += await self._read_other_leases(observation)
         return HoldContext(self._index, leases, reported_holds)
 
-    async def _wait_for_leases(self, experiments: Sequence[Experiment]) -> list[Lease]:
-        closed, delay_seconds = self._closed_leases, self._poll_seconds
-        quarantined: dict[str, Lease] = {}
+    async def _publish_sender_hold(
+        self, experiments: list[Experiment], interval: tuple[float, float]
+    ) -> None:
+        if pending := [x for x in experiments if x.id not in self._final_leases]:
+            self._sender_holds.update((experiment.id, interval) for experiment in pending)
+            await self._resolve_leases(pending)
 
-        def list_pending() -> list[Experiment]:
-            return [x for x in experiments if x.id not in closed and x.id not in quarantined]
+    async def _wait_for_leases(self, observation: Observation) -> list[Lease]:
+        experiments = self._index.list_reaching_experiments(observation.loop)
+        pending = experiments = [x for x in experiments if x.start < observation.end]
+        started_at, delay_seconds = self._clock.get_time(), self._poll_seconds
+        final = self._final_leases
+        unfinished: dict[str, Lease] = {}
 
-        while list_pending():
+        def is_pending(experiment: Experiment) -> bool:
+            lease = unfinished.get(experiment.id)
+            if lease is None or lease.state is LeaseState.ACTIVE:
+                return True
+            due_at = max(started_at, self._index.holds[lease.sender].end) + self._report_timeout_seconds
+            is_needed = experiment.end < observation.end
+            return rules.lacks_sender_hold(lease) and is_needed and self._clock.get_time() <= due_at
+
+        while pending:
             async with self._read_limit:
-                quarantined |= await self._resolve_leases(list_pending())
-            if list_pending():
+                unfinished |= await self._resolve_leases([x for x in pending if x.id not in final])
+            if pending := [x for x in pending if x.id not in final and is_pending(x)]:
                 await sleep_for(self._clock, delay_seconds)
                 delay_seconds = min(2 * delay_seconds, 8 * self._poll_seconds)
-        return [closed.get(x.id) or quarantined[x.id] for x in experiments]
+        return [final.get(x.id) or unfinished[x.id] for x in experiments]
 
     async def _resolve_leases(self, experiments: Sequence[Experiment]) -> dict[str, Lease]:
-        """Cache the closed leases, cancel overdue experiments and return the quarantined leases."""
+        """Cache the final leases, cancel overdue experiments and return the leases that may still change."""
         missing = {experiment.id: experiment for experiment in experiments}
-        quarantined = {}
+        unfinished = {}
         for record in await self._repository.read_records(list(missing)):
-            lease = (await self._leases.expire_if_due(record)).lease
+            lease = await self._update_lease(record)
             del missing[lease.experiment_id]
-            if lease.state is LeaseState.QUARANTINED:
-                quarantined[lease.experiment_id] = lease
-            elif not rules.is_open(lease):
-                self._closed_leases[lease.experiment_id] = lease
+            if rules.is_open(lease) or rules.lacks_sender_hold(lease):
+                unfinished[lease.experiment_id] = lease
+            else:
+                self._final_leases[lease.experiment_id] = lease
         now = self._clock.get_time()
         tombstones = [
             rules.cancel_experiment(experiment, VoidReason.NOT_STARTED, now)
@@ -106,16 +145,21 @@ class HoldContextReader:
             if now > rules.compute_grant_window(experiment, self._settings)[1]
         ]
         if await self._repository.create_tombstones(tombstones):
-            self._closed_leases.update((lease.experiment_id, lease) for lease in tombstones)
-        return quarantined
+            self._final_leases.update((lease.experiment_id, lease) for lease in tombstones)
+        return unfinished
+
+    async def _update_lease(self, record: LeaseRecord) -> Lease:
+        """Record the lease's expiry, or the hold that its sender has reported to this node."""
+        lease = record.lease
+        if rules.lacks_sender_hold(lease) and (interval := self._sender_holds.get(lease.experiment_id)):
+            updated = await self._repository.replace_lease(record, replace(lease, sender_hold=interval))
+            return (updated or record).lease
+        return (await self._leases.expire_if_due(record)).lease
 
     async def _wait_for_holds(self, observation: Observation) -> dict[str, tuple[float, float]]:
         holds, reported = self._index.holds, self._reported_holds
         required = [loop_id for loop_id in holds[observation.loop].required_loops if loop_id in holds]
-        timeout_seconds = max(
-            REPORT_TIMEOUT_TRIALS * self._settings.trial_seconds,
-            self._timing.report_timeout_seconds * self._clock.speed,
-        )
+        timeout_seconds = self._report_timeout_seconds
         started_at, delay_seconds = self._clock.get_time(), self._poll_seconds
         while missing := [loop_id for loop_id in required if loop_id not in reported]:
             now = self._clock.get_time()

@@ -124,12 +124,12 @@ class LeaseRepository:
     async def replace_lease(
         self, record: LeaseRecord, lease: Lease, extra_puts: Sequence[Put] = ()
     ) -> LeaseRecord | None:
-        """Replace the open lease of `record`. Return None if it has changed since it was read."""
+        """Replace the lease of `record`. Return None if it has changed since it was read."""
         key = LEASE_PREFIX + lease.experiment_id
         new_record = LeaseRecord(lease, record.probe_indices, record.amplitude)
         value = RECORD_CODEC.encode(new_record)
         operations: list[Put | Delete] = [Put(key, value), *extra_puts]
-        if not is_open(lease) and not is_restore_lease(lease):
+        if is_open(record.lease) and not is_open(lease) and not is_restore_lease(lease):
             operations += map(Delete, _list_lock_keys(lease))
         if lease.state in (LeaseState.QUARANTINED, LeaseState.VOIDED):
             operations += (Put(INCIDENT_PREFIX + lease.experiment_id, value), Put(INCIDENT_VERSION_KEY, b""))

@@ -259,7 +259,9 @@ class Leases(Observable[[str]]):
             and rules.is_valid(record.lease, *self._clock.get_synchronized_time())
         ):
             if not (objection := self._find_objection(record.lease)):
-                return LeaseGranted(experiment_id, record.lease.token, record.lease.expires_at)
+                lease, index = record.lease, self._plans.get_round(parse_round_id(experiment_id))
+                closing_seconds = index.get_closing_seconds(lease.sender) if index else 0.0
+                return LeaseGranted(experiment_id, lease.token, lease.expires_at, closing_seconds)
             if local := self._local_leases.get(record.lease.sender):
                 local.objection = objection
                 self._notify_listeners(record.lease.sender)

@@ -11,6 +11,7 @@ from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.batch_writer import BatchWriter
 from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore
 from vantra.coordinator.hold_context import HoldContextReader
+from vantra.coordinator.lease_repository import parse_round_id
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.outcomes import HoldReport, build_report_put
 from vantra.coordinator.pacing import AnalysisPacer
@@ -23,7 +24,7 @@ from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold
 from vantra.experiment.round_index import RoundIndex
-from vantra.protocol.messages import ObservationProcessed
+from vantra.protocol.messages import HoldProgress, ObservationProcessed
 from vantra.protocol.records import LeaseState, Observation, VoidReason
 from vantra.protocol.verdicts import ReceiverState
 from vantra.store.interface import Compare, Store
@@ -36,6 +37,8 @@ MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
 MIN_PACED_HOLD_COUNT = 2000
 # How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
 MAX_OVERRUN_CAPS = 1.0
+# Progress messages are saved at multiples of this event-loop time, so that their store requests are merged.
+PROGRESS_INTERVAL_SECONDS = 0.5
 
 
 def validate_observation(observation: Observation, index: RoundIndex) -> None:
@@ -102,6 +105,11 @@ class ObservationRouter:
             if self._analysis_process:
                 await self._analysis_process.close()
 
+    async def process_progress(self, loop_id: str, progress: HoldProgress) -> None:
+        await asyncio.sleep(-asyncio.get_running_loop().time() % PROGRESS_INTERVAL_SECONDS)
+        if active_round := self._services.rounds.rounds.get(parse_round_id(progress.experiment_id)):
+            await self._get_reader(active_round.index).publish_progress(loop_id, progress)
+
     async def process_observation(self, loop_id: str, observation: Observation) -> ObservationProcessed:
         """Return once the result is saved, or the observation is known to be of no use."""
         if observation.loop != loop_id:
@@ -118,10 +126,10 @@ class ObservationRouter:
             self._statistics.counters["invalid_messages"] += 1
             observation = Observation(loop_id, round_id, 0.0, 0.0, [], [], {}, VoidReason.MISSING_PHASE)
         reader = self._get_reader(active_round.index)
-        reader.publish_hold(observation, self._writer)
+        retry_seconds = self._timing.retry_seconds
+        await retry_store_errors(lambda: reader.publish_hold(observation, self._writer), retry_seconds)
         if len(active_round.index.holds) >= MIN_PACED_HOLD_COUNT:
             await self._get_pacer(active_round).wait_for_turn()
-        retry_seconds = self._timing.retry_seconds
         context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
         async with self._save_limit:
             await retry_store_errors(

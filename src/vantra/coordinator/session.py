@@ -173,6 +173,12 @@ class Session:
                     lambda: services.leases.renew_lease(loop_id, incarnation, message),
                     messages.LeaseDenied(experiment_id, is_retryable=False),
                 )
+            case messages.HoldProgress(experiment_id):
+                self._start_request(
+                    (messages.HoldProgress, experiment_id),
+                    lambda: services.observations.process_progress(loop_id, message),
+                    None,
+                )
             case messages.SubmitObservation(observation):
                 self._start_request(
                     (messages.SubmitObservation, observation.round_id),

@@ -36,6 +36,7 @@ class Push(msgspec.Struct, frozen=True):
 class CompletedPush(Push, frozen=True):
     experiment: Experiment
     token: int
+    sender_hold: tuple[float, float]  # Empty if the sender has not reported it.
     edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
     # The (earliest, latest) time of each edge. A train has one per cell boundary, whatever was drawn.
     possible_edges: FloatArray
@@ -60,6 +61,7 @@ def _compute_edges(lease: Lease, experiment: Experiment) -> tuple[FloatArray, Fl
 def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Push], dict[str, VoidReason]]:
     """Return all pushes that can affect the hold, and why the incomplete experiments are void."""
     loops = context.round_index.topology.loops
+    trial_seconds = loops[observation.loop].get_trial_seconds(context.round_index.topology.settings)
     leases = {lease.experiment_id: lease for lease in context.leases}
     pushes: list[Push] = []
     voids: dict[str, VoidReason] = {}
@@ -73,7 +75,13 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
             start, end = lease.pulses[0].rise_earliest, lease.pulses[-1].fall_latest
             if end > observation.start:
                 edges = _compute_edges(lease, experiment)
-                pushes.append(CompletedPush(sender, resources, start, end, experiment, lease.token, *edges))
+                hold = lease.sender_hold or (start, start)
+                push = CompletedPush(sender, resources, start, end, experiment, lease.token, hold, *edges)
+                pushes.append(push)
+                if not _is_within(push, *hold, trial_seconds) and sender != observation.loop:
+                    planned = context.round_index.holds[sender]
+                    if _is_within(push, planned.start, planned.end, trial_seconds):
+                        voids[experiment.id] = VoidReason.MISSING_PHASE
             continue
         if lease is None:
             pushes.append(Push(sender, resources, experiment.start, math.inf))
@@ -87,10 +95,18 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
     return pushes, voids
 
 
-def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bool:
-    """Return whether the receiver held from before the push until after it."""
+def _is_within(push: Push, hold_start: float, hold_end: float, trial_seconds: float) -> bool:
     margin = MIN_PHASE_TRIALS * trial_seconds
-    return observation.start <= push.start - margin and push.end + margin <= observation.end
+    return hold_start <= push.start - margin and push.end + margin <= hold_end
+
+
+def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bool:
+    """Return whether the receiver and the sender both held from before the push until after it."""
+    return (
+        isinstance(push, CompletedPush)
+        and _is_within(push, observation.start, observation.end, trial_seconds)
+        and _is_within(push, *push.sender_hold, trial_seconds)
+    )
 
 
 def is_long_enough(push: CompletedPush, trial_seconds: float) -> bool:

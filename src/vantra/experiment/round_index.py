@@ -16,10 +16,24 @@ class RoundIndex:
         self.experiments = {experiment.id: experiment for experiment in plan.experiments}
         self._by_sender: dict[str, list[Experiment]] = defaultdict(list)
         self._by_resource: dict[str, list[Experiment]] = defaultdict(list)
+        self._max_trial_seconds: dict[str, float] = {}  # By resource.
         for experiment in plan.experiments:
             self._by_sender[experiment.sender].append(experiment)
             for resource in topology.loops[experiment.sender].resources:
                 self._by_resource[resource].append(experiment)
+
+    def get_closing_seconds(self, sender: str) -> float:
+        """Return a neutral phase that suffices for every receiver of `sender`: their longest trial."""
+        topology, cache = self.topology, self._max_trial_seconds
+        resources = topology.loops[sender].resources
+        for resource in resources:
+            if resource not in cache:
+                loops = (topology.loops[x] for x in topology.receivers_by_resource[resource])
+                cache[resource] = max((x.get_trial_seconds(topology.settings) for x in loops), default=0.0)
+        return max((cache[resource] for resource in resources), default=0.0)
+
+    def list_own_experiments(self, loop_id: str) -> list[Experiment]:
+        return self._by_sender.get(loop_id, [])
 
     def list_reaching_experiments(self, loop_id: str) -> list[Experiment]:
         """Return the loop's own experiments and those that reach its channels, by start time."""

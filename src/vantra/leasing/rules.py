@@ -8,7 +8,8 @@
 Invariants:
 - An open lease (ACTIVE or QUARANTINED) owns its locks. Only proof of neutral closes it.
 - From `expires_at` on, a lease is neither renewed nor completed, whether or not it is marked.
-- COMPLETED, VOIDED and CANCELLED are final.
+- COMPLETED, VOIDED and CANCELLED are final. The locks are freed at the last edge, before the closing neutral
+  phase, so a COMPLETED lease is evidence only once `sender_hold` has been added, which happens at most once.
 
 `now` is service time, and `error` is the bound on its error. Doubt counts against the lease.
 """
@@ -110,6 +111,10 @@ def release_lease(
     if reason:
         return void_lease(lease, reason, now + error)
     return replace(lease, state=LeaseState.COMPLETED, closed_at=now + error, pulses=request.pulses)
+
+
+def lacks_sender_hold(lease: Lease) -> bool:
+    return lease.state is LeaseState.COMPLETED and lease.sender_hold is None
 
 
 def matches_plan(

@@ -74,6 +74,17 @@ class ReleaseLease(Message, frozen=True):
     incarnation: str | None = None
 
 
+class HoldProgress(Message, frozen=True):
+    """The sender of a completed experiment held from `start` until at least `end`.
+
+    It is not answered or repeated, because the hold's observation replaces it if it is lost.
+    """
+
+    experiment_id: str
+    start: float
+    end: float
+
+
 class NeutralProven(Message, frozen=True):
     """The reply to `ProveNeutral`. `highest_token` is the largest that the loop was ever granted."""
 
@@ -147,6 +158,7 @@ class LeaseGranted(Message, frozen=True):
     experiment_id: str
     token: int
     expires_at: float
+    closing_seconds: float = 0.0  # `HoldProgress` is due this long after the last edge.
 
 
 class LeaseDenied(Message, frozen=True):
@@ -197,6 +209,7 @@ AgentMessage = (
     | AcquireLease
     | RenewLease
     | ReleaseLease
+    | HoldProgress
     | NeutralProven
     | GuardrailHeartbeat
     | GuardrailViolation

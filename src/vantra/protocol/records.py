@@ -59,6 +59,8 @@ class Lease(msgspec.Struct, frozen=True, omit_defaults=True):
     closed_at: float | None = None  # When neutral was proven.
     pulses: tuple[AppliedPulse, ...] = ()  # If COMPLETED, one per planned pulse.
     void_reason: VoidReason | None = None
+    # If COMPLETED, the (start, end) of the sender's hold as far as it has reported it; None until it does.
+    sender_hold: tuple[float, float] | None = None
 
 
 class Observation(msgspec.Struct, frozen=True):

@@ -69,7 +69,9 @@ class IdealSweep:
     def execute_round(self, plan: RoundPlan) -> list[tuple[Observation, HoldContext]]:
         events: list[_Event] = []
         observations = {hold.loop: self._schedule_hold(hold, events) for hold in plan.holds}
-        leases = {x.id: self._schedule_experiment(x, events) for x in plan.experiments}
+        leases = {
+            x.id: self._schedule_experiment(x, observations[x.sender], events) for x in plan.experiments
+        }
         for time, run_event in sorted(events, key=lambda event: event[0]):
             run_event(time)
         self._round_end, index, results = plan.end, RoundIndex(self.topology, plan), []
@@ -109,7 +111,7 @@ class IdealSweep:
         self.held_seconds += hold.end - start
         return Observation(loop.id, self._round_id, start, hold.end, times, [0.0] * count, readings)
 
-    def _schedule_experiment(self, experiment: Experiment, events: list[_Event]) -> Lease:
+    def _schedule_experiment(self, experiment: Experiment, hold: Observation, events: list[_Event]) -> Lease:
         loop = self.topology.loops[experiment.sender]
         for pulse in self.list_applied_pulses(experiment):
             values = loop.compute_push_values(pulse.probe_index, experiment.amplitude)
@@ -126,6 +128,7 @@ class IdealSweep:
             granted_at=experiment.start,
             closed_at=experiment.end,
             pulses=tuple(AppliedPulse(p.start, p.start, p.end, p.end) for p in experiment.pulses),
+            sender_hold=(hold.start, hold.end),
         )
 
 

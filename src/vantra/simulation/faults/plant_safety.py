@@ -186,8 +186,7 @@ class PlantSafetyChecker:
     def _check_emergency_stop(self, loop: Loop, stop: StopEpisode) -> Iterator[Violation]:
         holds, pushes = self._timeline.holds[loop.id], self._timeline.pushes[loop.id]
         push_seconds = loop.get_trial_seconds(self._settings) + loop.compute_ramp_seconds()
-        # A completed experiment keeps its closing neutral phase of one fleet-wide trial.
-        hold_seconds = max(push_seconds, self._settings.trial_seconds * _TOLERANCE) + loop.min_dwell_seconds
+        hold_seconds = push_seconds + loop.min_dwell_seconds
         for time, unconfirmed_loops in stop.reports:
             if loop.id not in unconfirmed_loops and has_overlap(pushes, time, stop.cleared_at):
                 yield Violation("false_stop_confirmation", f"{loop.id} pushes after {time}")
