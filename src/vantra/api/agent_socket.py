@@ -85,19 +85,20 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     access.track_connection(principal, writer.close)
     metrics.agent_connection_count += 1
     try:
-        async for frame in socket:
-            # A coordinator that is not ready only delivers stops. All else waits for the revocation list.
-            if not access.is_loaded and context.coordinator.is_ready:
-                await access.wait_until_loaded()
-            if writer.is_closing or frame.type is not WSMsgType.BINARY:
-                break
-            try:
-                message = decode_agent_message(frame.data)
-            except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
-                logger.warning("Invalid agent message: %s", error, extra={"loop": principal.subject})
-                await socket.close(code=WSCloseCode.INVALID_TEXT)
-                break
-            session.handle_message(message)
+        with context.services.keepalives.register_socket(socket, context.request.transport):
+            async for frame in socket:
+                # An unready coordinator only delivers stops. All else waits for the revocation list.
+                if not access.is_loaded and context.coordinator.is_ready:
+                    await access.wait_until_loaded()
+                if writer.is_closing or frame.type is not WSMsgType.BINARY:
+                    break
+                try:
+                    message = decode_agent_message(frame.data)
+                except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+                    logger.warning("Invalid agent message: %s", error, extra={"loop": principal.subject})
+                    await socket.close(code=WSCloseCode.INVALID_TEXT)
+                    break
+                session.handle_message(message)
     finally:
         metrics.agent_connection_count -= 1
         access.untrack_connection(principal, writer.close)

@@ -11,6 +11,7 @@ from aiohttp import web
 from vantra.api.access import AccessControl
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
+from vantra.api.keepalives import KeepaliveSender
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.coordinator.node import Coordinator
@@ -33,6 +34,7 @@ class Services:
     access: AccessControl
     metrics: WorkerMetrics
     stop_forwarder: StopForwarder
+    keepalives: KeepaliveSender
 
     @property
     def is_ready(self) -> bool:

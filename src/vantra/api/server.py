@@ -27,6 +27,7 @@ from vantra.agent.endpoints import is_loopback_host
 from vantra.api.access import AccessControl
 from vantra.api.application import create_application
 from vantra.api.credentials import Role, issue_credential
+from vantra.api.keepalives import KeepaliveSender
 from vantra.api.logs import configure_logging
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.routing import Services
@@ -34,6 +35,7 @@ from vantra.api.settings import ServerSettings
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
 from vantra.coordinator.analysis_process import AnalysisProcess
+from vantra.coordinator.election import CoordinatorRole
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.stop_storage import DirectoryStopStorage
 from vantra.detection.analysis import compile_detector
@@ -64,22 +66,27 @@ async def open_worker(settings: ServerSettings, store: Store) -> AsyncIterator[S
         shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
     )
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
-        for coroutine in (services.coordinator.run(), services.access.run(), services.metrics.run()):
-            cleanup.callback(group.create_task(coroutine).cancel)
+        for service in (services.coordinator, services.access, services.metrics, services.keepalives):
+            cleanup.callback(group.create_task(service.run()).cancel)
         await runner.setup()
         cleanup.push_async_callback(services.stop_forwarder.close)
         cleanup.push_async_callback(runner.cleanup)
         cleanup.callback(services.access.close_connections)
-        await web.TCPSite(
-            runner,
-            settings.host,
-            settings.port,
-            ssl_context=settings.tls.create_context(ssl.Purpose.CLIENT_AUTH) if settings.tls else None,
-            backlog=LISTEN_BACKLOG,
-            reuse_port=True,
-        ).start()
-        logger.info("Listening", extra={"host": settings.host, "port": settings.port})
+        if settings.role is not CoordinatorRole.PLANNER:
+            await _start_listening(runner, settings)
         yield services
+
+
+async def _start_listening(runner: web.AppRunner, settings: ServerSettings) -> None:
+    await web.TCPSite(
+        runner,
+        settings.host,
+        settings.port,
+        ssl_context=settings.tls.create_context(ssl.Purpose.CLIENT_AUTH) if settings.tls else None,
+        backlog=LISTEN_BACKLOG,
+        reuse_port=True,
+    ).start()
+    logger.info("Listening", extra={"host": settings.host, "port": settings.port})
 
 
 def _create_services(settings: ServerSettings, store: Store) -> Services:
@@ -94,6 +101,7 @@ def _create_services(settings: ServerSettings, store: Store) -> Services:
         analysis_process=AnalysisProcess(),
         stop_storage=DirectoryStopStorage(state_directory / "stops"),
         clock_domain=_read_clock_domain(settings),
+        role=settings.role,
     )
     node_credential = issue_credential(settings.signing_key, Role.NODE, settings.node_name)
     return Services(
@@ -103,6 +111,7 @@ def _create_services(settings: ServerSettings, store: Store) -> Services:
         AccessControl(store, settings.signing_key),
         WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
         StopForwarder(settings.peer_urls, node_credential, settings.tls.ca_file if settings.tls else None),
+        KeepaliveSender(),
     )
 
 
@@ -150,8 +159,10 @@ def main() -> None:
         sys.exit(f"error: invalid server settings on stdin: {error}")
     configure_logging(settings.log_level, worker=settings.worker_id)
     # Compilation holds the GIL, so it would delay leases if it ran while the worker serves.
-    compile_detector()
-    compile_planner()
+    if settings.role is not CoordinatorRole.PLANNER:
+        compile_detector()
+    if settings.role is not CoordinatorRole.SERVER:
+        compile_planner()
     _tune_process()
     event_loop = uvloop.new_event_loop()
     exit_code = 0

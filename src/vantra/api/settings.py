@@ -5,6 +5,7 @@ import ssl
 import msgspec
 
 from vantra.agent.endpoints import is_loopback_host
+from vantra.coordinator.election import CoordinatorRole
 
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -23,6 +24,7 @@ class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     node_name: str
     worker_index: int = 0
+    role: CoordinatorRole = CoordinatorRole.COMBINED
     host: str = "127.0.0.1"
     port: int
     signing_key: str

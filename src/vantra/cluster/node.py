@@ -23,6 +23,7 @@ from vantra.cluster.process import ManagedProcess
 from vantra.cluster.recovery_rules import NodeReport
 from vantra.cluster.reports import ReportExchange
 from vantra.cluster.store_format import FORMAT_VERSION, initialize_format, read_format
+from vantra.coordinator.election import CoordinatorRole
 from vantra.files import write_atomically
 from vantra.store.interface import Store, StoreError
 
@@ -30,6 +31,7 @@ POLL_SECONDS = 0.2
 MIN_RESTART_SECONDS, MAX_RESTART_SECONDS = 0.2, 10.0
 STABLE_UPTIME_SECONDS = 60.0
 MAX_DEFAULT_WORKER_COUNT = 4
+MIN_WORKERS_WITH_PLANNER = 3  # From this count on, the node also runs a separate planner process.
 
 logger = logging.getLogger(__name__)
 
@@ -165,8 +167,14 @@ async def _run_workers(config: NodeConfig, worker_count: int, is_initialized: as
     (config.data_directory / "state").mkdir(exist_ok=True)
     logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))
     async with asyncio.TaskGroup() as group:
-        for index in range(worker_count):
-            group.create_task(_supervise_worker(create_worker_process(config, index)))
+        for index, role in enumerate(list_worker_roles(worker_count)):
+            group.create_task(_supervise_worker(create_worker_process(config, index, role=role)))
+
+
+def list_worker_roles(worker_count: int) -> list[CoordinatorRole]:
+    if worker_count < MIN_WORKERS_WITH_PLANNER:
+        return [CoordinatorRole.COMBINED] * worker_count
+    return [CoordinatorRole.SERVER] * worker_count + [CoordinatorRole.PLANNER]
 
 
 async def _supervise_worker(process: ManagedProcess) -> None:

@@ -16,7 +16,7 @@ MAX_INCARNATION_LENGTH = 128
 MAX_HELLO_ROUNDS = 64
 MAX_CONNECTIONS_PER_LOOP = 8
 # Delivering a round yields to lease requests after this many sessions.
-DELIVERY_BATCH_SIZE = 16
+DELIVERY_BATCH_SIZE = 8
 # Agents stay where they are after a failover, so a worker this far above the mean sheds some.
 MAX_LOAD_RATIO = 1.2
 MIN_EXCESS_SESSIONS = 100
@@ -172,9 +172,10 @@ class Connections:
         self._services.tasks.start_task(self._deliver_round(index))
 
     async def _deliver_round(self, index: RoundIndex) -> None:
-        sessions = [
-            x for loop_id in index.list_affected_loops() for x in self._sessions_by_loop.get(loop_id, ())
-        ]
+        # Listing the affected loops of a large round would take longer than offering it to every session.
+        is_large = len(index.holds) > len(self._sessions_by_loop)
+        loop_ids = self._sessions_by_loop if is_large else index.list_affected_loops()
+        sessions = [x for loop_id in loop_ids for x in self._sessions_by_loop.get(loop_id, ())]
         for count, session in enumerate(sessions, start=1):
             if session in self._connections:
                 session.update_round(index)
@@ -187,8 +188,9 @@ class Connections:
     async def _shed_sessions(self, index: RoundIndex, sessions: list[Session]) -> None:
         """Disconnect excess agents during a round, when the planner does not look at presence."""
         services = self._services
-        worker_count = len(services.election.record.receipts) if services.election.record else 0
-        mean = services.presence.online_count / max(worker_count, 1)
+        if not (record := services.election.record) or not record.server_count:
+            return
+        mean = services.presence.online_count / record.server_count
         limit, margin = (
             max(MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS),
             RECONNECT_SECONDS * services.clock.speed,

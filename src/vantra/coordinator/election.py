@@ -12,6 +12,7 @@ import math
 import random
 import statistics
 from collections.abc import Callable, Coroutine
+from enum import StrEnum
 from typing import Any
 
 import msgspec
@@ -40,6 +41,14 @@ FIRST_TIMEOUT_SHARE = 0.42
 RETRY_TIMEOUT_SHARE = 0.2
 
 
+class CoordinatorRole(StrEnum):
+    """Leading a large fleet blocks the event loop, so a node with enough cores separates the two roles."""
+
+    COMBINED = "combined"
+    SERVER = "server"  # Serves agents and readers, and never leads.
+    PLANNER = "planner"  # May lead, and accepts no connection.
+
+
 class Leadership(msgspec.Struct, frozen=True):
     fence: Compare  # True until another node takes over.
 
@@ -48,6 +57,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     sequence: int
     local_time: float
     unix_time: float
+    role: CoordinatorRole = CoordinatorRole.COMBINED
 
 
 TIME_CODEC = Codec(TimeRecord)
@@ -59,7 +69,13 @@ class Election(Observable[[]]):
     """Listeners are called when the epoch, the timeline, synchronization or store access changes."""
 
     def __init__(
-        self, node: str, store: Store, clock: ServiceClock, rng: random.Random, timing: CoordinatorTiming
+        self,
+        node: str,
+        store: Store,
+        clock: ServiceClock,
+        rng: random.Random,
+        timing: CoordinatorTiming,
+        role: CoordinatorRole = CoordinatorRole.COMBINED,
     ) -> None:
         """`node` identifies this process incarnation and contains no slash."""
         super().__init__()
@@ -74,6 +90,7 @@ class Election(Observable[[]]):
         self._clock = clock
         self._rng = rng
         self._timing = timing
+        self._role = role
         self._state = Mirror(store, STATE_PREFIX, bytes, self._apply_state)
         self._sequence = 0
         self._is_wall_clock_skewed = False
@@ -84,13 +101,15 @@ class Election(Observable[[]]):
         self._node_joined = asyncio.Event()
         self._receipts: dict[str, tuple[float, float]] = {}
         self._missed_counts: dict[str, int] = {}
+        self._heartbeats: dict[str, Heartbeat] = {}  # By node, during a term.
 
     def get_fence(self, key: str) -> Compare:
         """Return a compare that is true while `key` has the value that this node knows."""
         return Compare(key, self._state.revisions.get(key.removeprefix(STATE_PREFIX), 0))
 
     def build_heartbeat(self) -> Put:
-        heartbeat = Heartbeat(self._sequence, self._clock.local_clock.get_time(), self._clock.get_unix_time())
+        clock = self._clock
+        heartbeat = Heartbeat(self._sequence, clock.local_clock.get_time(), clock.get_unix_time(), self._role)
         return Put(NODE_PREFIX + self.node, _HEARTBEAT_CODEC.encode(heartbeat))
 
     async def run(self, lead: Callable[[Leadership], Coroutine[Any, Any, None]]) -> None:
@@ -112,6 +131,7 @@ class Election(Observable[[]]):
         logger.info("Node %s is the leader", self.node)
         async with asyncio.TaskGroup() as group:
             heartbeats = Mirror(self._store, NODE_PREFIX, _HEARTBEAT_CODEC.decode, self._record_heartbeat)
+            self._heartbeats = heartbeats.values
             group.create_task(heartbeats.run())
             await heartbeats.wait_until_loaded()
             self._receipts.clear()  # The loaded heartbeats are old, so their bounds would be loose.
@@ -130,9 +150,10 @@ class Election(Observable[[]]):
             retry_at = event_loop.time() + self._timing.retry_seconds
             # A node that knows the service time goes first, so that the timeline continues.
             limit = self._timing.failure_heartbeat_count + (0 if self._clock.is_synchronized else 2)
+            is_vacant = not self.record or not self.record.leader or self._silent_heartbeat_count >= limit
             if self.leadership:
                 await self._publish_time([self.build_heartbeat(), *self._list_removals()])
-            elif not self.record or not self.record.leader or self._silent_heartbeat_count >= limit:
+            elif is_vacant and self._role is not CoordinatorRole.SERVER:
                 await self._claim_leadership()
             elif await self._commit([], [self.build_heartbeat()]):
                 self._silent_heartbeat_count += 1
@@ -193,7 +214,10 @@ class Election(Observable[[]]):
 
     async def _publish_time(self, operations: list[Put | Delete]) -> None:
         if self.leadership and self.record:
-            record = self._clock.build_next_record(self.record, self._receipts, self._state.revision)
+            record = msgspec.structs.replace(
+                self._clock.build_next_record(self.record, self._receipts, self._state.revision),
+                server_count=sum(x.role is not CoordinatorRole.PLANNER for x in self._heartbeats.values()),
+            )
             await self._commit(
                 [self.leadership.fence], [*operations, Put(TIME_KEY, TIME_CODEC.encode(record))]
             )

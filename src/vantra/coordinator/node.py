@@ -9,7 +9,7 @@ from vantra.clock import Clock
 from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.connections import AgentConnection, Connections
-from vantra.coordinator.election import Election, Leadership
+from vantra.coordinator.election import CoordinatorRole, Election, Leadership
 from vantra.coordinator.guardrails import Guardrails
 from vantra.coordinator.lease_repository import LeaseRepository
 from vantra.coordinator.leases import Leases
@@ -49,6 +49,7 @@ class Coordinator:
         stop_storage: StopStorage | None = None,
         clock_domain: str = "",
         analysis_process: AnalysisProcess | None = None,
+        role: CoordinatorRole = CoordinatorRole.COMBINED,
     ) -> None:
         """Create a coordinator, which does nothing until `run` is called.
 
@@ -64,7 +65,7 @@ class Coordinator:
             clock, get_unix_time, timing.max_clock_rate_error, clock_domain
         )
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
-        self.election = Election(incarnation, store, service_clock, rng, timing)
+        self.election = Election(incarnation, store, service_clock, rng, timing, role)
         self.audit = AuditLog(store, service_clock, rng)
         self.services = services = SweepServices(store, service_clock, self.audit, run_blocking)
         self.fleets, self.sweeps, self.maps = services.fleets, services.sweeps, services.maps

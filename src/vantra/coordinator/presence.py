@@ -8,6 +8,7 @@ import asyncio
 import math
 import zlib
 from collections import defaultdict
+from enum import IntEnum
 
 import msgspec
 
@@ -22,6 +23,14 @@ from vantra.store.mirror import Mirror
 SHARD_COUNT = 32
 SHARDS_PER_TRANSACTION = 8
 PUBLISH_INTERVAL_SECONDS = 0.1
+# Every hold changes its loop's rest, and every node decodes each shard. So in a large fleet rests wait longer.
+REST_DELAY_SECONDS_PER_LOOP = 1 / 40_000
+
+
+class _Priority(IntEnum):
+    REST = 0
+    CONNECTION = 1
+    ALARM = 2
 
 
 class GuardrailAlarm(msgspec.Struct, frozen=True, array_like=True):
@@ -55,9 +64,9 @@ class Presence(Observable[[str]]):
         self._mirror = Mirror(store, PRESENCE_PREFIX, _CODEC.decode, self._apply_shard)
         self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
         self._local_shards: dict[int, Shard] = defaultdict(dict)
-        self._dirty_shards: dict[int, bool] = {}  # True if an alarm changed.
-        self._has_changes = asyncio.Event()
-        self._has_alarm = asyncio.Event()
+        self._dirty_shards: dict[int, _Priority] = {}
+        # Each is set while a dirty shard has at least that priority.
+        self._has_changes = {priority: asyncio.Event() for priority in _Priority}
 
     @property
     def online_count(self) -> int:
@@ -84,12 +93,14 @@ class Presence(Observable[[str]]):
         shard = self._local_shards[index]
         if shard.get(loop_id) == entry:
             return
-        is_urgent = entry is not None and entry.alarms != self.get_local_presence(loop_id).alarms
+        priority = _Priority.REST if entry and loop_id in shard else _Priority.CONNECTION
+        if entry and entry.alarms != self.get_local_presence(loop_id).alarms:
+            priority = _Priority.ALARM
         if entry is None:
             del shard[loop_id]
         else:
             shard[loop_id] = entry
-        self._mark_dirty(index, is_urgent)
+        self._mark_dirty(index, priority)
         self._set_entry(loop_id, self._election.node, entry)
 
     async def wait_until_loaded(self) -> None:
@@ -99,34 +110,37 @@ class Presence(Observable[[str]]):
         async with asyncio.TaskGroup() as group:
             group.create_task(self._mirror.run())
             while True:
-                await self._has_changes.wait()
-                await self._publish_shards()
-                await wait_for_event(self._has_alarm, PUBLISH_INTERVAL_SECONDS)
+                await self._has_changes[_Priority.REST].wait()
+                batch = sorted(self._dirty_shards.items(), key=lambda item: -item[1])[:SHARDS_PER_TRANSACTION]
+                await self._publish_shards(batch)
+                await wait_for_event(self._has_changes[_Priority.ALARM], PUBLISH_INTERVAL_SECONDS)
+                batch_fraction = len(batch) / SHARDS_PER_TRANSACTION
+                delay_seconds = REST_DELAY_SECONDS_PER_LOOP * self.online_count * batch_fraction
+                if delay_seconds > PUBLISH_INTERVAL_SECONDS:
+                    await wait_for_event(self._has_changes[_Priority.CONNECTION], delay_seconds)
 
-    async def _publish_shards(self) -> None:
-        batch = sorted(self._dirty_shards.items(), key=lambda item: not item[1])[:SHARDS_PER_TRANSACTION]
+    async def _publish_shards(self, batch: list[tuple[int, _Priority]]) -> None:
         # With the heartbeat, shards never exist without a node key, whose failure deletes them.
         puts = [self._election.build_heartbeat()]
         for index, _ in batch:
             del self._dirty_shards[index]
             key = f"{PRESENCE_PREFIX}{self._election.node}/{index}"
             puts.append(Put(key, _CODEC.encode(self._local_shards[index])))
-        if not self._dirty_shards:
-            self._has_changes.clear()
-        if not any(self._dirty_shards.values()):
-            self._has_alarm.clear()
+        for priority, has_changes in self._has_changes.items():
+            if all(other < priority for other in self._dirty_shards.values()):
+                has_changes.clear()
         try:
             await self._store.commit([], puts)
         except StoreError:
-            for index, is_urgent in batch:
-                self._mark_dirty(index, is_urgent)
+            for index, priority in batch:
+                self._mark_dirty(index, priority)
             await asyncio.sleep(self._timing.retry_seconds)
 
-    def _mark_dirty(self, index: int, is_urgent: bool) -> None:
-        self._dirty_shards[index] = is_urgent or self._dirty_shards.get(index, False)
-        self._has_changes.set()
-        if is_urgent:
-            self._has_alarm.set()
+    def _mark_dirty(self, index: int, priority: _Priority) -> None:
+        self._dirty_shards[index] = max(priority, self._dirty_shards.get(index, priority))
+        for other, has_changes in self._has_changes.items():
+            if other <= priority:
+                has_changes.set()
 
     def _apply_shard(self, name: str, old_shard: Shard | None, new_shard: Shard | None) -> None:
         node, _, index = name.partition("/")
@@ -134,7 +148,7 @@ class Presence(Observable[[str]]):
         if node == self._election.node:
             # The leader declared this node failed, or a write that timed out has landed late.
             if new_shard != self._local_shards[int(index)]:
-                self._mark_dirty(int(index), False)
+                self._mark_dirty(int(index), _Priority.CONNECTION)
             return
         for loop_id in old_shard | new_shard:
             if old_shard.get(loop_id) != new_shard.get(loop_id):

@@ -29,6 +29,7 @@ class TimeRecord(msgspec.Struct, frozen=True):
     # By node: the local time of its last heartbeat, and the service time when the leader saw it.
     receipts: dict[str, tuple[float, float]] = {}
     store_revision: int = 0  # A recent revision, which tells a restore the highest token.
+    server_count: int = 0  # Of the nodes that accept agents; 0 if unknown.
 
 
 class ServiceClock:

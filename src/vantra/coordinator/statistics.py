@@ -6,7 +6,8 @@ from vantra.coordinator.tasks import Observable
 
 LEASE_GRANT = "lease_grant"
 VERDICT_SAVE = "verdict_save"
-BUCKET_SECONDS = (0.001, 0.002, 0.005, 0.01, 0.02, 0.03, 0.05, 0.075, 0.1, 0.2, 0.5, 1.0, 2.0, 5.0, 10.0)
+_BUCKET_MILLISECONDS = (1, 2, *range(5, 51, 5), 60, 75, 90, 100, 125, 150, 200, 500, 1000, 2000, 5000, 10_000)
+BUCKET_SECONDS = tuple(milliseconds / 1000 for milliseconds in _BUCKET_MILLISECONDS)
 
 
 class Statistics(Observable[[str, float]]):
