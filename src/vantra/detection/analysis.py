@@ -296,9 +296,8 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
         undecided=state.undecided | decisions.undecided,
         evidence=encode_evidence(ledger.evidence, ledger.tests),
     )
-    return HoldAnalysis(
-        state, summarize_demand(topology, state), decisions.verdicts, analyzer.traces, analyzer.voids
-    )
+    demand = summarize_demand(topology, state, ledger)
+    return HoldAnalysis(state, demand, decisions.verdicts, analyzer.traces, analyzer.voids)
 
 
 def compile_detector() -> None:

@@ -135,7 +135,10 @@ def abandon_pairs(
     )
 
 
-def summarize_demand(topology: Topology, state: ReceiverState) -> ReceiverDemand:
+def summarize_demand(
+    topology: Topology, state: ReceiverState, ledger: Ledger | None = None
+) -> ReceiverDemand:
+    """`ledger` is the decoded form of `state`, if the caller has it."""
     open_senders = set(state.open_senders)
     results = [
         verdict.coupled
@@ -152,5 +155,5 @@ def summarize_demand(topology: Topology, state: ReceiverState) -> ReceiverDemand
         coupled_count=sum(results),
         uncoupled_count=len(results) - sum(results),
         undecided_count=len(state.undecided),
-        payload=build_payload(Ledger(topology, state)) if open_senders else b"",
+        payload=build_payload(ledger or Ledger(topology, state)) if open_senders else b"",
     )
