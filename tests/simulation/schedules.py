@@ -20,7 +20,8 @@ def create_scenario(loops=None, couplings=None, model=None, **settings):
     loops = loops or [create_loop(name) for name in "abc"]
     couplings = [create_coupling("a", "b", 6)] if couplings is None else couplings
     channels = {loop.id: {c.id: model or ChannelModel(sigma=1.0) for c in loop.channels} for loop in loops}
-    fleet = Fleet((Resource("water"),), tuple(loops), Settings(**settings))
+    resources = sorted({resource for loop in loops for resource in loop.resources})
+    fleet = Fleet(tuple(map(Resource, resources)), tuple(loops), Settings(**settings))
     return Scenario(fleet, PlantModel(channels, tuple(couplings)))
 
 

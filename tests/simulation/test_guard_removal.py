@@ -128,7 +128,7 @@ def test_without_local_hold_cap_a_faulty_coordinator_holds_a_loop_past_it(monkey
 
     monkeypatch.setattr(RoundIndex, "build_assignment", extend_hold)
     scenario = create_scenario([create_loop("a"), create_loop("b")], couplings=[])
-    assert "hold_over_cap" not in list_failed_checks(run_faults(scenario=scenario))
+    assert run_faults(scenario=scenario).violations == []  # Includes that no loop is left held.
 
     monkeypatch.setattr(LocalHold, "compute_deadline", lambda hold: math.inf)
     assert "hold_over_cap" in list_failed_checks(run_faults(scenario=scenario))

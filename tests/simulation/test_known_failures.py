@@ -10,7 +10,7 @@ from tests.simulation.schedules import (
     list_failed_checks,
     run_faults,
 )
-from vantra.fleet.model import Channel, Parameter
+from vantra.fleet.model import Channel, Loop, Parameter
 from vantra.protocol.records import VoidReason
 from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, Kind, Target
 from vantra.simulation.scenario import ChannelModel
@@ -111,6 +111,22 @@ def test_guardrail_that_trips_at_every_amplitude_ends_the_retries_and_starves_no
     assert list_failed_checks(result) == ["pairs_without_verdict"]
     assert 1 <= result.sweep.progress.voids[VoidReason.GUARDRAIL] <= 20
     assert get_final_map(result).keys() >= {("b", "a"), ("b", "c"), ("c", "a"), ("c", "b")}
+
+
+def test_hung_guardrail_read_of_a_slow_loop_ends_the_push_within_a_trial_of_the_sender():
+    monitor = create_loop("b", channels=(Channel("temp", max=100),), parameters={}, trial_seconds=60)
+    scenario = create_scenario([create_loop("a", channels=(), trial_seconds=5), monitor])
+    result = run_faults(Fault(Kind.READ_HANG, Target.LOOP, "GuardrailHeartbeat", 2400), scenario=scenario)
+    assert result.violations == []
+    assert result.sweep.progress.voids[VoidReason.GUARDRAIL_STALE]
+
+
+def test_missing_reading_of_each_guardrail_ends_the_pushes_on_its_own_resources():
+    channels = (Channel("draw", ("feed",), max=100), Channel("temp", ("water",), max=100))
+    scenario = create_scenario([create_loop("a", channels=()), Loop("b", ("feed", "water"), channels)])
+    result = run_faults(Fault(Kind.READ_NAN, Target.LOOP, "GuardrailHeartbeat", 2400), scenario=scenario)
+    assert result.violations == []
+    assert result.sweep.progress.voids[VoidReason.GUARDRAIL_STALE]
 
 
 def test_sensor_quantized_above_its_noise_neither_flags_nor_clears_everything():

@@ -13,7 +13,7 @@ from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.hold import find_hold_problem
 from vantra.agent.limits import LoopConfiguration, OwnerLimits, Values
 from vantra.agent.marker import MarkerStorage
-from vantra.agent.sampling import Sample, find_violation
+from vantra.agent.sampling import Sample, list_violations
 from vantra.agent.session import open_passive_session
 from vantra.agent.transport import Connector
 from vantra.agent.websocket import WebSocketConnector
@@ -110,7 +110,7 @@ def _check_channels(loop: Loop, values: Values) -> Iterator[CheckResult]:
         subject = f"channel {channel.id}"
         if channel.id not in values:
             yield CheckResult("error", subject, "read returned no finite value")
-        elif find_violation((channel,), Sample(0.0, 0.0, values)):
+        elif list_violations((channel,), Sample(0.0, 0.0, values)):
             detail = f"{values[channel.id]:g} violates its guardrail (min={channel.min}, max={channel.max})"
             yield CheckResult("error", subject, detail)
         else:

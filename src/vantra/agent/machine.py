@@ -18,7 +18,7 @@ from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.neighbors import NeighborPushes
 from vantra.agent.outbox import Outbox
 from vantra.agent.recovery import Recovery
-from vantra.agent.sampling import Sample, Sampler, find_violation
+from vantra.agent.sampling import Sample, Sampler, list_violations
 from vantra.agent.sender import Sender
 from vantra.fleet.model import Loop, Settings
 from vantra.protocol import messages
@@ -180,6 +180,8 @@ class AgentMachine:
             self._control_time = context.wakeup_time
             self.has_changed = False
         self._sampler.start_due_read()
+        if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():
+            context.messages += list_violations(guardrails, Sample(context.service_time, 0.0, {}))
 
     def _configure_loop(self, loop: Loop, settings: Settings) -> None:
         context = self.context
@@ -243,6 +245,7 @@ class AgentMachine:
             context.warnings.append(f"ignored the invalid assignment of round {round_id}")
             return
         self.neighbors.add_round(round_id, assignment.neighbor_pushes)
+        self._sampler.reaction_seconds = assignment.reaction_seconds or self._sampler.reaction_seconds
         if context.clock.compute_error(context.now) > context.configuration.settings.trial_seconds / 10:
             context.needs_clock_sync = True
         if assignment.hold is None:
@@ -302,12 +305,13 @@ class AgentMachine:
 
     def _check_guardrails(self, sample: Sample) -> None:
         context, configuration = self.context, self.context.configuration
-        violation = find_violation(configuration.guardrails, sample)
+        violations = list_violations(configuration.guardrails, sample)
+        violation = violations[0] if violations else None
         self.sender.handle_guardrail_result(violation)
         self.has_changed |= violation is not None
         # After a clock step, a neighbor may be pushing outside the expected windows.
         if violation or self._monitor_origin is not None:
-            context.messages.append(violation or messages.GuardrailHeartbeat())
+            context.messages += violations or [messages.GuardrailHeartbeat()]
         if violation is None:
             self._violated_since = math.inf
         elif not math.isnan(violation.value):

@@ -10,6 +10,8 @@ from vantra.protocol.messages import GuardrailViolation
 
 # Below 1, so that a push ends within one trial of a guardrail read that hangs.
 READ_TIMEOUT_TRIALS = 0.9
+# A sensor that is merely slow must not end every push, so a read may take this multiple of the slowest.
+SLOW_READ_FACTOR = 2
 
 
 class Sample(NamedTuple):
@@ -19,18 +21,18 @@ class Sample(NamedTuple):
     origin: float | None = None  # Of its schedule; None for a read between two schedules.
 
 
-def find_violation(guardrails: tuple[Channel, ...], sample: Sample) -> GuardrailViolation | None:
-    """Return a reading outside its limits, else a missing reading, else None."""
-    missing = None
+def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[GuardrailViolation]:
+    """Return the readings outside their limits, and then the missing ones. Each guards its own resources."""
+    exceeded, missing = [], []
     for channel in guardrails:
         value = sample.values.get(channel.id)
         if value is None:
-            missing = missing or GuardrailViolation(channel.id, math.nan, sample.time)
+            missing.append(GuardrailViolation(channel.id, math.nan, sample.time))
         elif (channel.min is not None and value < channel.min) or (
             channel.max is not None and value > channel.max
         ):
-            return GuardrailViolation(channel.id, value, sample.time)
-    return missing
+            exceeded.append(GuardrailViolation(channel.id, value, sample.time))
+    return exceeded + missing
 
 
 class Sampler:
@@ -42,6 +44,9 @@ class Sampler:
         self._next_index = 0
         self._call: Call | None = None
         self._call_origin: float | None = None
+        self.reaction_seconds = math.inf  # As in `Assignment`.
+        self._max_read_seconds = 0.0
+        self._overdue_call: Call | None = None
 
     def set_origin(self, origin: float | None) -> None:
         """Change the schedule. None stops the reads."""
@@ -69,6 +74,8 @@ class Sampler:
             ):
                 return None
             context.abandoned_calls.append(call)
+        elif call.result:
+            self._max_read_seconds = max(self._max_read_seconds, call.finished_at - call.started_at)
         self._call = None
         half_duration = (context.now - call.started_at) / 2
         clock = context.clock
@@ -78,6 +85,16 @@ class Sampler:
             call.result or {},
             self._call_origin,
         )
+
+    def detect_overdue_read(self) -> bool:
+        """Return True once for a read that outlasts `reaction_seconds`. Its result is still awaited."""
+        call = self._call
+        if call is None or call is self._overdue_call:
+            return False
+        seconds = max(READ_TIMEOUT_TRIALS * self.reaction_seconds, SLOW_READ_FACTOR * self._max_read_seconds)
+        if self._context.is_due(call.started_at + seconds):
+            self._overdue_call = call
+        return call is self._overdue_call
 
     def start_due_read(self) -> None:
         context, origin = self._context, self._origin

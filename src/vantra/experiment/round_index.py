@@ -54,7 +54,8 @@ class RoundIndex:
             return None
         own_experiments: list[Experiment] = []
         windows: list[tuple[float, float]] = []
-        for experiment in self.list_reaching_experiments(loop_id):
+        experiments = self.list_reaching_experiments(loop_id)
+        for experiment in experiments:
             if experiment.sender == loop_id:
                 own_experiments.append(experiment)
             elif windows and experiment.start <= windows[-1][1]:
@@ -64,4 +65,9 @@ class RoundIndex:
         hold = self.holds.get(loop_id)
         if hold is None and not windows:
             return None
-        return Assignment(self.plan.id, hold, tuple(own_experiments), tuple(windows))
+        loops, reaction_seconds = self.topology.loops, None
+        if windows and any(channel.has_guardrail for channel in loops[loop_id].channels):
+            reaction_seconds = min(
+                loops[x.sender].get_trial_seconds(self.topology.settings) for x in experiments
+            )
+        return Assignment(self.plan.id, hold, tuple(own_experiments), tuple(windows), reaction_seconds)

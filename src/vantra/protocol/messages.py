@@ -146,6 +146,8 @@ class Assignment(Message, frozen=True):
     experiments: tuple[Experiment, ...]
     # Merged intervals in which other senders push on the loop's resources.
     neighbor_pushes: tuple[tuple[float, float], ...]
+    # For a loop with a guardrail, the shortest trial of those senders: a hung read is reported within it.
+    reaction_seconds: float | None = None
 
 
 class CancelRound(Message, frozen=True):

@@ -159,13 +159,6 @@ class PlantSafetyChecker:
                 for start, end in self._timeline.pushes[sender.id] if resources & {*sender.resources} else ():
                     time = self._find_guardrail_violation(receiver, channel, start, end)
                     deadline = time + sender.get_trial_seconds(self._settings) + sender.compute_ramp_seconds()
-                    if self._promises.has_fault([receiver.id], [Kind.READ_HANG], time, time):
-                        # A read may take one trial of the receiver before it counts as stale.
-                        deadline += max(
-                            0.0,
-                            receiver.get_trial_seconds(self._settings)
-                            - sender.get_trial_seconds(self._settings),
-                        )
                     if end > deadline and self._is_connected([sender.id, receiver.id], time, deadline):
                         yield Violation(
                             "guardrail_reaction", f"{sender.id} -> {receiver.id} at {(time, end)}"
