@@ -5,10 +5,11 @@ import asyncio
 import pytest
 
 from tests.coordinator.scripted_cluster import ScriptedAgent
-from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
-from vantra.fleet.model import Channel
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
+from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.messages import GuardrailViolation, Hello
 from vantra.protocol.records import VoidReason
+from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 
@@ -119,7 +120,30 @@ def test_guardrail_violation_halves_the_amplitude_and_the_verdicts_record_it():
         assert pairs["ca"].status is PairStatus.UNCOUPLED
 
 
-def test_violation_just_after_a_completed_push_halves_the_amplitude():
+def test_reduced_amplitude_lasts_until_it_is_reset_or_the_push_values_change():
+    loops = [build_loop("a"), build_loop("b", channels=(Channel("draw", max=130.0),))]
+    harness = SweepHarness(loops, gain=60.0)
+
+    async def run_sweep():
+        voids = (await harness.finish_sweep()).progress.voids
+        return VoidReason.GUARDRAIL in voids, (await harness.read_verdicts())["ab"].amplitude
+
+    @harness.run_script
+    async def run_test():
+        assert await run_sweep() == (True, 0.5)
+        await restart_coordinators(harness, 10)
+        assert await run_sweep() == (False, 0.5)
+        await harness.call_service("amplitudes.reset_amplitude", "a", "operator", "")
+        assert await run_sweep() == (True, 0.5)
+        narrowed = build_loop("a", parameters={"cap": Parameter(0.6, 1.0, 1.4)})
+        await harness.call_service("fleets.apply_fleet", build_fleet([narrowed, loops[1]]))
+        assert await run_sweep() == (False, 1.0)
+        assert not (
+            await harness.retry_request(lambda node: node.services.store.get_range("amplitude/"))
+        ).entries
+
+
+def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_restart():
     guarded = build_loop("b", channels=(Channel("draw", max=130.0),), parameters={})
     harness = SweepHarness([build_loop("a"), guarded], gain=20.0)
 
@@ -136,6 +160,10 @@ def test_violation_just_after_a_completed_push_halves_the_amplitude():
         while await harness.call_service("leases.list_open_leases"):
             await asyncio.sleep(1)
         await harness.retry_request(report_violation)
+        await asyncio.sleep(1)
+        with pytest.raises(ConflictError, match="sweep 1 is active"):
+            await harness.call_service("amplitudes.reset_amplitude", "a", "operator", "")
+        await restart_coordinators(harness, 10)
         await harness.finish_sweep(sweep)
         verdict = (await harness.read_verdicts())["ab"]
         assert (verdict.coupled, verdict.amplitude) == (True, 0.5)

@@ -1,4 +1,4 @@
-"""`vantra stop`, `vantra stops`, `vantra quarantine` and `vantra audit`."""
+"""`vantra stop`, `vantra stops`, `vantra quarantine`, `vantra amplitude` and `vantra audit`."""
 
 import secrets
 import time
@@ -182,6 +182,32 @@ async def release_quarantine(
     session.print_result(result, lambda _: print(f"Released the quarantine of {loop}."))
 
 
+async def list_amplitudes(session: Session) -> None:
+    """List the senders whose amplitude a guardrail violation has reduced."""
+    session.print_result(await session.client.get("/v1/amplitudes"), _print_amplitudes)
+
+
+def _print_amplitudes(records: list[dict[str, Any]]) -> None:
+    rows = (
+        (
+            record["loop"],
+            f"{record['amplitude']:.0%}",
+            "; ".join(map(format_setpoints, record["push_values"])),
+            format_time(record["reduced_at"]),
+        )
+        for record in records
+    )
+    print_table(("loop", "amplitude", "push values", "since"), rows, "No amplitude is reduced.")
+
+
+async def reset_amplitude(
+    session: Session, loop: str, reason: Annotated[str, typer.Option(help="Text for the audit log.")] = ""
+) -> None:
+    """Let a sender push at full amplitude again. Refused while a sweep is active."""
+    result = await session.client.post("/v1/amplitudes/reset", {"loop": loop, "reason": reason})
+    session.print_result(result, lambda _: print(f"The next sweep pushes {loop} at full amplitude."))
+
+
 async def list_audit_records(
     session: Session, limit: Annotated[int, typer.Option(min=0, help="Most records; 0 for all.")] = 50
 ) -> None:
@@ -203,7 +229,11 @@ def register_commands(app: typer.Typer) -> None:
     quarantine = typer.Typer(no_args_is_help=True, help="List and release quarantines.")
     quarantine.command("list")(connect_command(list_quarantines))
     quarantine.command("release")(connect_command(release_quarantine))
+    amplitude = typer.Typer(no_args_is_help=True, help="List and reset amplitudes that guardrails reduced.")
+    amplitude.command("list")(connect_command(list_amplitudes))
+    amplitude.command("reset")(connect_command(reset_amplitude))
     app.command("stop", rich_help_panel=panel)(connect_command(create_stop))
     app.command("audit", rich_help_panel=panel)(connect_command(list_audit_records))
     app.add_typer(stops, name="stops", rich_help_panel=panel)
     app.add_typer(quarantine, name="quarantine", rich_help_panel=panel)
+    app.add_typer(amplitude, name="amplitude", rich_help_panel=panel)

@@ -6,14 +6,19 @@ Alarms travel with presence, so every node has them and the sender's own node en
 import asyncio
 import math
 from collections.abc import Iterable
+from functools import partial
 
-from vantra.coordinator.presence import Presence
+from vantra.coordinator.lease_repository import LeaseRepository
+from vantra.coordinator.presence import GuardrailAlarm, Presence
 from vantra.coordinator.service_clock import ServiceClock
-from vantra.coordinator.tasks import Observable, wait_for_event
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.tasks import Observable, RequestTasks, retry_store_errors, wait_for_event
+from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import Experiment
 
 # A push continues for this many trials after a loop with a guardrail disconnects, so that an agent
 # can move to another node.
@@ -128,34 +133,48 @@ class Guardrails(Observable[[]]):
         return is_suspect
 
 
-class ViolationLog:
-    """The leader's memory of when violations began, for those that no lease was open to record."""
+def list_preceding_experiments(index: RoundIndex, loop: Loop, alarm: GuardrailAlarm) -> list[Experiment]:
+    """Return, for each resource of the alarm's channel, the last experiment that can have caused it."""
+    lag_seconds = max((x.lag_seconds for x in loop.channels if x.has_guardrail), default=0.0)
+    max_delay = DELAYED_EFFECT_TIME_CONSTANTS * lag_seconds
+    max_delay += DELAYED_EFFECT_TRIALS * loop.get_trial_seconds(index.topology.settings)
+    resources = _list_guarded_resources(loop, alarm.channel_index)
+    latest_by_resource = {
+        resource: experiment
+        for experiment in index.list_reaching_experiments(loop.id)
+        if experiment.start <= alarm.start <= experiment.end + max_delay
+        for resource in index.topology.loops[experiment.sender].resources
+        if resource in resources
+    }
+    return list(dict.fromkeys(latest_by_resource.values()))
 
-    def __init__(self, presence: Presence) -> None:
+
+class ViolationRecorder:
+    """Halves the amplitude behind each violation reported to this node, also after the lease has closed."""
+
+    def __init__(
+        self, presence: Presence, services: SweepServices, tasks: RequestTasks, timing: CoordinatorTiming
+    ) -> None:
         self._presence = presence
-        self._violations: dict[str, set[tuple[int | None, float]]] = {}  # By loop: channel index and start.
+        self._services = services
+        self._tasks = tasks
+        self._timing = timing
+        self._latest_starts: dict[tuple[str, int | None], float] = {}  # By loop id and channel index.
 
     def record_alarms(self, loop_id: str) -> None:
-        for alarm in self._presence.list_alarms(loop_id):
-            if alarm.reason is VoidReason.GUARDRAIL:
-                self._violations.setdefault(loop_id, set()).add((alarm.channel_index, alarm.start))
+        for alarm in self._presence.get_local_presence(loop_id).alarms:
+            key = (loop_id, alarm.channel_index)
+            if alarm.reason is not VoidReason.GUARDRAIL or self._latest_starts.get(key) == alarm.start:
+                continue
+            self._latest_starts[key] = alarm.start
+            for active_round in self._services.rounds.rounds.values():
+                loops = active_round.index.topology.loops
+                if loop_id in loops:
+                    for experiment in list_preceding_experiments(active_round.index, loops[loop_id], alarm):
+                        save = partial(self._reduce_amplitude, loops[experiment.sender], experiment)
+                        self._tasks.start_task(retry_store_errors(save, self._timing.retry_seconds))
 
-    def pop_violating_experiments(self, index: RoundIndex) -> set[str]:
-        """Return, for each violation and each resource of its channel, the id of the preceding experiment."""
-        experiment_ids: set[str] = set()
-        for loop_id in self._violations.keys() & index.list_affected_loops() if self._violations else ():
-            loop, experiments = index.topology.loops[loop_id], index.list_reaching_experiments(loop_id)
-            lag_seconds = max((x.lag_seconds for x in loop.channels if x.has_guardrail), default=0.0)
-            max_delay = DELAYED_EFFECT_TIME_CONSTANTS * lag_seconds
-            max_delay += DELAYED_EFFECT_TRIALS * loop.get_trial_seconds(index.topology.settings)
-            for channel_index, start in self._violations.pop(loop_id):
-                resources = _list_guarded_resources(loop, channel_index)
-                latest_by_resource = {
-                    resource: experiment.id
-                    for experiment in experiments
-                    if experiment.start <= start <= experiment.end + max_delay
-                    for resource in index.topology.loops[experiment.sender].resources
-                    if resource in resources
-                }
-                experiment_ids.update(latest_by_resource.values())
-        return experiment_ids
+    async def _reduce_amplitude(self, sender: Loop, experiment: Experiment) -> None:
+        record = await LeaseRepository(self._services.store).read_record(experiment.id)
+        if record and record.lease.void_reason in (None, VoidReason.GUARDRAIL):
+            await self._services.amplitudes.reduce_amplitude(sender, experiment.amplitude / 2)

@@ -10,7 +10,7 @@ from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.connections import AgentConnection, Connections
 from vantra.coordinator.election import CoordinatorRole, Election, Leadership
-from vantra.coordinator.guardrails import Guardrails
+from vantra.coordinator.guardrails import Guardrails, ViolationRecorder
 from vantra.coordinator.lease_repository import LeaseRepository
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.maintenance import Maintenance
@@ -19,6 +19,7 @@ from vantra.coordinator.outcomes import Outcomes
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.presence import Presence
 from vantra.coordinator.quarantines import Quarantines
+from vantra.coordinator.retention import prune_periodically
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.session import SessionServices
 from vantra.coordinator.statistics import Statistics
@@ -69,6 +70,7 @@ class Coordinator:
         self.audit = AuditLog(store, service_clock, rng)
         self.services = services = SweepServices(store, service_clock, self.audit, run_blocking)
         self.fleets, self.sweeps, self.maps = services.fleets, services.sweeps, services.maps
+        self.amplitudes = services.amplitudes
         plans = Plans(services, self.election)
         self.presence = Presence(store, self.election, timing)
         self.stops = Stops(
@@ -115,6 +117,9 @@ class Coordinator:
         for source in (self.election, self.stops, self._guardrails):
             source.add_listener(self.leases.revoke_unsafe_leases)
         self.election.add_listener(self._update_readiness)
+        self.presence.add_listener(
+            ViolationRecorder(self.presence, services, self.tasks, timing).record_alarms
+        )
         session_services = SessionServices(
             service_clock,
             self.election,
@@ -192,6 +197,7 @@ class Coordinator:
         await self.wait_until_ready()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._maintenance.run(leadership))
+            group.create_task(prune_periodically(self.services.store))
             group.create_task(self.drive_sweeps(leadership))
 
     def _apply_fleet(self) -> None:

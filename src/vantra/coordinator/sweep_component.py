@@ -11,6 +11,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from vantra.clock import sleep_for
+from vantra.coordinator.amplitudes import select_amplitudes
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_context import ClusterState, SweepContext
 from vantra.coordinator.sweep_receivers import SweepReceivers
@@ -159,6 +160,7 @@ class ComponentRunner:
             {x: presence.get_available_at(x) for x in topology.loops if presence.is_online(x)},
             self.cluster.stops.list_stopped_resources(topology),
             self.cluster.quarantines.list_blocked_resources(),
+            select_amplitudes(self.rounds.amplitudes.values, topology),
         )
 
     def _compute_lead_seconds(self) -> float:

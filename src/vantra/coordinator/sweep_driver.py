@@ -68,16 +68,17 @@ class SweepDriver:
         self._fence = leadership.fence
         self._receivers = SweepReceivers(self._services, self._fence)
         self._rounds = SweepRounds(self._services, self._cluster, self._fence)
-        self._cluster.presence.add_listener(self._rounds.violations.record_alarms)
         self._cluster.presence.add_listener(self._notify_component)
         self._cluster.quarantines.add_listener(self._notify_component)
         self._cluster.stops.add_listener(self._notify_components)
         try:
             await run_until_first_returns(
-                self._receivers.run(), self._rounds.reports.run(), self._run_steps()
+                self._receivers.run(),
+                self._rounds.reports.run(),
+                self._rounds.amplitudes.run(),
+                self._run_steps(),
             )
         finally:
-            self._cluster.presence.remove_listener(self._rounds.violations.record_alarms)
             self._cluster.presence.remove_listener(self._notify_component)
             self._cluster.quarantines.remove_listener(self._notify_component)
             self._cluster.stops.remove_listener(self._notify_components)
@@ -100,6 +101,7 @@ class SweepDriver:
 
     async def _run_step(self) -> None:
         services = self._services
+        await self._rounds.amplitudes.wait_until_loaded()
         await self._rounds.claim_rounds()
         control, control_guard = await services.sweeps.repository.load_control()
         head, head_guard = await services.fleets.repository.load_head()
@@ -178,6 +180,7 @@ class SweepDriver:
         # A sweep that is not yet opened must find its receivers in an earlier sweep.
         sweep = control.active_sweep if control.is_opened else None
         await self._receivers.reconcile_fleet(old.topology, context.fleet.topology, sweep)
+        await self._services.amplitudes.delete_outdated_amplitudes(context.fleet.topology, context.compares)
         head = replace(head, reconciled_version=head.version)
         require_commit(await fleets.repository.save_head(head, context.compares))
         await self._apply_retention()

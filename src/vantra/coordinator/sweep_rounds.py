@@ -4,7 +4,6 @@ import asyncio
 from collections import Counter
 
 from vantra.clock import sleep_for
-from vantra.coordinator.guardrails import ViolationLog
 from vantra.coordinator.outcomes import RoundOutcome
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweep_context import (
@@ -21,7 +20,6 @@ from vantra.planning.sweep_ledger import (
     SweepLedger,
     summarize_loop_usage,
 )
-from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.interface import Compare
 from vantra.store.rounds import ROUND_COUNTER_KEY
@@ -39,7 +37,7 @@ class SweepRounds:
     def __init__(self, services: SweepServices, cluster: ClusterState, fence: Compare) -> None:
         self.ledger = SweepLedger(0)
         self.reports = ReportTracker(services.store)
-        self.violations = ViolationLog(cluster.presence)
+        self.amplitudes = services.amplitudes.create_mirror()
         self._services = services
         self._cluster = cluster
         self._fence = fence
@@ -101,7 +99,6 @@ class SweepRounds:
         plan = active_round.index.plan
         self._finishing_round_ids.add(plan.id)
         outcome = await self._wait_for_outcome(active_round)
-        violating_ids = self.violations.pop_violating_experiments(active_round.index)
         loops = await self._services.run_blocking(
             summarize_loop_usage,
             active_round.index,
@@ -109,10 +106,13 @@ class SweepRounds:
             {loop_id for loop_id in outcome.missing_loops if not self._cluster.presence.is_online(loop_id)},
             outcome.held_seconds,
             outcome.hold_aborts,
-            # A violation after a completed push lowers the amplitude too, but its evidence stays valid.
-            dict.fromkeys(violating_ids, VoidReason.GUARDRAIL) | outcome.experiment_voids,
+            outcome.experiment_voids,
             outcome.pulse_counts,
         )
+        for loop_id, loop_usage in loops.items():
+            if amplitude := loop_usage.violating_amplitude:
+                sender = active_round.index.topology.loops[loop_id]
+                await self._services.amplitudes.reduce_amplitude(sender, amplitude / 2)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._services.clock.get_time()
         usage = RoundUsage(
             plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids

@@ -2,6 +2,7 @@
 
 import asyncio
 
+from vantra.coordinator.amplitudes import Amplitudes
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.map_reader import MapReader
@@ -30,6 +31,7 @@ class SweepServices:
         self.fleets = FleetRegistry(store, audit, run_blocking)
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
         self.receivers = ReceiverRepository(store)
+        self.amplitudes = Amplitudes(store, audit, service_clock)
         self.history = HistoryRepository(store)
         self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, audit, run_blocking)
         self.snapshots = MapSnapshots(store, self.fleets, run_blocking)

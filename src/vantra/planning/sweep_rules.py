@@ -94,6 +94,7 @@ class FleetConditions(msgspec.Struct, frozen=True):
     available_at: Mapping[str, float]  # Of the online loops only: the time until which each refuses holds.
     stopped_resources: frozenset[str] = frozenset()
     quarantined_resources: frozenset[str] = frozenset()
+    amplitudes: Mapping[str, float] = {}  # Of the senders that have violated a guardrail, in any sweep.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -152,7 +153,7 @@ class SweepRules:
                 available_at,
                 is_available,
                 can_send,
-                account.amplitude,
+                _get_amplitude(loop, account, conditions),
                 self._limit_hold_seconds(loop, account, hold_cap, now, obstacles),
                 self._limit_pulses(loop, account, now, obstacles),
             )
@@ -185,7 +186,7 @@ class SweepRules:
             obstacles.append(Obstacle(UndecidedReason.LOOP_EXCLUDED, is_final=True))
         if self._limits is not None and loop.id not in self._limits:
             obstacles.append(Obstacle(UndecidedReason.PLAN_LIMIT, is_final=True))
-        if account.amplitude < MIN_AMPLITUDE:
+        if _get_amplitude(loop, account, conditions) < MIN_AMPLITUDE:
             obstacles.append(Obstacle(UndecidedReason.GUARDRAIL, affects_holds=False, is_final=True))
         if not conditions.stopped_resources.isdisjoint(loop.resources):
             obstacles.append(Obstacle(UndecidedReason.EMERGENCY_STOP))
@@ -236,6 +237,11 @@ class SweepRules:
         remaining, obstacle = min(candidates, key=lambda candidate: candidate[0])
         obstacles.append(obstacle)
         return max(remaining, 0)
+
+
+def _get_amplitude(loop: Loop, account: SweepAccount, conditions: FleetConditions) -> float:
+    """`conditions` may lag behind the round that `account` has just counted."""
+    return min(account.amplitude, conditions.amplitudes.get(loop.id, 1.0))
 
 
 def compute_retry_time(failures: Failures, is_hold: bool) -> float:

@@ -1,4 +1,4 @@
-"""Emergency stops, quarantines and the audit log."""
+"""Emergency stops, quarantines, reduced amplitudes and the audit log."""
 
 import asyncio
 import secrets
@@ -11,6 +11,7 @@ from vantra.api.errors import ApiError
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, ListPage, PageQuery, Reason
 from vantra.api.stop_forwarder import FORWARD_PATH
+from vantra.coordinator.amplitudes import ReducedAmplitude
 from vantra.coordinator.audit import AuditRecord
 from vantra.coordinator.quarantines import Quarantine
 from vantra.coordinator.stops import StopStatus
@@ -48,6 +49,11 @@ class StopRelease(Input, frozen=True):
 class QuarantineRelease(Input, frozen=True):
     loop: Identifier
     reason: Reason
+
+
+class AmplitudeReset(Input, frozen=True):
+    loop: Identifier
+    reason: Reason = ""
 
 
 @routes.register_route("POST", "/v1/stops", OPERATORS, requires_ready=False)
@@ -112,6 +118,20 @@ async def release_quarantine(context: RequestContext, body: QuarantineRelease) -
     The operator asserts that the actuator is at neutral and that the sender's process is dead.
     """
     await context.coordinator.quarantines.release_quarantine(body.loop, context.actor, body.reason)
+    return Acknowledgment()
+
+
+@routes.register_route("GET", "/v1/amplitudes", READERS)
+async def list_amplitudes(context: RequestContext) -> list[ReducedAmplitude]:
+    """List the senders whose amplitude a guardrail violation has reduced."""
+    topology = (await context.coordinator.fleets.load_current()).topology
+    return await context.coordinator.amplitudes.list_amplitudes(topology)
+
+
+@routes.register_route("POST", "/v1/amplitudes/reset", OPERATORS)
+async def reset_amplitude(context: RequestContext, body: AmplitudeReset) -> Acknowledgment:
+    """Let a sender push at full amplitude again. Refused while a sweep is active."""
+    await context.coordinator.amplitudes.reset_amplitude(body.loop, context.actor, body.reason)
     return Acknowledgment()
 
 

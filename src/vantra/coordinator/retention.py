@@ -1,0 +1,54 @@
+"""Bounds the keys that operators' actions leave behind.
+
+The limits are counts and not ages, so that a wrong clock cannot erase the audit log.
+"""
+
+import asyncio
+from contextlib import suppress
+
+import msgspec
+
+from vantra.coordinator.audit import AUDIT_PREFIX
+from vantra.coordinator.stops import CLEARED_PREFIX, CONFIRMED_PREFIX
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
+from vantra.store.mirror import iterate_pages
+
+SUBJECT_PREFIX = "subjects/"  # The names for which the API has issued credentials.
+INTERVAL_SECONDS = 3600.0  # Event-loop time.
+
+
+class RetentionLimits(msgspec.Struct, frozen=True):
+    audit_record_count: int = 100_000
+    cleared_stop_count: int = 10_000
+    subject_count: int = 200_000
+
+
+async def prune_periodically(store: Store) -> None:
+    while True:
+        await asyncio.sleep(INTERVAL_SECONDS)
+        with suppress(StoreError):
+            await prune_records(store, RetentionLimits())
+
+
+async def prune_records(store: Store, limits: RetentionLimits) -> None:
+    tombstones = await _list_newest_first(store, CLEARED_PREFIX)
+    cleared_ids = {key.removeprefix(CLEARED_PREFIX) for key in tombstones}
+    keys = [
+        # A confirmation may be written after its stop was cleared.
+        *(
+            key
+            for key in await _list_newest_first(store, CONFIRMED_PREFIX)
+            if key.split("/")[1] in cleared_ids
+        ),
+        *tombstones[limits.cleared_stop_count :],
+        *(await _list_newest_first(store, SUBJECT_PREFIX))[limits.subject_count :],
+        # Unlike revisions, the order of audit keys survives a restore.
+        *sorted(await _list_newest_first(store, AUDIT_PREFIX))[limits.audit_record_count :],
+    ]
+    for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
+        await store.commit([], [Delete(key) for key in keys[start : start + MAX_TRANSACTION_OPERATIONS]])
+
+
+async def _list_newest_first(store: Store, prefix: str) -> list[str]:
+    versions = [(x.revision, x.key) async for page in iterate_pages(store, prefix) for x in page.entries]
+    return [key for _, key in sorted(versions, reverse=True)]
