@@ -73,6 +73,20 @@ async def test_partial_stop_survives_a_restart_and_reaches_agents(store, tmp_pat
         assert decode_coordinator_message(await socket.receive_bytes()) == StopState(("leak",))
 
 
+async def test_revocation_outlasts_a_restart_without_quorum(store, tmp_path):
+    async with serve_api(tmp_path, store) as server:
+        [issued] = await server.operator.post("/v1/credentials", {"role": "operator", "subjects": ["former"]})
+        await server.operator.post("/v1/credentials/revoke", {"role": "operator", "subject": "former"})
+        await wait_until(lambda: list((tmp_path / "revocations").glob("[!.]*")))
+    async with (
+        serve_api(tmp_path, create_partitioned_store(store), wait_for_ready=False) as server,
+        ApiClient([server.url], issued["credential"]) as revoked,
+    ):
+        with pytest.raises(ApiError, match="is revoked"):
+            await revoked.post("/v1/stops", {})
+        assert (await server.operator.post("/v1/stops", {}))["is_partial"]
+
+
 async def test_client_skips_dead_frozen_and_partitioned_nodes(server, store, tmp_path):
     with reserve_port() as dead, reserve_port() as frozen:
         frozen.listen()

@@ -106,6 +106,26 @@ async def test_node_restarts_children_and_requires_node_certificates(tmp_path):
         await wait_until(lambda: all(map(has_exited, children)))
 
 
+async def test_node_serves_but_is_not_ready_until_its_member_has_caught_up(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        config = cluster.configs[0]
+        url = config.cluster.format_api_url(config.address)
+
+        async def has_readiness(text):
+            with suppress(aiohttp.ClientError):
+                async with aiohttp.ClientSession() as session, session.get(f"{url}/readyz") as response:
+                    return text in await response.text()
+
+        cluster.start_nodes(0, worker_count=1)
+        cluster.start_nodes(1, 2)
+        await cluster.wait_for_voters(0, 1, 2)
+        [member] = [x for x in psutil.Process(cluster.processes[0].pid).children() if x.name() == "etcd"]
+        member.suspend()
+        await wait_until(lambda: has_readiness("etcd member is down or catching up"))
+        member.resume()
+        await wait_until(lambda: has_readiness('"is_ready":true'))
+
+
 @pytest.mark.parametrize("name", ["api_port", "etcd_peer_port"])
 async def test_node_exits_if_a_port_is_in_use(tmp_path, name):
     async with create_node_cluster(tmp_path, node_count=1) as cluster:

@@ -1,6 +1,11 @@
 """Authentication, and the revocation list in the store."""
 
+import asyncio
+import hashlib
+import logging
 from collections.abc import Callable, Sequence
+from contextlib import suppress
+from pathlib import Path
 from urllib.parse import quote
 
 import msgspec
@@ -14,12 +19,16 @@ from vantra.api.credentials import (
     verify_credential,
 )
 from vantra.api.errors import ApiError
+from vantra.coordinator.retention import SUBJECT_PREFIX
+from vantra.files import write_atomically
 from vantra.store.codec import Codec
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store
 from vantra.store.mirror import Mirror
 
+logger = logging.getLogger(__name__)
+
+SAVE_RETRY_SECONDS = 5.0
 REVOCATION_PREFIX = "revocations/"
-SUBJECT_PREFIX = "subjects/"
 
 
 class Revocation(msgspec.Struct, frozen=True):
@@ -36,8 +45,11 @@ _CODEC = Codec(Revocation)
 
 
 class AccessControl:
-    def __init__(self, store: Store, signing_key: str) -> None:
+    def __init__(self, store: Store, signing_key: str, directory: Path) -> None:
+        """`directory` has the node's copy of the revocations, for a worker that has no quorum."""
         validate_signing_key(signing_key)
+        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        self._directory = directory
         self._store = store
         self._signing_key = signing_key
         self._mirror = Mirror(store, REVOCATION_PREFIX, _CODEC.decode, self._close_revoked_connections)
@@ -48,7 +60,9 @@ class AccessControl:
         return self._mirror.revision > 0
 
     async def run(self) -> None:
-        await self._mirror.run()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._mirror.run())
+            group.create_task(self._save_revocations())
 
     async def wait_until_loaded(self) -> None:
         await self._mirror.wait_until_loaded()
@@ -65,6 +79,12 @@ class AccessControl:
         name = _format_name(principal.role, principal.subject)
         _reject_if_revoked(principal, self._mirror.values.get(name, Revocation()))
         return principal
+
+    def check_saved_revocation(self, principal: Principal) -> None:
+        """Check `principal` against what any worker of this node has seen, also before a restart."""
+        with suppress(OSError):  # A failing disk must not prevent an emergency stop.
+            data = self._get_path(_format_name(principal.role, principal.subject)).read_bytes()
+            _reject_if_revoked(principal, _CODEC.decode(data))
 
     async def check_revocation(self, principal: Principal) -> None:
         """Check `principal` with a linearizable read, because the local copy may lag."""
@@ -116,6 +136,34 @@ class AccessControl:
     def close_connections(self) -> None:
         for close in [close for connections in self._connections.values() for close in connections]:
             close()
+
+    def _get_path(self, name: str) -> Path:
+        return self._directory / hashlib.sha256(name.encode()).hexdigest()
+
+    async def _save_revocations(self) -> None:
+        saved: dict[str, Revocation] | None = None
+        await self._mirror.wait_until_loaded()
+        while True:
+            if saved == self._mirror.values:
+                await self._mirror.wait_for_update()
+            revocations = dict(self._mirror.values)
+            try:
+                await asyncio.to_thread(self._write_revocations, revocations, saved)
+                saved = revocations
+            except OSError as error:
+                logger.warning("Cannot save the revocations in %s: %s", self._directory, error)
+                await asyncio.sleep(SAVE_RETRY_SECONDS)
+
+    def _write_revocations(
+        self, revocations: dict[str, Revocation], saved: dict[str, Revocation] | None
+    ) -> None:
+        if saved is None:  # A restore may have removed revocations.
+            for path in set(self._directory.glob("[!.]*")).difference(map(self._get_path, revocations)):
+                path.unlink(missing_ok=True)
+        for name, revocation in revocations.items() - (saved or {}).items():
+            path, data = self._get_path(name), _CODEC.encode(revocation)
+            if not path.exists() or path.read_bytes() != data:
+                write_atomically(path, data)
 
     def _close_revoked_connections(self, name: str, _: Revocation | None, new: Revocation | None) -> None:
         for close, principal in list(self._connections.get(name, {}).items()):

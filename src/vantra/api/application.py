@@ -114,6 +114,8 @@ async def _authorize_request(services: Services, route: Route, principal: Princi
             f"but the credential has the role {principal.role}",
         )
     if not route.requires_ready:
+        if not services.is_ready:
+            services.access.check_saved_revocation(principal)
         return
     if not services.is_ready:
         raise ApiError(503, "not_ready", "the node is starting or has no quorum")

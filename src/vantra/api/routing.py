@@ -23,6 +23,8 @@ PUBLIC: tuple[Role, ...] = ()
 READERS = (Role.READER, Role.OPERATOR)
 OPERATORS = (Role.OPERATOR,)
 
+# Raises `StoreError` unless the node's own etcd member votes and has caught up.
+MemberProbe = Callable[[], Awaitable[None]]
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
 
@@ -35,6 +37,7 @@ class Services:
     metrics: WorkerMetrics
     stop_forwarder: StopForwarder
     keepalives: KeepaliveSender
+    probe_member: MemberProbe | None
 
     @property
     def is_ready(self) -> bool:

@@ -30,7 +30,7 @@ from vantra.api.credentials import Role, issue_credential
 from vantra.api.keepalives import KeepaliveSender
 from vantra.api.logs import configure_logging
 from vantra.api.metrics import WorkerMetrics
-from vantra.api.routing import Services
+from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
@@ -56,9 +56,11 @@ _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
 @asynccontextmanager
-async def open_worker(settings: ServerSettings, store: Store) -> AsyncIterator[Services]:
+async def open_worker(
+    settings: ServerSettings, store: Store, probe_member: MemberProbe | None = None
+) -> AsyncIterator[Services]:
     """Serve `store` on the settings' address until the block exits. It does not wait for a quorum."""
-    services = _create_services(settings, store)
+    services = _create_services(settings, store, probe_member)
     runner = web.AppRunner(
         create_application(services),
         access_log=None,
@@ -89,7 +91,7 @@ async def _start_listening(runner: web.AppRunner, settings: ServerSettings) -> N
     logger.info("Listening", extra={"host": settings.host, "port": settings.port})
 
 
-def _create_services(settings: ServerSettings, store: Store) -> Services:
+def _create_services(settings: ServerSettings, store: Store, probe_member: MemberProbe | None) -> Services:
     state_directory = Path(settings.state_directory)
     coordinator = Coordinator(
         settings.worker_id,
@@ -108,10 +110,11 @@ def _create_services(settings: ServerSettings, store: Store) -> Services:
         settings.worker_id,
         store,
         coordinator,
-        AccessControl(store, settings.signing_key),
+        AccessControl(store, settings.signing_key, state_directory / "revocations"),
         WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
         StopForwarder(settings.peer_urls, node_credential, settings.tls.ca_file if settings.tls else None),
         KeepaliveSender(),
+        probe_member,
     )
 
 
@@ -134,7 +137,9 @@ async def _run_worker(settings: ServerSettings) -> None:
     etcd_context = settings.etcd_tls.create_context(ssl.Purpose.SERVER_AUTH) if settings.etcd_tls else None
     store = EtcdStore(settings.etcd_endpoints, etcd_context, progress_seconds=settings.etcd_progress_seconds)
     try:
-        async with open_worker(settings, store):
+        async with open_worker(
+            settings, store, store.probe_preferred_member if settings.has_etcd_member else None
+        ):
             await should_exit.wait()
             event_loop.remove_reader(sys.stdin)
             logger.info("Stopping")

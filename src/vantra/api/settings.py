@@ -31,6 +31,7 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     # Durable, and shared by the workers of one node: local emergency stops and metrics.
     state_directory: str
     etcd_endpoints: tuple[str, ...]
+    has_etcd_member: bool = False  # Whether the first endpoint is this node's own member.
     etcd_tls: TlsFiles | None = None
     etcd_progress_seconds: float = 600.0  # etcd's interval between progress notifications.
     # Required unless `host` is a loopback address. Its CA verifies `peer_urls`.

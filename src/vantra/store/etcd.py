@@ -109,6 +109,10 @@ class EtcdStore:
         self._selector = EndpointSelector(self._gateway, endpoints, self._namespace)
         self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
+    async def probe_preferred_member(self) -> None:
+        """Raise `StoreError` unless `endpoints[0]` is a voter that has caught up with a quorum."""
+        await self._selector.probe_first_endpoint()
+
     async def get(self, key: str, *, revision: int = 0) -> Entry | None:
         request = {"key": self._encode_key(key), "revision": revision}
         reply = await self._send_request("kv/range", request, _RangeReply)

@@ -48,6 +48,9 @@ class EndpointSelector:
                 raise StoreUnavailableError(f"no etcd member has a quorum: {details}") from None
         return self._selected
 
+    async def probe_first_endpoint(self) -> None:
+        await probe_member(self._gateway, self._endpoints[0], self._probe_key)
+
     @asynccontextmanager
     async def abort_on_change(self, endpoint: str) -> AsyncIterator[None]:
         """Abort the block if `endpoint` is deselected, but not before `REQUEST_TIMEOUT_SECONDS`."""

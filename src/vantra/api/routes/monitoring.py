@@ -74,10 +74,15 @@ async def check_liveness(context: RequestContext) -> Health:
 
 @routes.register_route("GET", "/readyz", PUBLIC, requires_ready=False)
 async def check_readiness(context: RequestContext) -> Health:
-    """Succeed if the worker has loaded its state and can complete a linearizable read."""
+    """Succeed if the worker completes a linearizable read, and the node's etcd member has caught up."""
     if not context.services.is_ready:
         raise ApiError(503, "not_ready", "the node is starting or has no quorum")
     await asyncio.wait_for(context.services.store.get("ready"), _STORE_TIMEOUT_SECONDS)
+    if probe_member := context.services.probe_member:
+        try:
+            await probe_member()
+        except StoreError as error:
+            raise ApiError(503, "not_ready", "the node's etcd member is down or catching up") from error
     return await check_liveness(context)
 
 
