@@ -9,11 +9,12 @@ import asyncio
 import gc
 import itertools
 import json
+import multiprocessing
 import os
 import random
 import time
 from collections import Counter, defaultdict
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack, suppress
 
 import numpy as np
 import uvloop
@@ -23,9 +24,11 @@ from vantra.agent.endpoints import load_credential, parse_endpoints
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 
-HISTOGRAMS = ("lease_grant", "verdict_save", "event_loop_lag")
+HISTOGRAMS = ("lease_grant", "verdict_save", "event_loop_lag", "http_request")
+READ_PATH = "/v1/loop/couplings"
 READ_TIMEOUT_SECONDS = 5.0
 RETRY_SECONDS = 0.05
+REPORT_SECONDS = 0.5
 
 # Cumulative counts by (endpoint, worker, histogram, upper bound).
 Buckets = dict[tuple[str, str, str, float], float]
@@ -55,7 +58,7 @@ async def run_reader(
         started_at = time.monotonic()
         while True:
             try:
-                await clients[index % len(clients)].get("/v1/loop/couplings", id=loop_id)
+                await clients[index % len(clients)].get(READ_PATH, id=loop_id)
                 break
             except ApiError as error:
                 if error.code != "unavailable":
@@ -65,13 +68,48 @@ async def run_reader(
         latencies.append(time.monotonic() - started_at)
 
 
+def create_node_clients() -> list[ApiClient]:
+    credential, ca_file = load_credential(None), os.getenv("VANTRA_CA_FILE")
+    return [
+        ApiClient([url], credential, ca_file, timeout_seconds=READ_TIMEOUT_SECONDS)
+        for url in parse_endpoints(())
+    ]
+
+
+def run_reader_process(
+    loop_ids: list[str], pause_seconds: float, indexes: range, queue: "multiprocessing.Queue[list[float]]"
+) -> None:
+    """Readers have their own processes, so that they wait neither for each other nor for a scrape."""
+    zipf_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(loop_ids) + 1)))
+    latencies: list[float] = []
+    gc.freeze()
+
+    async def run_readers() -> None:
+        clients = create_node_clients()
+        async with asyncio.TaskGroup() as group:
+            for index in indexes:
+                group.create_task(
+                    run_reader(clients, loop_ids, zipf_weights, pause_seconds, index, latencies)
+                )
+            while True:
+                await asyncio.sleep(REPORT_SECONDS)
+                queue.put(latencies.copy())
+                latencies.clear()
+
+    uvloop.run(run_readers())
+
+
 async def scrape_buckets(clients: list[ApiClient]) -> Buckets:
     prefixes = tuple(f"vantra_{name}_seconds_bucket" for name in HISTOGRAMS)
     buckets: Buckets = {}
     for client in clients:
         with suppress(ApiError):
             text = b"".join([chunk async for chunk in client.stream_body("/metrics")]).decode()
-            lines = [line for line in text.splitlines() if line.startswith(prefixes)]
+            lines = [
+                line
+                for line in text.splitlines()
+                if line.startswith(prefixes) and ("route=" not in line or READ_PATH in line)
+            ]
             for family in text_string_to_metric_families("\n".join(lines)):
                 for sample in family.samples:
                     name, labels = HISTOGRAMS[prefixes.index(sample.name)], sample.labels
@@ -107,29 +145,40 @@ async def measure_service(
 ) -> None:
     loop_ids = [loop["id"] for loop in (await any_node.get("/v1/fleet"))["loops"]]
     random.Random(0).shuffle(loop_ids)
-    zipf_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(loop_ids) + 1)))
-    gc.freeze()
+    context, process_count = multiprocessing.get_context("spawn"), arguments.processes
+    queue = context.Queue()
+    readers = [
+        context.Process(
+            target=run_reader_process,
+            args=(loop_ids, arguments.pause_seconds, range(index, arguments.readers, process_count), queue),
+        )
+        for index in range(process_count)
+    ]
     latencies: list[float] = []
+
+    def collect_latencies() -> dict[str, float]:
+        if not all(reader.is_alive() for reader in readers):
+            raise RuntimeError("a reader process has failed")
+        previous_count = len(latencies)
+        while not queue.empty():
+            latencies.extend(queue.get())
+        return summarize_latencies(latencies[previous_count:])
+
     first_buckets = buckets = await scrape_buckets(clients)
     started_at, sweep = time.monotonic(), {}
-    async with asyncio.TaskGroup() as group:
-        readers = [
-            group.create_task(
-                run_reader(clients, loop_ids, zipf_weights, arguments.pause_seconds, index, latencies)
-            )
-            for index in range(arguments.readers)
-        ]
+    with ExitStack() as cleanup:
+        for reader in readers:
+            reader.start()
+            cleanup.callback(reader.kill)
         while not sweep.get("finished_at") and time.monotonic() - started_at < arguments.max_seconds:
-            previous_buckets, previous_count = buckets, len(latencies)
+            previous_buckets = buckets
             await asyncio.sleep(arguments.interval_seconds)
             buckets = buckets | await scrape_buckets(clients)
             with suppress(ApiError):
                 sweep = (await any_node.get("/v1/status"))["sweep"] or {}
-            row = {"time": round(time.time()), "read": summarize_latencies(latencies[previous_count:])}
+            row = {"time": round(time.time()), "read": collect_latencies()}
             print(json.dumps(row | summarize_buckets(previous_buckets, buckets)), flush=True)
-        export = await measure_export(any_node)
-        for reader in readers:
-            reader.cancel()
+        export = {**await measure_export(any_node), "read": collect_latencies()}
     summary = {"read": summarize_latencies(latencies), "export": export, "sweep": sweep}
     print(json.dumps({"summary": summarize_buckets(first_buckets, buckets) | summary}))
 
@@ -137,17 +186,14 @@ async def measure_service(
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--readers", type=int, default=100)
+    parser.add_argument("--processes", type=int, default=3, help="The processes that run the readers.")
     parser.add_argument(
         "--pause-seconds", type=float, default=0.1, help="A reader's mean pause between reads."
     )
     parser.add_argument("--interval-seconds", type=float, default=10.0)
     parser.add_argument("--max-seconds", type=float, default=3 * 3600.0)
     arguments = parser.parse_args()
-    endpoints, credential, ca_file = parse_endpoints(()), load_credential(None), os.getenv("VANTRA_CA_FILE")
-    any_node = ApiClient(endpoints, credential, ca_file)
-    clients = [
-        ApiClient([url], credential, ca_file, timeout_seconds=READ_TIMEOUT_SECONDS) for url in endpoints
-    ]
+    any_node, clients = ApiClient(ca_file=os.getenv("VANTRA_CA_FILE")), create_node_clients()
     async with AsyncExitStack() as resources:
         for client in (any_node, *clients):
             await resources.enter_async_context(client)

@@ -7,20 +7,24 @@ A child has no state, and exits at the end of its input.
 import asyncio
 import gc
 import logging
-import os
 import sys
 from contextlib import suppress
 
 import msgspec
 
 from vantra.api.export_formats import ROW_ENCODERS
-from vantra.coordinator.child_pipes import configure_child_signals, read_frame, send_request, write_frame
+from vantra.coordinator.child_pipes import (
+    configure_child_signals,
+    lower_priority,
+    read_frame,
+    send_request,
+    write_frame,
+)
 from vantra.protocol.views import build_verdict_row
 from vantra.store.receivers import decode_inline_state
 
 logger = logging.getLogger(__name__)
 
-NICENESS = 5
 READ_BUFFER_BYTES = 8 * 2**20
 
 
@@ -74,5 +78,5 @@ def _serve_requests(export_format: str) -> None:
 if __name__ == "__main__":
     configure_child_signals()
     gc.freeze()
-    os.nice(NICENESS)
+    lower_priority()
     _serve_requests(sys.argv[1])

@@ -48,8 +48,8 @@ logger = logging.getLogger("vantra.api.server")
 # The agents of a failed node all reconnect at once.
 LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_SECONDS = 1.5
-# A full collection traverses every connection's objects, so it is made rare.
-GC_THRESHOLDS = (10_000, 5, 500)
+# A full collection traverses every connection's objects, so it is made rare. The others are kept short.
+GC_THRESHOLDS = (2000, 1, 7500)
 # Bounds how long a planning or parsing thread delays each turn of the event loop.
 THREAD_SWITCH_SECONDS = 0.0005
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")

@@ -8,7 +8,6 @@ import asyncio
 import gc
 import itertools
 import logging
-import os
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
@@ -17,7 +16,13 @@ from weakref import WeakKeyDictionary
 import msgspec
 from threadpoolctl import threadpool_limits
 
-from vantra.coordinator.child_pipes import configure_child_signals, read_frame, send_request, write_frame
+from vantra.coordinator.child_pipes import (
+    configure_child_signals,
+    lower_priority,
+    read_frame,
+    send_request,
+    write_frame,
+)
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold, compile_detector
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
@@ -28,10 +33,10 @@ from vantra.protocol.verdicts import ReceiverState
 
 logger = logging.getLogger(__name__)
 
-NICENESS = 10
+LOW_PRIORITY_ARGUMENT = "--low-priority"
 # Includes the start of the child. One that takes longer is replaced.
 BATCH_TIMEOUT_SECONDS = 120.0
-CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)  # Followed by the niceness.
+CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)
 
 AnalysisArguments = tuple[ReceiverState, Observation, HoldContext]
 
@@ -68,7 +73,7 @@ class AnalysisProcess:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 self.process = process = self.process or await asyncio.create_subprocess_exec(
                     *CHILD_COMMAND,
-                    str(NICENESS),
+                    LOW_PRIORITY_ARGUMENT,
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                 )
@@ -129,5 +134,6 @@ if __name__ == "__main__":
     compile_detector()
     gc.freeze()
     gc.set_threshold(100_000)  # Decoding a large fleet would otherwise trigger many full collections.
-    os.nice(int(sys.argv[1]))
+    if LOW_PRIORITY_ARGUMENT in sys.argv:
+        lower_priority()
     _serve_requests()

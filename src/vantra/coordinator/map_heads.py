@@ -6,9 +6,13 @@ from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.interface import Entry, Store, StoreError
 from vantra.store.receivers import COUPLING_HEAD_KEY
 
+# With fewer, a query waits for an earlier request as well as its own. With many more, readers could take
+# the connections that leases need.
+MAX_CONCURRENT_REQUESTS = 4
+
 
 class HeadReader:
-    """One request is in flight at a time. A caller gets the result of one that was sent after its call."""
+    """A caller gets the result of a request that was sent after its call."""
 
     def __init__(self, store: Store) -> None:
         self._store = store
@@ -16,9 +20,15 @@ class HeadReader:
         self._has_waiters = asyncio.Event()
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for _ in range(MAX_CONCURRENT_REQUESTS):
+                group.create_task(self._serve_waiters())
+
+    async def _serve_waiters(self) -> None:
         while True:
-            await self._has_waiters.wait()
-            self._has_waiters.clear()
+            while not self._waiters:
+                self._has_waiters.clear()
+                await self._has_waiters.wait()
             waiters, self._waiters = self._waiters, []
             outcome: list[Entry | None] | StoreError
             try:
@@ -26,7 +36,6 @@ class HeadReader:
             except StoreError as error:
                 # Later callers fail too, instead of waiting for a second timeout.
                 outcome, waiters, self._waiters = error, waiters + self._waiters, []
-                self._has_waiters.clear()
             for waiter in waiters:
                 if not waiter.cancelled():
                     waiter.set_result(outcome)

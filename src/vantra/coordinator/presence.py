@@ -23,7 +23,7 @@ from vantra.store.mirror import Mirror
 SHARD_COUNT = 32
 SHARDS_PER_TRANSACTION = 8
 PUBLISH_INTERVAL_SECONDS = 0.1
-# Every hold changes its loop's rest, and every node decodes each shard. So in a large fleet rests wait longer.
+# Every hold changes its loop's rest, and every node decodes each shard. So rests wait in a large fleet.
 REST_DELAY_SECONDS_PER_LOOP = 1 / 40_000
 
 
