@@ -196,6 +196,7 @@ class AgentMachine:
         if welcome.version <= self._welcome_version:
             return
         self._welcome_version = welcome.version
+        self.sender.acquire_delay_seconds = welcome.acquire_delay_seconds
         if welcome.epoch != self._epoch:
             self._epoch = welcome.epoch
             self.end_holds(VoidReason.RESTORED)

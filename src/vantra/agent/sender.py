@@ -32,6 +32,7 @@ class Sender:
         self.push: Push | None = None
         self.pulse_times: tuple[float, ...] = ()  # Service times, for `max_pushes_per_day`.
         self.highest_token = 0
+        self.acquire_delay_seconds = 0.0
         self._closing_ends: dict[str, float] = {}  # By completed experiment: the end of its neutral phase.
         self._violation: GuardrailViolation | None = None
         self._unproven_releases: dict[str, ReleaseLease] = {}
@@ -86,6 +87,7 @@ class Sender:
         """`held_at` is when the loop was confirmed at neutral."""
         context = self._context
         lead_seconds = ACQUIRE_LEAD_TRIALS * context.configuration.settings.trial_seconds
+        lead_seconds -= self.acquire_delay_seconds
         while True:
             if self.push:
                 self.push.advance()

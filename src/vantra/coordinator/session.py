@@ -7,6 +7,7 @@ compares what the agent has acknowledged with what it should know, and repeats t
 import asyncio
 import logging
 import math
+import zlib
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
@@ -37,6 +38,21 @@ logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 64
 MAX_RETRANSMIT_FACTOR = 8
+# Experiments start at multiples of a trial, in a large fleet up to hundreds at once.
+MIN_SPREAD_LOOP_COUNT = 2000
+ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
+MAX_ACQUIRE_SPREAD_TRIALS = 0.4
+
+
+def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> float:
+    """Return the plant seconds by which the loop postpones its lease requests."""
+    if len(topology.loops) < MIN_SPREAD_LOOP_COUNT:
+        return 0.0
+    spread_seconds = min(
+        ACQUIRE_SPREAD_SECONDS_PER_LOOP * len(topology.loops) * speed,
+        MAX_ACQUIRE_SPREAD_TRIALS * topology.settings.trial_seconds,
+    )
+    return spread_seconds * zlib.crc32(loop_id.encode()) / 2**32
 
 
 @dataclass(frozen=True, slots=True)
@@ -83,8 +99,9 @@ class Session:
         previous, services = self.welcome, self._services
         if previous and (previous.loop, previous.settings) == (loop, topology.settings):
             return
+        delay_seconds = compute_acquire_delay(loop.id, topology, services.clock.speed)
         self.welcome = messages.Welcome(
-            loop, topology.settings, previous.version + 1 if previous else 1, epoch_id
+            loop, topology.settings, previous.version + 1 if previous else 1, epoch_id, delay_seconds
         )
         if previous is None and not self.hello.is_watchdog:
             services.presence.set_local_presence(loop.id, services.presence.get_local_presence(loop.id))

@@ -124,6 +124,7 @@ class Welcome(Message, frozen=True):
     settings: Settings
     version: int = 0  # Increases within one connection.
     epoch: int = 0  # Changes with a restore, after which round ids may repeat.
+    acquire_delay_seconds: float = 0.0  # Differs by loop, so that senders do not all acquire at once.
 
 
 class Rejected(Message, frozen=True):
