@@ -16,6 +16,7 @@ from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.plant import Plant
 from vantra.simulation.scenario import ChannelModel, Scenario
 from vantra.simulation.scoring import exceeds_rate
+from vantra.simulation.sensor import compute_response
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
@@ -33,7 +34,7 @@ def check_rates(scenario, verdicts):
         assert (
             verdict.rise * verdict.fall < 0 and min(abs(verdict.rise), abs(verdict.fall)) > verdict.threshold
         )
-        assert verdict.effect * gains[pair].compute_response((1, -1)[verdict.probe_index]) > 0
+        assert verdict.effect * compute_response(gains[pair], (1, -1)[verdict.probe_index]) > 0
 
 
 @pytest.mark.parametrize("name", [name for name in SIGNAL_KINDS if name != "coarsely_quantized"])

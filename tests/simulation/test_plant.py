@@ -2,6 +2,7 @@ import math
 
 import numpy as np
 import pytest
+from scipy import stats
 
 from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
@@ -69,6 +70,27 @@ def test_lazy_exploration_equals_explicit_writes_of_the_same_values():
     expected = explicit.read_channels("receiver", 6000)["y"]
     assert expected != 0
     assert lazy.read_channels("receiver", 6000)["y"] == pytest.approx(expected)
+
+
+def test_late_reads_equal_prompt_reads_within_history_seconds():
+    scenario = create_scenario([create_coupling()], sigma=0.1, own_gain=5, time_constant_seconds=5)
+    prompt, late = Plant(scenario, 0), Plant(scenario, 0, history_seconds=300)
+    rng, expected, readings = np.random.default_rng(0), [], []
+    for time in range(2000):
+        values = {"x": rng.uniform(16, 22)}
+        for plant in (prompt, late):
+            plant.write_parameters("sender", values, time)
+        expected.append(prompt.read_channels("receiver", time + 0.5))
+        if time >= 300:
+            readings.append(late.read_channels("receiver", time - 299.5))
+    assert readings == expected[:-300]
+
+
+@pytest.mark.parametrize(("tail_df", "distribution"), [(0, stats.norm()), (3, stats.t(3, scale=3**-0.5))])
+def test_white_noise_has_its_distribution(tail_df, distribution):
+    readings = read_series(Plant(create_scenario(sigma=1.0, tail_df=tail_df), 0), 50_000)
+    assert stats.kstest(readings, distribution.cdf).pvalue > 0.001
+    assert np.mean(np.abs(readings) > distribution.isf(0.005)) == pytest.approx(0.01, rel=0.15)
 
 
 def test_exploration_is_uniform_and_independent_between_trials():

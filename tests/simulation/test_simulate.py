@@ -4,10 +4,13 @@ import json
 import os
 import subprocess
 import sys
+from collections import Counter
 
 import pytest
 
 from vantra.simulation.run_record import load_run_record
+from vantra.simulation.scenario import load_scenario
+from vantra.simulation.virtual.runner import run_simulation
 
 MAIN = "from vantra.cli.main import main; main()"
 
@@ -39,6 +42,15 @@ def test_run_record_has_no_violation(directory):
 def test_seed_reproduces_the_run_under_another_hash_seed(directory, tmp_path):
     run_vantra("simulate", directory / "scenario", "--seed", 5, "--output", tmp_path, hash_seed="1")
     assert load_run_record(tmp_path) == load_run_record(directory / "first")
+
+
+def test_batched_reads_equal_reads_in_time_order(directory):
+    record = run_simulation(load_scenario(directory / "scenario"), 5, batches_reads=False).build_record()
+    expected = load_run_record(directory / "first")
+    assert {fault.kind for fault in expected.faults} >= {"pause", "crash"}
+    assert (record.verdicts, record.faults) == (expected.verdicts, expected.faults)
+    # The row of an expired push is appended at the next access to the plant.
+    assert Counter(record.actuations) == Counter(expected.actuations)
 
 
 def test_later_sweep_uses_only_fresh_evidence(directory, tmp_path):

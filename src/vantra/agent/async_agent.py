@@ -16,7 +16,7 @@ from vantra.agent.callbacks import (
 )
 from vantra.agent.check import CheckResult, check_wiring
 from vantra.agent.context import CallKind
-from vantra.agent.driver import Driver
+from vantra.agent.driver import Driver, ScheduleSilentCall
 from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.limits import OwnerLimits, Values
@@ -64,6 +64,7 @@ class AsyncAgent:
         state_directory: Holds the durable marker and the lock. Default: `VANTRA_STATE_DIRECTORY`,
             else `$XDG_STATE_HOME/vantra/agents`.
         clock, connector, marker_storage, rng: Replace the operating system's, for simulations.
+        schedule_silent_call: Lets a simulation batch the timers that only record a reading.
     """
 
     def __init__(
@@ -85,6 +86,7 @@ class AsyncAgent:
         connector: Connector | None = None,
         marker_storage: MarkerStorage | None = None,
         rng: random.Random | None = None,
+        schedule_silent_call: ScheduleSilentCall | None = None,
     ) -> None:
         if not isinstance(loop_id, str) or not loop_id:
             raise ValueError(f"loop_id must be a non-empty string, got {loop_id!r}")
@@ -111,6 +113,7 @@ class AsyncAgent:
         self._machine = AgentMachine(
             loop_id, incarnation, self._limits, frozenset(self._callbacks), self._clock.speed
         )
+        self._schedule_silent_call = schedule_silent_call
         self._driver: Driver | None = None
         self._session_task: asyncio.Task[None] | None = None
 
@@ -145,7 +148,7 @@ class AsyncAgent:
             raise RuntimeError(f"the agent of loop {self.loop_id!r} was already started")
         machine = self._machine
         self._storage.acquire_lock()
-        driver = self._driver = Driver(machine, self._callbacks, self._clock)
+        driver = self._driver = Driver(machine, self._callbacks, self._clock, self._schedule_silent_call)
         try:
             machine.context.now = self._clock.get_time()
             machine.start(self._storage.load_marker())

@@ -178,6 +178,8 @@ class AgentMachine:
         if self.has_changed or context.is_due(self._control_time):
             self._advance_control()
             self._control_time = context.wakeup_time
+            reacts_to_samples = context.has_veto or context.configuration.guardrails
+            context.silent_until = -math.inf if reacts_to_samples else self._control_time
             self.has_changed = False
         self._sampler.start_due_read()
         if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():

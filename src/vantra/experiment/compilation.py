@@ -8,7 +8,7 @@ import numba
 Kernel = TypeVar("Kernel", bound=Callable[..., Any])
 
 
-_OPTIONS: dict[str, Any] = {"cache": True, "nogil": True, "error_model": "numpy"}
+_OPTIONS: dict[str, Any] = {"cache": True, "nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
 
 
 def compile_kernel(function: Kernel) -> Kernel:
@@ -23,4 +23,10 @@ def compile_kernel(function: Kernel) -> Kernel:
 def compile_in_place_kernel(function: Kernel) -> Kernel:
     """Compile a kernel that allocates nothing, without the reference counting of its array arguments."""
     options: dict[str, Any] = {**_OPTIONS, "_nrt": False}
+    return cast(Kernel, numba.njit(**options)(function))
+
+
+def compile_subroutine(function: Kernel) -> Kernel:
+    """Compile a function that only in-place kernels call. Without a Python wrapper, it compiles faster."""
+    options: dict[str, Any] = {**_OPTIONS, "_nrt": False, "cache": False, "no_cpython_wrapper": True}
     return cast(Kernel, numba.njit(**options)(function))

@@ -6,8 +6,9 @@ from collections.abc import Iterable
 
 import msgspec
 
+from vantra.simulation.dynamics import WALK_REFERENCE_SECONDS
 from vantra.simulation.scenario import ChannelModel, Coupling, Disturbance, Scenario
-from vantra.simulation.sensor import WALK_REFERENCE_SECONDS
+from vantra.simulation.sensor import compute_response
 
 Pair = tuple[str, str]  # Sender and receiver.
 
@@ -51,7 +52,7 @@ def compute_true_effects(scenario: Scenario) -> dict[Pair, TrueEffect]:
     for (sender_id, receiver_id, channel_id), couplings in grouped.items():
         receiver = loops[receiver_id]
         responses = [
-            sum(c.compute_response(_POSITIONS[probe.get(c.parameter, "neutral")]) for c in couplings)
+            sum(compute_response(c, _POSITIONS[probe.get(c.parameter, "neutral")]) for c in couplings)
             for probe in loops[sender_id].list_probes()
         ]
         channel = next(c for c in receiver.channels if c.id == channel_id)

@@ -2,22 +2,16 @@
 
 import heapq
 import math
-import random
 from collections.abc import Callable, Collection, Mapping
-from functools import partial
 
 from vantra.agent.actuation import Actuation
 from vantra.agent.fence import ActuatorFence
 from vantra.fleet.model import Loop, Parameter
 from vantra.simulation.run_record import ActuationRow, Mode
-from vantra.simulation.scenario import ChannelModel, Coupling, Scenario
-from vantra.simulation.sensor import DisturbanceSignal, NoiseSource, Sensor
-from vantra.simulation.trajectory import LaggedResponse, Positions, Trajectory
-
-OWN_GAIN_DEVIATION = 0.3
-# A lagged response ignores inputs whose remaining effect is below this fraction of `sigma`.
-TRUNCATION_TOLERANCE = 1e-4
-_MAX_MEMORY_TIME_CONSTANTS = 37.0  # exp(-37) is below the precision of a float.
+from vantra.simulation.scenario import Scenario
+from vantra.simulation.sensor import Sensors
+from vantra.simulation.trajectory import Positions, Trajectories
+from vantra.simulation.tuner import compute_value
 
 
 def compute_position(parameter: Parameter, value: float) -> float:
@@ -27,20 +21,12 @@ def compute_position(parameter: Parameter, value: float) -> float:
     return change / span if span else 0.0
 
 
-def compute_value(parameter: Parameter, position: float) -> float:
-    span = parameter.high - parameter.neutral if position > 0 else parameter.neutral - parameter.low
-    return parameter.neutral + position * span
-
-
 class _Actuator:
-    __slots__ = ("fence", "loop", "mode", "token", "trajectory", "trial_offset", "values")
+    __slots__ = ("fence", "index", "loop", "mode", "token", "values")
 
-    def __init__(self, loop: Loop, trial_seconds: float, key: str) -> None:
+    def __init__(self, loop: Loop, index: int) -> None:
         self.loop = loop
-        self.trial_offset = random.Random(key).uniform(0, trial_seconds)
-        self.trajectory = Trajectory(
-            key, len(loop.parameters), trial_seconds, self.trial_offset - trial_seconds
-        )
+        self.index = index
         self.fence = ActuatorFence(loop.get_neutral_values()) if loop.fenced_actuator else None
         self.values: dict[str, float] | None = None  # None while the loop explores.
         self.mode: Mode = "optimize"
@@ -53,6 +39,8 @@ class Plant:
     Every loop explores until its first write. A shard's scenario must include the senders that are
     coupled to its loops; their `on_change` calls are forwarded to its `set_foreign_values`. All shards
     take the same `seed` and `start_time`. Rows of `on_actuation` count time from `start_time`.
+
+    The time of a read may precede that of the latest write by up to `history_seconds`.
     """
 
     def __init__(
@@ -61,27 +49,24 @@ class Plant:
         seed: int,
         *,
         start_time: float = 0.0,
+        history_seconds: float = 0.0,
         loop_ids: Collection[str] | None = None,
         on_actuation: Callable[[ActuationRow], object] | None = None,
         on_change: Callable[[str, Mapping[str, float], float], object] | None = None,
     ) -> None:
         self.next_deadline = math.inf  # No fenced push expires before this time.
-        self._start_time = start_time
+        self._start_time = float(start_time)
         self._on_actuation = on_actuation
         self._on_change = on_change
         self._deadlines: list[tuple[float, str]] = []
-        fleet = scenario.fleet
-        self._actuators = {
-            loop.id: _Actuator(loop, loop.get_trial_seconds(fleet.settings), f"{seed}/loop/{loop.id}")
-            for loop in fleet.loops
-        }
+        self._actuators = {loop.id: _Actuator(loop, index) for index, loop in enumerate(scenario.fleet.loops)}
+        self._trajectories = Trajectories(scenario.fleet, seed)
         local_ids = sorted(self._actuators if loop_ids is None else loop_ids)
-        self._noise = NoiseSource(f"{seed}/noise/{local_ids[:1]}")
-        self._sensors = self._build_sensors(scenario, seed, local_ids)
+        self._sensors = Sensors(scenario, seed, local_ids, self._trajectories, history_seconds)
 
     def get_trial_offset(self, loop_id: str) -> float:
         """Return the time from `start_time` to the start of the loop's first trial."""
-        return self._actuators[loop_id].trial_offset
+        return self._trajectories.trial_offsets[self._actuators[loop_id].index]
 
     def get_mode(self, loop_id: str) -> Mode:
         return self._actuators[loop_id].mode
@@ -89,8 +74,7 @@ class Plant:
     def read_channels(self, loop_id: str, now: float) -> dict[str, float | None]:
         if now >= self.next_deadline:
             self.expire_pushes(now)
-        time = now - self._start_time
-        return {channel_id: sensor.read_value(time) for channel_id, sensor in self._sensors[loop_id]}
+        return self._sensors.read_channels(loop_id, now - self._start_time)
 
     def read_parameters(self, loop_id: str, now: float) -> dict[str, float]:
         """Return the values in force."""
@@ -99,7 +83,7 @@ class Plant:
         actuator = self._actuators[loop_id]
         if actuator.values is not None:
             return dict(actuator.values)
-        positions = actuator.trajectory.get_current_positions(now - self._start_time)
+        positions = self._trajectories.read_positions(actuator.index, now - self._start_time)
         parameters = actuator.loop.parameters.items()
         return {name: compute_value(p, u) for (name, p), u in zip(parameters, positions, strict=True)}
 
@@ -127,7 +111,7 @@ class Plant:
         if actuator.fence:
             actuator.fence.admit_write(Actuation({}), now)
         actuator.values = None
-        actuator.trajectory.append_segment(now - self._start_time, None)
+        self._trajectories.append_segment(actuator.index, now - self._start_time, None)
         self._set_mode(actuator, "optimize", None, now)
 
     def set_foreign_values(self, loop_id: str, values: Mapping[str, float], now: float) -> None:
@@ -146,7 +130,7 @@ class Plant:
     def _record_values(self, actuator: _Actuator, values: Mapping[str, float], now: float) -> Positions:
         positions = tuple([compute_position(p, values[name]) for name, p in actuator.loop.parameters.items()])
         actuator.values = dict(values)
-        actuator.trajectory.append_segment(now - self._start_time, positions)
+        self._trajectories.append_segment(actuator.index, now - self._start_time, positions)
         return positions
 
     def _apply_values(
@@ -164,62 +148,3 @@ class Plant:
             actuator.mode, actuator.token = mode, token
             if self._on_actuation:
                 self._on_actuation(ActuationRow(now - self._start_time, actuator.loop.id, mode, token))
-
-    def _build_sensors(
-        self, scenario: Scenario, seed: int, loop_ids: list[str]
-    ) -> dict[str, list[tuple[str, Sensor]]]:
-        signals: dict[str, list[DisturbanceSignal]] = {}
-        for disturbance in scenario.plant.disturbances:
-            resource_signals = signals.setdefault(disturbance.resource, [])
-            key = f"{seed}/disturbance/{disturbance.resource}/{len(resource_signals)}"
-            resource_signals.append(DisturbanceSignal(disturbance, key))
-        couplings: dict[tuple[str, str], list[Coupling]] = {}
-        for coupling in scenario.plant.couplings:
-            couplings.setdefault((coupling.receiver, coupling.channel), []).append(coupling)
-
-        sensors: dict[str, list[tuple[str, Sensor]]] = {loop_id: [] for loop_id in loop_ids}
-        for loop_id in loop_ids:
-            actuator = self._actuators[loop_id]
-            for channel in actuator.loop.channels:
-                model = scenario.plant.channels[loop_id][channel.id]
-                sensor = Sensor(
-                    model,
-                    self._build_responses(actuator, model, couplings.get((loop_id, channel.id), [])),
-                    [s for r in actuator.loop.get_channel_resources(channel) for s in signals.get(r, ())],
-                    scenario.traces[model.trace] if model.trace else (),
-                    actuator.trajectory.trial_seconds,
-                    self._noise,
-                )
-                sensors[loop_id].append((channel.id, sensor))
-        return sensors
-
-    def _build_responses(
-        self, actuator: _Actuator, model: ChannelModel, couplings: list[Coupling]
-    ) -> list[LaggedResponse]:
-        responses = []
-        if model.own_gain and actuator.loop.parameters:
-            compute_target = partial(_compute_own_target, model.own_gain, self._noise)
-            responses.append(_build_response(actuator.trajectory, compute_target, model.own_gain, model))
-        for coupling in couplings:
-            sender = self._actuators[coupling.sender]
-            index = list(sender.loop.parameters).index(coupling.parameter)
-            compute_target = partial(_compute_coupled_target, coupling, index)
-            responses.append(_build_response(sender.trajectory, compute_target, coupling.gain, model))
-        return responses
-
-
-def _compute_own_target(gain: float, noise: NoiseSource, positions: Positions) -> float:
-    return gain * sum(positions) / len(positions) * (1 + OWN_GAIN_DEVIATION * noise.draw_normal())
-
-
-def _compute_coupled_target(coupling: Coupling, parameter_index: int, positions: Positions) -> float:
-    return coupling.compute_response(positions[parameter_index])
-
-
-def _build_response(
-    trajectory: Trajectory, compute_target: Callable[[Positions], float], gain: float, model: ChannelModel
-) -> LaggedResponse:
-    ratio = abs(gain) / (TRUNCATION_TOLERANCE * model.sigma) if model.sigma else math.inf
-    memory_seconds = model.time_constant_seconds * min(math.log1p(ratio), _MAX_MEMORY_TIME_CONSTANTS)
-    trajectory.retention_seconds = max(trajectory.retention_seconds, memory_seconds + model.delay_seconds)
-    return LaggedResponse(trajectory, compute_target, model.time_constant_seconds, memory_seconds)

@@ -63,22 +63,6 @@ class Coupling(_Model, frozen=True, gc=False):
     knee: Probability = 0.5
     side: Literal["both", "high", "low"] = "both"
 
-    def compute_response(self, position: float) -> float:
-        """Return the steady-state change of the channel at the parameter's `position` (-1 to 1)."""
-        if position == 0 or self.side == ("low" if position > 0 else "high"):
-            return 0.0
-        magnitude = abs(position)
-        match self.shape:
-            case "quadratic":
-                return self.gain * position * position
-            case "dead_zone":
-                magnitude = max(0.0, magnitude - self.knee) / (1 - self.knee)
-            case "saturation":
-                magnitude = min(1.0, magnitude / self.knee)
-            case "threshold":
-                magnitude = float(magnitude > self.knee)
-        return self.gain * math.copysign(magnitude, position)
-
 
 class Disturbance(_Model, frozen=True):
     resource: str

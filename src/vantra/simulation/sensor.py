@@ -1,28 +1,32 @@
-"""The noise, disturbances and failures of one channel's readings. Times start at 0."""
+"""The plant's channels: their responses, noise, disturbances and failures. Times start at 0."""
 
-import itertools
 import math
 import random
 from bisect import bisect_right
-from collections.abc import Callable, Sequence
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 
-from vantra.simulation.scenario import ChannelModel, Disturbance
-from vantra.simulation.trajectory import ChannelState, LaggedResponse
+from vantra.simulation import dynamics
+from vantra.simulation.dynamics import MISSING_READING, Records, read_sensors
+from vantra.simulation.scenario import ChannelModel, Coupling, Disturbance, Scenario
+from vantra.simulation.trajectory import Trajectories
 
-WALK_REFERENCE_SECONDS = 15.0
-_BATCH_SIZE = 2048
+# A lagged response ignores inputs whose remaining effect is below this fraction of `sigma`.
+TRUNCATION_TOLERANCE = 1e-4
+_MAX_MEMORY_TIME_CONSTANTS = 37.0  # exp(-37) is below the precision of a float.
+_SIDES = {"both": 0, "high": 1, "low": -1}
 
 
-class NoiseSource:
-    """Random numbers for all sensors of a plant; normal variates are generated in batches."""
+def _encode_shape(coupling: Coupling) -> tuple[int, int, float]:
+    return dynamics.SHAPES.index(coupling.shape), _SIDES[coupling.side], coupling.knee
 
-    def __init__(self, key: str) -> None:
-        self.rng = random.Random(key)
-        generator = np.random.default_rng(self.rng.getrandbits(128))
-        batches = (generator.standard_normal(_BATCH_SIZE).tolist() for _ in itertools.count())
-        self.draw_normal: Callable[[], float] = itertools.chain.from_iterable(batches).__next__
+
+def compute_response(coupling: Coupling, position: float) -> float:
+    """Return the steady-state change of the channel at the parameter's `position` (-1 to 1)."""
+    return coupling.gain * dynamics.compute_shape(*_encode_shape(coupling), float(position))
 
 
 class DisturbanceSignal:
@@ -49,91 +53,116 @@ class DisturbanceSignal:
         return model.amplitude * (event_count - bisect_right(event_times, time - duration))
 
 
-class Sensor:
-    __slots__ = (
-        "_autoregressive_noise",
-        "_cycle_phase",
-        "_disturbances",
-        "_is_stuck",
-        "_last_reading",
-        "_model",
-        "_noise",
-        "_state",
-        "_stuck_until",
-        "_time",
-        "_trace",
-        "_trace_start",
-        "_trial_seconds",
-        "_walk",
-    )
+class _ExternalNoise(NamedTuple):
+    """The recorded noise and the disturbances of one channel."""
+
+    channel_index: int
+    disturbances: Sequence[DisturbanceSignal]
+    trace: Sequence[float]
+    trace_start: float
+    trial_seconds: float
+
+    def compute_value(self, time: float) -> float:
+        value = self.trace[int(self.trace_start + time / self.trial_seconds) % len(self.trace)]
+        for disturbance in self.disturbances:
+            value += disturbance.compute_value(time)
+        return value
+
+
+def _build_channels(models: Sequence[ChannelModel], rng: np.random.Generator) -> Records:
+    channels = np.zeros(len(models), dynamics.CHANNEL_DTYPE)
+    for name in dynamics.MODEL_FIELDS:
+        channels[name] = [getattr(model, name) for model in models]
+    channels["has_trace"] = [bool(model.trace) for model in models]
+    channels["random_state"] = rng.integers(2**64, size=len(models), dtype=np.uint64)
+    channels["cycle_phase"] = rng.uniform(0, math.tau, len(models))
+    channels["ar_noise"] = rng.normal(0, channels["ar_sigma"])
+    channels["stuck_until"] = -rng.uniform(0, channels["stuck_seconds"])
+    channels["last_reading"] = channels["offset"]
+    return channels
+
+
+def _compute_memory_seconds(model: ChannelModel, gain: float) -> float:
+    ratio = abs(gain) / (TRUNCATION_TOLERANCE * model.sigma) if model.sigma else math.inf
+    return model.time_constant_seconds * min(math.log1p(ratio), _MAX_MEMORY_TIME_CONSTANTS)
+
+
+class Sensors:
+    """The channels of `loop_ids`. A read may precede the latest write by `history_seconds`."""
 
     def __init__(
         self,
-        model: ChannelModel,
-        responses: Sequence[LaggedResponse],
-        disturbances: Sequence[DisturbanceSignal],
-        trace: Sequence[float],
-        trial_seconds: float,
-        noise: NoiseSource,
+        scenario: Scenario,
+        seed: int,
+        loop_ids: Sequence[str],
+        trajectories: Trajectories,
+        history_seconds: float,
     ) -> None:
-        self._model = model
-        self._state = ChannelState(responses)
-        self._disturbances = tuple(disturbances)
-        self._trace = trace
-        self._trial_seconds = trial_seconds
-        self._noise = noise
-        self._trace_start = noise.rng.uniform(0, len(trace))
-        self._cycle_phase = noise.rng.uniform(0, math.tau)
-        self._autoregressive_noise = model.ar_sigma * noise.draw_normal()
-        self._time = self._walk = 0.0
-        self._stuck_until = -noise.rng.uniform(0, model.stuck_seconds)
-        self._is_stuck = False
-        self._last_reading = model.offset
+        self._scenario = scenario
+        self._trajectories = trajectories
+        self._loop_indexes = {loop.id: index for index, loop in enumerate(scenario.fleet.loops)}
+        loops = [scenario.fleet.loops[self._loop_indexes[loop_id]] for loop_id in loop_ids]
+        self._keys = [(loop, channel) for loop in loops for channel in loop.channels]
+        self._models = [scenario.plant.channels[loop.id][channel.id] for loop, channel in self._keys]
+        rng = np.random.default_rng(random.Random(f"{seed}/noise/{loop_ids[:1]}").getrandbits(128))
+        channels = _build_channels(self._models, rng)
+        self._responses = self._build_responses(channels, history_seconds)
+        self._external_noise = channels["external_noise"]
+        self._readings = np.zeros(max((len(loop.channels) for loop in loops), default=0))
+        sources = self._build_external_noise(seed, rng)
+        self._loops: dict[str, tuple[list[str], Records, Sequence[_ExternalNoise]]] = {}
+        for loop in loops:
+            loop_channels, channels = channels[: len(loop.channels)], channels[len(loop.channels) :]
+            self._loops[loop.id] = ([c.id for c in loop.channels], loop_channels, sources.get(loop.id, ()))
+        # No channel remains, so this only compiles the kernel before the first read.
+        read_sensors(channels, self._responses, trajectories.records, trajectories.segments, 0.0, np.empty(0))
 
-    def read_value(self, time: float) -> float | None:
-        """Return the reading at `time`, or None if it is missing."""
-        model, draw_normal, rng = self._model, self._noise.draw_normal, self._noise.rng
-        if time < self._time:
-            time = self._time
-        elapsed, self._time = time - self._time, time
-        if (value := self._state.settled_value) is None:
-            value = self._state.compute_value(time - model.delay_seconds)
-        value += model.offset + model.ramp_per_hour * time / 3600.0
+    def read_channels(self, loop_id: str, time: float) -> dict[str, float | None]:
+        """Return the readings at `time`; None for one that is missing."""
+        channel_ids, channels, sources = self._loops[loop_id]
+        for source in sources:
+            self._external_noise[source.channel_index] = source.compute_value(time)
+        trajectories, readings = self._trajectories, self._readings
+        read_sensors(channels, self._responses, trajectories.records, trajectories.segments, time, readings)
+        values: Sequence[float | None] = readings.tolist()
+        if MISSING_READING in values:
+            values = [None if value == MISSING_READING else value for value in values]
+        return dict(zip(channel_ids, values, strict=False))
 
-        if trace := self._trace:
-            noise = trace[int(self._trace_start + time / self._trial_seconds) % len(trace)]
-        elif model.tail_df:
-            noise = draw_normal() * math.sqrt((model.tail_df - 2) / rng.gammavariate(model.tail_df / 2, 2))
-        else:
-            noise = draw_normal()
-        for disturbance in self._disturbances:
-            noise += disturbance.compute_value(time)
-        if model.ar_sigma:
-            decay = math.exp(-elapsed / model.ar_seconds)
-            innovation = model.ar_sigma * math.sqrt(1.0 - decay * decay) * draw_normal()
-            self._autoregressive_noise = self._autoregressive_noise * decay + innovation
-        if model.walk_sigma:
-            self._walk += model.walk_sigma * math.sqrt(elapsed / WALK_REFERENCE_SECONDS) * draw_normal()
-        if model.cycle_amplitude:
-            angle = math.tau * time / model.cycle_seconds + self._cycle_phase
-            value += model.cycle_amplitude * math.sin(angle)
-        value += model.sigma * noise + self._autoregressive_noise + self._walk
+    def _build_responses(self, channels: Records, history_seconds: float) -> Records:
+        """Also sets the response ranges of `channels`, and the retention of the trajectories."""
+        terms = defaultdict(list)
+        for coupling in self._scenario.plant.couplings:
+            sender = self._loop_indexes[coupling.sender]
+            parameter = list(self._scenario.fleet.loops[sender].parameters).index(coupling.parameter)
+            term = (sender, parameter, _encode_shape(coupling), coupling.gain)
+            terms[coupling.receiver, coupling.channel].append(term)
+        responses, offsets, retentions = [], [0], self._trajectories.retention_seconds
+        for (loop, channel), model in zip(self._keys, self._models, strict=True):
+            channel_terms = terms[loop.id, channel.id]
+            if model.own_gain and loop.parameters:
+                shape = (dynamics.OWN_SHAPE, 0, 0.0)
+                channel_terms.append((self._loop_indexes[loop.id], 0, shape, model.own_gain))
+            for sender, parameter, shape, gain in channel_terms:
+                seconds = _compute_memory_seconds(model, gain)
+                responses.append((sender, parameter, *shape, gain, seconds, -math.inf, -math.inf, 0.0, 0.0))
+                retentions[sender] = max(retentions[sender], seconds + model.delay_seconds + history_seconds)
+            offsets.append(len(responses))
+        channels["first_response"], channels["end_response"] = offsets[:-1], offsets[1:]
+        return np.array(responses, dynamics.RESPONSE_DTYPE)
 
-        if model.quantum:
-            value = round(value / model.quantum) * model.quantum
-        if model.stuck_fraction:
-            value = self._apply_stuck_fault(value, time)
-        if model.dropout and rng.random() < model.dropout:
-            return None
-        if model.nan_probability and rng.random() < model.nan_probability:
-            return math.nan
-        return value
-
-    def _apply_stuck_fault(self, value: float, time: float) -> float:
-        model = self._model
-        if time >= self._stuck_until:
-            self._stuck_until += ((time - self._stuck_until) // model.stuck_seconds + 1) * model.stuck_seconds
-            self._is_stuck = self._noise.rng.random() < model.stuck_fraction
-        if not self._is_stuck:
-            self._last_reading = value
-        return self._last_reading
+    def _build_external_noise(self, seed: int, rng: np.random.Generator) -> dict[str, list[_ExternalNoise]]:
+        scenario = self._scenario
+        signals: dict[str, list[DisturbanceSignal]] = defaultdict(list)
+        for disturbance in scenario.plant.disturbances:
+            key = f"{seed}/disturbance/{disturbance.resource}/{len(signals[disturbance.resource])}"
+            signals[disturbance.resource].append(DisturbanceSignal(disturbance, key))
+        sources = defaultdict(list)
+        for index, ((loop, channel), model) in enumerate(zip(self._keys, self._models, strict=True)):
+            disturbances = [signal for r in loop.get_channel_resources(channel) for signal in signals[r]]
+            if disturbances or model.trace:
+                trace = scenario.traces[model.trace] if model.trace else (0.0,)
+                start = rng.uniform(0, len(trace))
+                trial_seconds = loop.get_trial_seconds(scenario.fleet.settings)
+                sources[loop.id].append(_ExternalNoise(index, disturbances, trace, start, trial_seconds))
+        return sources

@@ -3,13 +3,17 @@
 import math
 import random
 
-from vantra.fleet.model import Loop
-from vantra.simulation.plant import compute_value
+from vantra.fleet.model import Loop, Parameter
 from vantra.simulation.scenario import ReactiveTuner
-from vantra.simulation.trajectory import EXPLORATION_LIMIT
 
+EXPLORATION_LIMIT = 0.8
 # Keeps a reactive tuner off neutral, which the plant would record as a hold.
 _REACTIVE_DITHER = 0.02
+
+
+def compute_value(parameter: Parameter, position: float) -> float:
+    span = parameter.high - parameter.neutral if position > 0 else parameter.neutral - parameter.low
+    return parameter.neutral + position * span
 
 
 class TunerPolicy:

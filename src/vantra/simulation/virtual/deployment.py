@@ -14,7 +14,7 @@ from vantra.simulation.plant import Plant
 from vantra.simulation.run_record import ActuationRow
 from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
-from vantra.simulation.virtual.event_loop import SimulationError, VirtualEventLoop
+from vantra.simulation.virtual.event_loop import MAX_SILENT_SECONDS, SimulationError, VirtualEventLoop
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.loop_host import LoopHost
 from vantra.simulation.virtual.network import ANY_HOST, Network
@@ -49,7 +49,9 @@ class Deployment:
         self.scenario = scenario
         self.event_loop = VirtualEventLoop()
         self.actuations: list[ActuationRow] = []
-        self.plant = Plant(scenario, seed, on_actuation=self.actuations.append)
+        self.plant = Plant(
+            scenario, seed, history_seconds=MAX_SILENT_SECONDS, on_actuation=self.actuations.append
+        )
         self.network = Network(self.event_loop, seed)
         self.store = StoreCluster(self.network, MemoryStore(), node_count, seed)
         self._previous = previous

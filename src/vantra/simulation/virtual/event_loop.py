@@ -4,6 +4,7 @@ import asyncio
 import contextvars
 import heapq
 import itertools
+import math
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
@@ -11,6 +12,8 @@ from typing import Any, TypeVar, TypeVarTuple
 Result = TypeVar("Result")
 Arguments = TypeVarTuple("Arguments")
 
+MAX_SILENT_SECONDS = 600.0  # A silent call runs at most this late.
+_ROUNDING_MARGIN_SECONDS = 1e-4
 _MAX_CANCELLATION_COUNT = 8
 _current_process: contextvars.ContextVar["Process"] = contextvars.ContextVar("process")
 
@@ -30,6 +33,8 @@ class Process:
         self.after_callback: Callable[[], object] | None = None
         self.tasks: dict[asyncio.Task[Any], None] = {}
         self.deferred_handles: list[_Handle] = []
+        self.silent_timer: tuple[float, _Handle] | None = None
+        self._flush_time = math.inf
         self.context = contextvars.Context()
         self.context.run(_current_process.set, self)
         self._event_loop = event_loop
@@ -49,7 +54,40 @@ class Process:
         """Call `callback` in this process after `delay` virtual seconds, unless it is killed first."""
         self._event_loop.call_at(self._event_loop.now + delay, callback, *arguments, context=self.context)
 
+    def schedule_silent_call(self, delay: float, callback: Callable[[], None], silent_seconds: float) -> Any:
+        """Like `call_later`, for a callback that affects no other process or task for `silent_seconds`.
+
+        It runs with its own virtual time, but only just before the process's next callback. A chain of
+        such calls thus runs in one batch, while the process's objects are in the CPU cache. A process has
+        at most one silent timer.
+        """
+        now, handle = self._event_loop.now, _Handle(callback, (), self.context)
+        self.silent_timer = (now + delay / self.timer_rate, handle)
+        deadline = now + min(silent_seconds, MAX_SILENT_SECONDS) / self.timer_rate
+        if deadline < self._flush_time:
+            self._flush_time = deadline - _ROUNDING_MARGIN_SECONDS
+            self._event_loop.call_at(self._flush_time, self._end_batch, context=self._event_loop.root.context)
+        return handle
+
+    def run_silent_calls(self) -> None:
+        """Run the silent calls that are due, each at its own virtual time."""
+        event_loop = self._event_loop
+        now = event_loop.now
+        while self.silent_timer and self.silent_timer[0] <= now:
+            (event_loop.now, handle), self.silent_timer = self.silent_timer, None
+            if handle.callback is not None:
+                self.context.run(handle.callback)
+        event_loop.now = now
+
+    def _end_batch(self) -> None:
+        """Run the silent calls that are due, and make the next one an ordinary timer."""
+        self.run_silent_calls()
+        if self.silent_timer:
+            self._event_loop.add_timer(*self.silent_timer)
+        self.silent_timer, self._flush_time = None, math.inf
+
     def pause(self) -> None:
+        self._end_batch()
         self.pause_count += 1
 
     def resume(self) -> None:
@@ -60,6 +98,7 @@ class Process:
 
     def kill(self) -> None:
         """Drop the timers and cancel the tasks. Simulated I/O ignores the tasks while they unwind."""
+        self._end_batch()
         self.is_alive, self.pause_count, self.after_callback = False, 0, None
         self.resume()
         for task in self.tasks:
@@ -151,6 +190,9 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
         heapq.heappush(self._timers, (when, next(self._sequence), handle))
         return handle
 
+    def add_timer(self, when: float, handle: _Handle) -> None:
+        heapq.heappush(self._timers, (when, next(self._sequence), handle))
+
     def create_task(self, coro: Any, **options: Any) -> Any:
         process = (options.get("context") or contextvars.copy_context())[_current_process]
         task = _Task(next(self._sequence), coro, loop=self, **options)
@@ -193,6 +235,8 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
                 process.deferred_handles.append(handle)
             elif handle.callback is not None:
                 try:
+                    if process.silent_timer:
+                        process.run_silent_calls()
                     handle.context.run(handle.callback, *handle.arguments)
                 except Exception as error:
                     if process.is_alive:

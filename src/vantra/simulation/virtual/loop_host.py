@@ -22,6 +22,9 @@ _TRIAL_END_MARGIN_SECONDS = 1e-5
 
 
 class LoopHost(Host):
+    # A batch ends before a pause or a crash, but not before a fault of the clock or the sensors.
+    batches_reads = False
+
     def __init__(
         self,
         loop: Loop,
@@ -80,6 +83,7 @@ class LoopHost(Host):
             connector=SimulatedConnector(self._network, self.process, self._servers, rng),
             marker_storage=self.marker_storage,
             rng=rng,
+            schedule_silent_call=self.process.schedule_silent_call if self.batches_reads else None,
         )
         await agent.start()
         policy = TunerPolicy(self.loop, self._reactive, rng)

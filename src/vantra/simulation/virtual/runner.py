@@ -66,11 +66,17 @@ def run_simulation(
     *,
     previous: StoreSnapshot | None = None,
     on_progress: Callable[[float, Sweep], object] | None = None,
+    batches_reads: bool = True,
 ) -> SimulationResult:
-    """Map `scenario`, a week after the sweep of `previous` if given. Raises `SimulationError`."""
+    """Map `scenario`, a week after the sweep of `previous` if given. Raises `SimulationError`.
+
+    `batches_reads` changes only the run time.
+    """
     if previous:
         seed += previous.revision << 64  # A later sweep never replays the noise of an earlier one.
     deployment = Deployment(scenario, seed, previous=previous)
+    for host in deployment.loops.values():
+        host.batches_reads = batches_reads
 
     async def run_sweep() -> SimulationResult:
         await deployment.start_hosts()
