@@ -65,6 +65,9 @@ class Presence(Observable[[str]]):
         self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
         self._local_shards: dict[int, Shard] = defaultdict(dict)
         self._dirty_shards: dict[int, _Priority] = {}
+        self._unseen_writes: dict[
+            int, int
+        ] = {}  # By shard index: a revision that the mirror has not reached.
         # Each is set while a dirty shard has at least that priority.
         self._has_changes = {priority: asyncio.Event() for priority in _Priority}
 
@@ -109,6 +112,7 @@ class Presence(Observable[[str]]):
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._mirror.run())
+            group.create_task(self._follow_writes())
             while True:
                 await self._has_changes[_Priority.REST].wait()
                 batch = sorted(self._dirty_shards.items(), key=lambda item: -item[1])[:SHARDS_PER_TRANSACTION]
@@ -130,11 +134,26 @@ class Presence(Observable[[str]]):
             if all(other < priority for other in self._dirty_shards.values()):
                 has_changes.clear()
         try:
-            await self._store.commit([], puts)
+            revision = await self._store.commit([], puts)
+            self._unseen_writes.update((index, revision or 0) for index, _ in batch)
+            self._repeat_deleted_writes()
         except StoreError:
             for index, priority in batch:
                 self._mark_dirty(index, priority)
             await asyncio.sleep(self._timing.retry_seconds)
+
+    async def _follow_writes(self) -> None:
+        while True:
+            await self._mirror.wait_for_update()
+            self._repeat_deleted_writes()
+
+    def _repeat_deleted_writes(self) -> None:
+        """After a compaction, the mirror reports no change for a shard that was written and deleted again."""
+        for index, revision in list(self._unseen_writes.items()):
+            if revision <= self._mirror.revision:
+                del self._unseen_writes[index]
+                if f"{self._election.node}/{index}" not in self._mirror.values:
+                    self._mark_dirty(index, _Priority.CONNECTION)
 
     def _mark_dirty(self, index: int, priority: _Priority) -> None:
         self._dirty_shards[index] = max(priority, self._dirty_shards.get(index, priority))
