@@ -32,6 +32,17 @@ async def test_resource_stop_reaches_its_loops_and_lists_the_unconfirmed(cluster
 
 
 @run_on_cluster
+async def test_stop_of_a_resource_that_the_fleet_lacks_binds_every_loop(cluster):
+    await cluster.start_nodes()
+    await cluster.nodes[0].stops.create_stop(["misspelled"], "", "operator", "s1")
+    await cluster.crash_nodes()
+    await cluster.start_fleet()
+    assert get_stop_ids(await cluster.connect_agent(1, "a")) == ("s1",)
+    [status] = await cluster.nodes[2].stops.list_statuses()
+    assert status.unknown_resources == ["misspelled"] and "d" in status.unconfirmed_loops
+
+
+@run_on_cluster
 async def test_stop_survives_the_restart_of_all_nodes_until_cleared(cluster):
     await cluster.start_fleet()
     await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")

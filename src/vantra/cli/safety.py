@@ -120,6 +120,8 @@ def _print_stop_result(status: dict[str, Any]) -> None:
 
 
 def _format_scope(status: dict[str, Any]) -> str:
+    if names := status["unknown_resources"]:
+        return f"the whole fleet (unknown resources: {format_sample(names)})"
     return format_sample(status["stop"]["resources"]) or "the whole fleet"
 
 

@@ -11,7 +11,6 @@ import random
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
-from functools import cached_property
 
 import msgspec
 
@@ -38,20 +37,12 @@ _VERSION_NAME = ".version"  # Rewritten with each change; grants compare its rev
 _STOP_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
 
-class Stop(msgspec.Struct, frozen=True, dict=True):
+class Stop(msgspec.Struct, frozen=True):
     id: str
     resources: tuple[str, ...]  # Empty for the whole fleet.
     reason: str
     actor: str
     created_at: float
-
-    def affects_loop(self, loop: Loop | None) -> bool:
-        """A loop whose configuration is unknown (None) is affected by every stop."""
-        return loop is None or not self.resources or not self._resource_set.isdisjoint(loop.resources)
-
-    @cached_property
-    def _resource_set(self) -> frozenset[str]:
-        return frozenset(self.resources)
 
 
 class StopStatus(msgspec.Struct, frozen=True):
@@ -59,6 +50,7 @@ class StopStatus(msgspec.Struct, frozen=True):
     # True if the store does not have the stop, so that it binds only the nodes that were told.
     is_partial: bool
     unconfirmed_loops: list[str]
+    unknown_resources: list[str]  # If there are any, the stop binds the whole fleet.
 
 
 _STOP_CODEC = Codec(Stop)
@@ -93,6 +85,8 @@ class Stops(Observable[[]]):
         self._writer = BatchWriter(store, timing.retry_seconds)
         self._local_stops: dict[str, Stop] = {}
         self._confirmations: dict[str, set[str]] = {}  # Of this worker's sessions, by stop id.
+        self._scopes: dict[str, tuple[Stop, Topology | None, frozenset[str]]] = {}
+        self.add_listener(self._scopes.clear)
         self._has_local_stops = asyncio.Event()
         self._has_confirmations = asyncio.Event()
         self._load_local_stops()
@@ -107,23 +101,18 @@ class Stops(Observable[[]]):
         return [stop for _, stop in sorted(stops.items()) if stop]
 
     def list_stop_ids(self, loop: Loop | None) -> tuple[str, ...]:
-        return tuple(stop.id for stop in self.list_stops() if stop.affects_loop(loop))
+        return tuple(stop.id for stop in self.list_stops() if self._affects_loop(stop, loop))
 
     def list_stopped_resources(self, topology: Topology) -> frozenset[str]:
-        return frozenset(
-            resource
-            for stop in self.list_stops()
-            for resource in stop.resources or topology.senders_by_resource
-        )
+        scopes = [self._get_scope(stop) or topology.senders_by_resource for stop in self.list_stops()]
+        return frozenset().union(*scopes)
 
     async def create_stop(
         self, resources: Sequence[str] | None, reason: str, actor: str, stop_id: str | None = None
     ) -> StopStatus:
         """Stop the loops on `resources`, or on all if there are none. Idempotent by `stop_id`."""
-        topology = self._get_topology()
-        for resource in resources or ():
-            if topology and resource not in topology.senders_by_resource:
-                raise ValueError(f"resources contains {resource!r}, which is not in the fleet")
+        if unknown_resources := self._list_unknown_resources(resources or ()):
+            raise ValueError(f"resources contains {unknown_resources[0]!r}, which is not in the fleet")
         stop_id = f"{self._rng.getrandbits(48):012x}" if stop_id is None else stop_id
         resources = tuple(sorted(set(resources or ())))
         return await self.apply_stop(Stop(stop_id, resources, reason, actor, self._clock.get_time()))
@@ -194,6 +183,26 @@ class Stops(Observable[[]]):
             while True:
                 await self._storage.wait_for_change()
                 self._load_local_stops()
+
+    def _affects_loop(self, stop: Stop, loop: Loop | None) -> bool:
+        """A loop whose configuration is unknown (None) is affected by every stop."""
+        return loop is None or not (scope := self._get_scope(stop)) or not scope.isdisjoint(loop.resources)
+
+    def _get_scope(self, stop: Stop) -> frozenset[str]:
+        """Return the stopped resources; empty for the whole fleet.
+
+        A stop with a resource that is not in the fleet binds the whole fleet. Otherwise a renamed resource,
+        or a typo on a node that had not loaded the fleet, would leave a stop in force that stops nothing.
+        """
+        topology, cached = self._get_topology(), self._scopes.get(stop.id)
+        if cached is None or cached[0] is not stop or cached[1] is not topology:
+            scope = frozenset(() if self._list_unknown_resources(stop.resources) else stop.resources)
+            cached = self._scopes[stop.id] = (stop, topology, scope)
+        return cached[2]
+
+    def _list_unknown_resources(self, resources: Sequence[str]) -> list[str]:
+        topology = self._get_topology()
+        return [name for name in resources if topology and name not in topology.senders_by_resource]
 
     def _validate_stop(self, stop: Stop) -> None:
         validate_text(reason=stop.reason, actor=stop.actor)
@@ -283,6 +292,6 @@ class Stops(Observable[[]]):
         unconfirmed = [
             loop.id
             for loop in (topology.loops.values() if topology else ())
-            if loop.parameters and loop.id not in confirmed and stop.affects_loop(loop)
+            if loop.parameters and loop.id not in confirmed and self._affects_loop(stop, loop)
         ]
-        return StopStatus(stop, is_partial, unconfirmed)
+        return StopStatus(stop, is_partial, unconfirmed, self._list_unknown_resources(stop.resources))

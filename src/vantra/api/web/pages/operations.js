@@ -108,10 +108,14 @@ function createStopCard({
   is_partial: isPartial,
   is_fleet_known: isFleetKnown,
   unconfirmed_loops: unconfirmedLoops,
+  unknown_resources: unknownResources,
 }) {
+  const scope = unknownResources.length
+    ? `the whole fleet (unknown resources: ${unknownResources.join(", ")})`
+    : describeStopScope(stop);
   const origin = `Issued by ${stop.actor}, ${describeAge(stop.created_at)}${stop.reason ? `: ${stop.reason}` : "."}`;
   return createCard(
-    `Emergency stop on ${describeStopScope(stop)}`,
+    `Emergency stop on ${scope}`,
     createElement("div.heading", {}, createElement("p", {}, origin), createStopReleaseButton(stop)),
     isPartial &&
       createNotice(
