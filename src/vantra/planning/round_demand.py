@@ -70,6 +70,8 @@ class RoundDemand:
         loops, locks = gather_rows(fleet.locks, np.arange(len(constraints)))
         blocked = [fleet.lock_indexes[r] for r in request.blocked_resources if r in fleet.lock_indexes]
         self.pulse_limits[loops[np.isin(locks, blocked)]] = 0
+        is_reduced = np.array([c.amplitude < 1 for c in constraints], bool)[loops]
+        self._violators_by_lock = group_values(locks[is_reduced], loops[is_reduced], len(fleet.lock_indexes))
 
     def _read_payloads(self, request: RoundRequest) -> None:
         fleet = self._fleet
@@ -101,8 +103,13 @@ class RoundDemand:
 
         rows, _, senders, channels = read_table([p.neighbors for p in payloads], demand.NEIGHBOR_DTYPE)
         self.required_neighbors = group_values(channels, senders, channel_count)
+        # A loop whose push violated a guardrail may also do so by exploring, and end another sender's push.
+        reached_channels, resources = gather_rows(fleet.channel_resources, np.arange(channel_count))
+        owners, violators = gather_rows(self._violators_by_lock, resources)
         self.noisy_neighbors = group_values(
-            channels[rows["is_noisy"]], senders[rows["is_noisy"]], channel_count
+            np.concatenate([channels[rows["is_noisy"]], reached_channels[owners]]),
+            np.concatenate([senders[rows["is_noisy"]], violators]),
+            channel_count,
         )
         is_blocked = np.bincount(channels[self.cap_cells[senders] == 0], minlength=channel_count) > 0
 
