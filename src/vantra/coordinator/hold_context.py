@@ -61,6 +61,7 @@ class HoldContextReader:
         self._report_timeout_seconds = max(
             REPORT_TIMEOUT_TRIALS * self._settings.trial_seconds, timing.report_timeout_seconds * clock.speed
         )
+        self._required_loops = set[str]().union(*(hold.required_loops for hold in index.plan.holds))
         self._final_leases: dict[str, Lease] = {}
         self._sender_holds: dict[str, tuple[float, float]] = {}  # By experiment id, as reported to this node.
         self._reported_holds: dict[str, tuple[float, float]] = {}
@@ -77,9 +78,7 @@ class HoldContextReader:
     async def publish_hold(self, observation: Observation, writer: BatchWriter) -> None:
         """Make the hold's actual interval known to the analyses, on any node, that require it."""
         interval = (observation.start, observation.end)
-        holds = map(self._index.holds.get, self._index.topology.list_receivers(observation.loop))
-        is_required = any(hold and observation.loop in hold.required_loops for hold in holds)
-        if is_required and observation.loop not in self._reported_holds:
+        if observation.loop in self._required_loops and observation.loop not in self._reported_holds:
             self._reported_holds[observation.loop] = interval
             writer.enqueue_value(self._format_hold_key(observation.loop), _INTERVAL_CODEC.encode(interval))
         experiments = self._index.list_own_experiments(observation.loop)

@@ -10,6 +10,7 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from vantra.coordinator.batching import BatchingStore
 from vantra.coordinator.election import Election
 from vantra.coordinator.guardrails import Guardrails
 from vantra.coordinator.lease_repository import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
@@ -18,7 +19,7 @@ from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 from vantra.coordinator.stops import Stops
-from vantra.coordinator.tasks import Observable
+from vantra.coordinator.tasks import Observable, sleep_until_multiple
 from vantra.leasing import rules
 from vantra.protocol.messages import (
     AcquireLease,
@@ -32,7 +33,13 @@ from vantra.protocol.messages import (
 )
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.protocol.rounds import Experiment
-from vantra.store.interface import StoreFullError
+from vantra.store.interface import Store, StoreFullError
+
+# The store's cost is per transaction, so a fleet of this size merges concurrent renewals and releases.
+MIN_MERGING_LOOP_COUNT = 2000
+# There, renewals wait for a multiple of the shorter of these intervals.
+RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
+RENEWAL_INTERVAL_LEASES = 0.075
 
 
 @dataclass(slots=True)
@@ -48,7 +55,7 @@ class Leases(Observable[[str]]):
 
     def __init__(
         self,
-        repository: LeaseRepository,
+        store: Store,
         plans: Plans,
         election: Election,
         stops: Stops,
@@ -58,7 +65,8 @@ class Leases(Observable[[str]]):
         statistics: Statistics,
     ) -> None:
         super().__init__()
-        self.repository = repository
+        self.repository = LeaseRepository(store)
+        self._merging_store = BatchingStore(store)
         self._plans = plans
         self._election = election
         self._stops = stops
@@ -68,6 +76,9 @@ class Leases(Observable[[str]]):
         self._statistics = statistics
         self._local_leases: dict[str, _LocalLease] = {}  # By sender.
         self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
+
+    async def run(self) -> None:
+        await self._merging_store.run()
 
     async def acquire_lease(
         self, sender: str, incarnation: str, request: AcquireLease
@@ -107,6 +118,9 @@ class Leases(Observable[[str]]):
                 return lease
             return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_synchronized_time())
 
+        if self._merges_updates():
+            lease_seconds = self._plans.fleets.topology.settings.lease_seconds / self._clock.speed
+            await sleep_until_multiple(min(RENEWAL_INTERVAL_SECONDS, RENEWAL_INTERVAL_LEASES * lease_seconds))
         record = await self._update_lease(sender, request.experiment_id, apply_renewal)
         if record and record.lease.token != request.token:
             record = None
@@ -209,16 +223,20 @@ class Leases(Observable[[str]]):
             return VoidReason.STORE_FULL
         return record or VoidReason.LEASE_DENIED
 
+    def _merges_updates(self) -> bool:
+        return len(self._plans.fleets.topology.loops) >= MIN_MERGING_LOOP_COUNT
+
     async def _update_lease(
         self, sender: str, experiment_id: str, transition: Callable[[Lease], Lease]
     ) -> LeaseRecord | None:
         parse_round_id(experiment_id)
+        repository = LeaseRepository(self._merging_store) if self._merges_updates() else self.repository
         record = self._get_local_record(sender, experiment_id)
         while record := record or await self.repository.read_record(experiment_id):
             if record.lease.sender != sender:
                 raise ValueError(f"experiment_id={experiment_id!r} does not belong to loop {sender!r}")
             lease = transition(record.lease)
-            if lease != record.lease and (record := await self.repository.replace_lease(record, lease)):
+            if lease != record.lease and (record := await repository.replace_lease(record, lease)):
                 self._count_transition(record)
             if record:
                 self._remember_record(record)

@@ -1,5 +1,6 @@
 """The leader's background work on leases. No promise depends on when it runs."""
 
+import asyncio
 from collections.abc import AsyncIterator
 from contextlib import suppress
 
@@ -19,13 +20,15 @@ from vantra.coordinator.plans import Plans
 from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
+from vantra.store.mirror import iterate_pages
 from vantra.store.rounds import RoundRepository
 
 SCANS_PER_LEASE = 2
 MIN_SCAN_SECONDS = 1.0  # Event-loop time.
 SCANS_PER_DELETION = 30
-# Deleting a round of this size stalls the store, so it is done before the next round's grants begin.
+# A round of this size is deleted at once, before the next round's grants begin.
 LARGE_ROUND_HOLD_COUNT = 2000
+DELETE_PAUSE_SECONDS = 0.01  # Event-loop time.
 
 
 class Maintenance:
@@ -40,6 +43,16 @@ class Maintenance:
         self._check_times: dict[str, float] = {}  # By experiment id: when its lease may have expired.
 
     async def run(self, leadership: Leadership) -> None:
+        is_deletion_due = asyncio.Event()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._scan_leases(leadership, is_deletion_due))
+            while True:
+                await is_deletion_due.wait()
+                is_deletion_due.clear()
+                with suppress(StoreError):
+                    await self.delete_old_records()
+
+    async def _scan_leases(self, leadership: Leadership, is_deletion_due: asyncio.Event) -> None:
         scan_count, large_round_ids = 0, set[int]()
         while True:
             lease_seconds = self._plans.fleets.topology.settings.lease_seconds
@@ -52,13 +65,13 @@ class Maintenance:
                     x.plan.id for x in self._plans.list_rounds() if len(x.holds) >= LARGE_ROUND_HOLD_COUNT
                 }
                 if scan_count % SCANS_PER_DELETION == 1 or large_round_ids - round_ids:
-                    await self.delete_old_records()
+                    is_deletion_due.set()
                 large_round_ids = round_ids
             await sleep_for(self._clock, interval_seconds)
 
     async def delete_old_records(self) -> None:
         """Delete the records of finished rounds without an open lease, and old incidents."""
-        deletes = self._list_incident_deletes()
+        await self._commit_deletes(self._list_incident_deletes())
         finished = [
             (prefix, round_id)
             for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX)
@@ -69,13 +82,23 @@ class Maintenance:
         ]
         if finished:  # No lease can be granted in these rounds any more, so this list is complete.
             open_ids = set(map(parse_round_id, await self._leases.repository.list_open_experiment_ids()))
-            deletes += [
-                Delete(f"{prefix}{round_id}-", is_prefix=True)
-                for prefix, round_id in finished
-                if prefix != LEASE_PREFIX or round_id not in open_ids
-            ]
+            for prefix, round_id in finished:
+                if prefix != LEASE_PREFIX or round_id not in open_ids:
+                    await self._delete_prefix(f"{prefix}{round_id}-")
+
+    async def _delete_prefix(self, prefix: str) -> None:
+        """Delete in small transactions.
+
+        One transaction of many keys stalls etcd, and permanently enlarges a buffer that etcd 3.5 copies for
+        each read after a write.
+        """
+        async for page in iterate_pages(self._store, prefix):
+            await self._commit_deletes([Delete(entry.key) for entry in page.entries])
+
+    async def _commit_deletes(self, deletes: list[Delete]) -> None:
         for start in range(0, len(deletes), MAX_TRANSACTION_OPERATIONS):
             await self._store.commit([], deletes[start : start + MAX_TRANSACTION_OPERATIONS])
+            await asyncio.sleep(DELETE_PAUSE_SECONDS)
 
     async def _cancel_earlier_timelines(self, leadership: Leadership) -> None:
         for round_id, active_round in list(self._plans.feed.rounds.items()):

@@ -11,7 +11,6 @@ from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.connections import AgentConnection, Connections
 from vantra.coordinator.election import CoordinatorRole, Election, Leadership
 from vantra.coordinator.guardrails import Guardrails, ViolationRecorder
-from vantra.coordinator.lease_repository import LeaseRepository
 from vantra.coordinator.leases import Leases
 from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.observations import ObservationRouter
@@ -86,7 +85,7 @@ class Coordinator:
         self.outcomes = Outcomes(store)
         self._guardrails = Guardrails(self.presence, service_clock)
         self.leases = Leases(
-            LeaseRepository(store),
+            store,
             plans,
             self.election,
             self.stops,
@@ -171,6 +170,7 @@ class Coordinator:
                     self.stops,
                     self.quarantines.mirror,
                     self._guardrails,
+                    self.leases,
                     self._observations,
                 ):
                     group.create_task(service.run())

@@ -20,7 +20,7 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.sweep_services import SweepServices
-from vantra.coordinator.tasks import RunBlocking, retry_store_errors
+from vantra.coordinator.tasks import RunBlocking, retry_store_errors, sleep_until_multiple
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold
 from vantra.experiment.round_index import RoundIndex
@@ -106,7 +106,7 @@ class ObservationRouter:
                 await self._analysis_process.close()
 
     async def process_progress(self, loop_id: str, progress: HoldProgress) -> None:
-        await asyncio.sleep(-asyncio.get_running_loop().time() % PROGRESS_INTERVAL_SECONDS)
+        await sleep_until_multiple(PROGRESS_INTERVAL_SECONDS)
         if active_round := self._services.rounds.rounds.get(parse_round_id(progress.experiment_id)):
             await self._get_reader(active_round.index).publish_progress(loop_id, progress)
 
