@@ -173,3 +173,16 @@ def test_plan_depends_only_on_the_seed():
     scenario = build_uniform_scenario(SignalKind(), Settings(), 8, 0, 0, 0)
     first, repeated, other = (IdealSweep(scenario, seed).plan_round() for seed in (1, 1, 2))
     assert first == repeated != other
+
+
+def test_loop_with_a_reduced_amplitude_holds_only_for_the_pushes_on_its_resource():
+    parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
+    resources = {"a": "r1", "b": "r0", "c": "r0", "d": "r0"}
+    loops = tuple(
+        Loop(name, (resource,), (Channel("load"),), parameters) for name, resource in resources.items()
+    )
+    plant = PlantModel({name: {"load": ChannelModel(sigma=1.0)} for name in resources}, ())
+    loops = (loops[0], replace(loops[1], channels=()), *loops[2:])
+    sweep = IdealSweep(Scenario(Fleet(tuple(map(Resource, RESOURCES)), loops), plant), 0)
+    sweep.constraints = dict.fromkeys("ab", LoopConstraint(can_send=False, amplitude=0.5))
+    assert {hold.loop for hold in sweep.plan_round().holds} == {"b", "c", "d"}

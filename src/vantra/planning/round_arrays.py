@@ -25,8 +25,9 @@ def build_ragged_array(rows: Sequence[Sequence[int]]) -> RaggedArray:
 
 
 def group_values(rows: IntArray, values: IntArray, row_count: int) -> RaggedArray:
-    """Group `values` by their sorted row indexes."""
-    return RaggedArray(compute_offsets(np.bincount(rows, minlength=row_count)), values)
+    """Group `values` by their row indexes, and keep their order within a row."""
+    order = np.argsort(rows, kind="stable")  # Linear if `rows` is sorted.
+    return RaggedArray(compute_offsets(np.bincount(rows, minlength=row_count)), values[order])
 
 
 def compute_offsets(lengths: Sequence[int] | IntArray) -> IntArray:
