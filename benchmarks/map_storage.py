@@ -141,7 +141,9 @@ async def measure_history(node, sweep):
     for sweep_id in range(sweep.id + 1, 53):
         await node.services.history.save_archive(sweep_id, archive, [])
         later = replace(sweep, id=sweep_id, started_at=sweep.started_at + sweep_id * WEEK_SECONDS)
-        await store.commit([], [build_history_put(HistoryRecord(later, len(archive)))])
+        await store.commit(
+            [], [build_history_put(HistoryRecord(later, sum(map(len, archive)), len(archive)))]
+        )
     assert len(await node.services.history.delete_expired_sweeps(Compare("absent", 0))) == 52
     byte_counts = Counter()
     async for page in iterate_pages(store, "", page_size=64):

@@ -121,7 +121,9 @@ def summarize_buckets(before: Buckets, after: Buckets) -> dict[str, dict[str, fl
     """Report each quantile as the upper bound of its bucket."""
     histograms: dict[str, Counter[float]] = defaultdict(Counter)
     for key, count in after.items():
-        histograms[key[2]][key[3]] += int(count - before.get(key, 0))
+        total_key = (*key[:3], float("inf"))
+        has_restarted = after[total_key] < before.get(total_key, 0)
+        histograms[key[2]][key[3]] += int(count - (0 if has_restarted else before.get(key, 0)))
     summary = {}
     for name, counts in histograms.items():
         total = counts[float("inf")]

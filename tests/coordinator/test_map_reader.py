@@ -21,8 +21,8 @@ from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
 from vantra.store.chunks import CHUNK_BYTES
 from vantra.store.fleets import FleetRecord
-from vantra.store.history import HistoryRecord, build_history_put
-from vantra.store.interface import CompactedError
+from vantra.store.history import LOOPS_PER_SHARD, MAX_HISTORY_BYTES, HistoryRecord, build_history_put
+from vantra.store.interface import CompactedError, Compare
 from vantra.store.memory import MemoryStore
 
 FLEET = build_fleet(
@@ -88,10 +88,11 @@ async def save_random_map(node, rng, version):
     return verdicts
 
 
-async def archive_map(node, sweep_id):
-    await node.history.save_archive(sweep_id, await node.snapshots.encode_archive(), [])
-    sweep = Sweep(sweep_id, "full", SweepState.COMPLETED, 0.0, "", 1)
-    await node.store.commit([], [build_history_put(HistoryRecord(sweep, 1))])
+async def archive_map(node, sweep_id, byte_count=1):
+    shards = await node.snapshots.encode_archive()
+    await node.history.save_archive(sweep_id, shards, [])
+    sweep = Sweep(sweep_id, "full", SweepState.COMPLETED, 0.0, "", node.fleets.version)
+    await node.store.commit([], [build_history_put(HistoryRecord(sweep, byte_count, len(shards)))])
 
 
 async def replace_fleet(node, fleet):
@@ -291,3 +292,24 @@ async def test_failed_export_process_leaves_the_encoding_to_the_worker():
     pool.processes[0].kill()
     assert await pool.encode_states([]) is None
     await pool.aclose()
+
+
+async def test_sharded_archive_is_read_by_pair_and_in_full_and_is_deleted(nodes):
+    node, loop_ids = nodes[0], [f"x{index:04d}" for index in range(2 * LOOPS_PER_SHARD)]
+    await replace_fleet(node, build_fleet([build_loop(x, f"r{i // 2}") for i, x in enumerate(loop_ids)]))
+    effects = {(loop_ids[index ^ 1], loop_ids[index]): 1.0 + index for index in range(7)}
+    for (sender, receiver), effect in effects.items():
+        await save_row(node, receiver, build_verdict(sender, receiver, effect))
+    await archive_map(node, 1)
+    assert len((await node.store.get_range("history/map/")).entries) == 3
+    for pair, effect in effects.items():
+        assert (await node.maps.get_pair(*pair, sweep_id=1)).verdict.effect == effect
+    assert (await node.maps.get_pair("x0006", "x0007", sweep_id=1)).status is PairStatus.NOT_MEASURED
+    with pytest.raises(LookupError, match="unknown"):
+        await node.maps.get_pair("x0006", "unknown", sweep_id=1)
+    couplings = (await node.maps.list_couplings(sweep_id=1)).items
+    assert {(x.sender, x.receiver): x.effect for x in couplings} == effects
+
+    await archive_map(node, 2, MAX_HISTORY_BYTES)
+    await node.history.delete_expired_sweeps(Compare("absent", 0))
+    assert not (await node.store.get_range("history/map/0000000001")).entries

@@ -95,5 +95,5 @@ async def save_sweep(server, sweep_id, verdicts, undecided=None, age_seconds=0):
     await services.history.save_archive(sweep_id, archive, [])
     sweep = Sweep(sweep_id, "full", SweepState.COMPLETED, end_time - 36_000, "schedule", fleet.version)
     sweep = replace(sweep, finished_at=end_time, progress=PROGRESS)
-    history_put = build_history_put(HistoryRecord(sweep, len(archive)))
+    history_put = build_history_put(HistoryRecord(sweep, sum(map(len, archive)), len(archive)))
     await services.sweeps.repository.save_control(SweepControl(sweep), [], None, [history_put])

@@ -120,7 +120,7 @@ class MapReader:
         )
 
     async def get_pair(self, sender: str, receiver: str, *, sweep_id: int | None = None) -> views.PairView:
-        snapshot = await self._snapshots.open_map(sweep_id)
+        snapshot = await self._snapshots.open_map(sweep_id, receiver=receiver)
         topology, revision = snapshot.fleet.topology, snapshot.revision
         if get_loop(topology, sender) is get_loop(topology, receiver):
             raise ValueError(f"sender and receiver are both {sender!r}: they must differ")

@@ -11,7 +11,15 @@ from vantra.coordinator.map_index import CouplingIndex, CouplingView
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.verdicts import Verdict
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
-from vantra.store.history import ARCHIVE_CODEC, ArchivedMap, HistoryRepository
+from vantra.store.history import (
+    ARCHIVE_CODEC,
+    ArchivedMap,
+    HistoryRecord,
+    HistoryRepository,
+    compute_shard_count,
+    find_shard_index,
+    list_shard_receivers,
+)
 from vantra.store.interface import Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, iterate_pages
 from vantra.store.pair_codes import NOT_MEASURED_CODE
@@ -68,6 +76,8 @@ class MapSnapshots:
         self._next_update = asyncio.Event()
         self._archives: OrderedDict[int, MapSnapshot] = OrderedDict()
         self._archive_lock = asyncio.Lock()
+        # Keeps the version in the registry's weak cache, because consecutive maps often share it.
+        self._archived_fleet: FleetVersion | None = None
 
     async def run(self) -> None:
         while True:
@@ -101,9 +111,14 @@ class MapSnapshots:
             revision or max(guard.revision, coupling_revision), fleet, self._index, self._receivers
         )
 
-    async def open_map(self, sweep_id: int | None, revision: int = 0) -> MapSnapshot:
-        """Return the map of a finished sweep, or else the live map at `revision` (default: now)."""
-        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision)):
+    async def open_map(
+        self, sweep_id: int | None, revision: int = 0, *, receiver: str | None = None
+    ) -> MapSnapshot:
+        """Return the map of a finished sweep, or else the live map at `revision` (default: now).
+
+        With `receiver`, the snapshot may lack the pairs of other receivers.
+        """
+        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision, receiver)):
             return archive
         return await self.open_couplings(
             None, revision or (await self._store.get_range(COUPLING_HEAD_KEY)).revision
@@ -117,20 +132,22 @@ class MapSnapshots:
             sweep.id if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version else None
         )
 
-    async def encode_archive(self) -> bytes:
-        """Return the live map as an encoded `ArchivedMap`. No receiver may change meanwhile."""
+    async def encode_archive(self) -> list[bytes]:
+        """Return the live map as encoded `ArchivedMap` shards. No receiver may change meanwhile."""
         snapshot = await self.open_couplings(None)
-        couplings = [
-            v for _, row in sorted(snapshot.view_couplings().copy_rows().items()) for v in row.values()
-        ]
-        topology = snapshot.fleet.topology
+        topology, rows = snapshot.fleet.topology, snapshot.view_couplings().copy_rows()
         # Revision 0 reads the current values, which a compaction cannot interrupt.
         current = MapSnapshot(0, snapshot.fleet, snapshot.index, self._receivers)
-        pair_codes = [
-            bytes([codes.get(sender, NOT_MEASURED_CODE) for sender in topology.list_senders(receiver)])
-            async for receiver, codes in current.iterate_pair_codes(list(topology.loops))
-        ]
-        return ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings))
+        shards, shard_count = [], compute_shard_count(topology)
+        for shard_index in range(shard_count):
+            receivers = list_shard_receivers(topology, shard_index, shard_count)
+            pair_codes = [
+                bytes([codes.get(sender, NOT_MEASURED_CODE) for sender in topology.list_senders(receiver)])
+                async for receiver, codes in current.iterate_pair_codes(receivers)
+            ]
+            couplings = [verdict for receiver in receivers for verdict in rows.get(receiver, {}).values()]
+            shards.append(ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings)))
+        return shards
 
     async def _load_index(self) -> int:
         """Return the revision after which to watch."""
@@ -161,23 +178,38 @@ class MapSnapshots:
                 f"this node's map is at revision {self._index.revision}, behind revision {revision}"
             ) from None
 
-    async def _open_archive(self, sweep_id: int, cursor_revision: int) -> MapSnapshot | None:
+    async def _open_archive(
+        self, sweep_id: int, cursor_revision: int, receiver: str | None = None
+    ) -> MapSnapshot | None:
         """Return None for the active sweep, and for a cursor from the time when it was active."""
         control, _ = await SweepRepository(self._store).load_control()
         if control.active_sweep and control.active_sweep.id == sweep_id:
             return None
-        sweep, revision = await self._history.load_sweep(sweep_id)
+        record, revision = await self._history.load_record(sweep_id)
         if cursor_revision not in (0, revision):
             return None
         if sweep_id not in self._archives:
+            if receiver is not None:
+                return await self._load_archive(record, revision, receiver)
             async with self._archive_lock:
                 if sweep_id not in self._archives:
-                    archive = await self._history.load_archive(sweep_id)
-                    fleet = await self._fleets.load_version(sweep.fleet_version)
-                    index = await self._run_blocking(CouplingIndex, archive.couplings, revision)
-                    codes = dict(zip(fleet.topology.loops, archive.pair_codes, strict=True))
-                    self._archives[sweep_id] = MapSnapshot(revision, fleet, index, self._receivers, codes)
+                    self._archives[sweep_id] = await self._load_archive(record, revision)
                     if len(self._archives) > MAX_CACHED_ARCHIVES:
                         self._archives.popitem(last=False)
         self._archives.move_to_end(sweep_id)
         return self._archives[sweep_id]
+
+    async def _load_archive(
+        self, record: HistoryRecord, revision: int, receiver: str | None = None
+    ) -> MapSnapshot:
+        """Load the shard of `receiver`, or with None all shards."""
+        fleet = self._archived_fleet = await self._fleets.load_version(record.sweep.fleet_version)
+        topology, count = fleet.topology, record.shard_count
+        codes: dict[str, bytes] = {}
+        couplings: list[Verdict] = []
+        for index in range(count) if receiver is None else [find_shard_index(topology, receiver, count)]:
+            shard = await self._history.load_shard(record.sweep.id, index)
+            codes.update(zip(list_shard_receivers(topology, index, count), shard.pair_codes, strict=True))
+            couplings += shard.couplings
+        coupling_index = await self._run_blocking(CouplingIndex, couplings, revision)
+        return MapSnapshot(revision, fleet, coupling_index, self._receivers, codes)

@@ -301,8 +301,8 @@ class SweepDriver:
 
     async def _finish_sweep(self, context: SweepContext, sweep: Sweep, progress: SweepProgress) -> None:
         services = self._services
-        archive = await services.snapshots.encode_archive()
-        require_commit(await services.history.save_archive(sweep.id, archive, context.compares))
+        shards = await services.snapshots.encode_archive()
+        require_commit(await services.history.save_archive(sweep.id, shards, context.compares))
         now = services.clock.get_time()
         state = SweepState.CANCELLED if sweep.state is SweepState.CANCELLING else SweepState.COMPLETED
         sweep = replace(
@@ -311,7 +311,7 @@ class SweepDriver:
         control = replace(context.control, sweep=sweep, is_opened=True, pending_scope=None)
         if sweep.kind == "full":  # It replaces a scheduled sweep that became due in the meantime.
             control = replace(control, scheduled_after=now)
-        put = build_history_put(HistoryRecord(sweep, len(archive)))
+        put = build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))
         require_commit(await services.sweeps.repository.save_control(control, context.compares, None, [put]))
         logger.info("Sweep %d is %s: %r", sweep.id, state, progress)
 

@@ -151,7 +151,7 @@ class SweepService:
         control = await self.repository.load_control_with_progress()
         if control.sweep and control.sweep.id == sweep_id:
             return control.sweep
-        return (await self._history.load_sweep(sweep_id))[0]
+        return (await self._history.load_record(sweep_id))[0].sweep
 
     async def list_sweeps(self) -> list[Sweep]:
         """Return the active sweep and the retained ones, newest first."""

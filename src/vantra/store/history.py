@@ -1,9 +1,14 @@
-"""Archived maps: for each finished sweep, every pair's status and every coupling."""
+"""Archived maps: for each finished sweep, every pair's status and every coupling.
 
+A map is saved in shards, so that one pair is read without the others and no decoding blocks for long.
+"""
+
+from bisect import bisect_left
 from collections.abc import Sequence
 
 import msgspec
 
+from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import Verdict
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
@@ -14,13 +19,17 @@ from vantra.store.mirror import load_prefix
 RETAINED_FULL_SWEEPS = 52
 RETAINED_OTHER_SWEEPS = 8
 MAX_HISTORY_BYTES = 2 * 2**30  # Before compression.
+LOOPS_PER_SHARD = 1000
+MAX_SHARD_COUNT = 48  # One transaction deletes all shards of a map.
 
 _RECORD_PREFIX = "history/sweep/"
 _WEEK_SECONDS = 7 * 24 * 3600
 
 
 class ArchivedMap(msgspec.Struct, frozen=True):
-    # For each loop in the order of ids, a pair code for each of `Topology.list_senders`.
+    """One shard: the receivers that `list_shard_receivers` returns."""
+
+    # For each receiver, a pair code for each of `Topology.list_senders`.
     pair_codes: list[bytes]
     couplings: list[Verdict]
 
@@ -28,10 +37,23 @@ class ArchivedMap(msgspec.Struct, frozen=True):
 class HistoryRecord(msgspec.Struct, frozen=True):
     sweep: Sweep
     byte_count: int
+    shard_count: int = 1
 
 
 ARCHIVE_CODEC = Codec(ArchivedMap)
 _RECORD_CODEC = Codec(HistoryRecord)
+
+
+def compute_shard_count(topology: Topology) -> int:
+    return min(1 + len(topology.loops) // LOOPS_PER_SHARD, MAX_SHARD_COUNT)
+
+
+def list_shard_receivers(topology: Topology, shard_index: int, shard_count: int) -> list[str]:
+    return list(topology.loops)[shard_index::shard_count]
+
+
+def find_shard_index(topology: Topology, receiver: str, shard_count: int) -> int:
+    return bisect_left(list(topology.loops), receiver) % shard_count
 
 
 def select_expired_sweeps(records: Sequence[HistoryRecord]) -> list[int]:
@@ -72,28 +94,38 @@ class HistoryRepository:
         page = await load_prefix(self._store, _RECORD_PREFIX)
         return [_RECORD_CODEC.decode(entry.value) for entry in page.entries]
 
-    async def load_sweep(self, sweep_id: int) -> tuple[Sweep, int]:
-        """Return the sweep, and the revision at which it finished."""
+    async def load_record(self, sweep_id: int) -> tuple[HistoryRecord, int]:
+        """Return the sweep's record, and the revision at which it finished."""
         entry = await self._store.get(_get_record_key(sweep_id))
         if entry is None:
             raise _build_missing_error(sweep_id)
-        return _RECORD_CODEC.decode(entry.value).sweep, entry.revision
+        return _RECORD_CODEC.decode(entry.value), entry.revision
 
-    async def load_archive(self, sweep_id: int) -> ArchivedMap:
-        entry = await load_chunked(self._store, _get_archive_key(sweep_id))
+    async def load_shard(self, sweep_id: int, shard_index: int) -> ArchivedMap:
+        entry = await load_chunked(self._store, _get_shard_key(sweep_id, shard_index))
         if entry is None:
             raise _build_missing_error(sweep_id)
         return ARCHIVE_CODEC.decode(entry.value)
 
-    async def save_archive(self, sweep_id: int, archive: bytes, compares: Sequence[Compare]) -> int | None:
-        return await save_chunked(self._store, _get_archive_key(sweep_id), archive, compares)
+    async def save_archive(
+        self, sweep_id: int, shards: Sequence[bytes], compares: Sequence[Compare]
+    ) -> int | None:
+        revision = None
+        for index, shard in enumerate(shards):
+            revision = await save_chunked(self._store, _get_shard_key(sweep_id, index), shard, compares)
+            if revision is None:
+                break
+        return revision
 
     async def delete_expired_sweeps(self, fence: Compare) -> list[HistoryRecord]:
         """Apply retention, and return the remaining records."""
         records = await self.list_records()
         expired = select_expired_sweeps(records)
         for sweep_id in expired:
-            deletes = [Delete(_get_record_key(sweep_id)), *list_chunked_deletes(_get_archive_key(sweep_id))]
+            deletes = [Delete(_get_record_key(sweep_id))]
+            # An interrupted save for a larger fleet may have left more shards than the record counts.
+            for index in range(MAX_SHARD_COUNT):
+                deletes += list_chunked_deletes(_get_shard_key(sweep_id, index))
             await self._store.commit([fence], deletes)
         return [record for record in records if record.sweep.id not in expired]
 
@@ -106,5 +138,5 @@ def _get_record_key(sweep_id: int) -> str:
     return f"{_RECORD_PREFIX}{sweep_id:010d}"
 
 
-def _get_archive_key(sweep_id: int) -> str:
-    return f"history/map/{sweep_id:010d}"
+def _get_shard_key(sweep_id: int, shard_index: int) -> str:
+    return f"history/map/{sweep_id:010d}" + (f"/{shard_index}" if shard_index else "")
