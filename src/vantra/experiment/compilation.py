@@ -27,6 +27,7 @@ def compile_in_place_kernel(function: Kernel) -> Kernel:
 
 
 def compile_subroutine(function: Kernel) -> Kernel:
-    """Compile a function that only in-place kernels call. Without a Python wrapper, it compiles faster."""
-    options: dict[str, Any] = {**_OPTIONS, "_nrt": False, "cache": False, "no_cpython_wrapper": True}
+    """Compile a function that is inlined into in-place kernels. Python must not call it."""
+    options: dict[str, Any] = {**_OPTIONS, "_nrt": False, "cache": False}
+    options.update(no_cpython_wrapper=True, forceinline=True)
     return cast(Kernel, numba.njit(**options)(function))

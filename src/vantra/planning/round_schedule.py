@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.experiment.compilation import compile_in_place_kernel
+from vantra.experiment.compilation import compile_in_place_kernel, compile_subroutine
 from vantra.experiment.lag import FloatArray
 from vantra.planning.round_arrays import IntArray, RaggedArray
 
@@ -56,6 +56,8 @@ class Schedule(NamedTuple):
     # the cell. Rows 2 and 3: whether a job that pushes on the lock runs and starts there.
     exposures: FloatArray
     scratch: FloatArray
+    undo_log: IntArray  # The (loop, start, end) of each hold that the current move has replaced.
+    undo_count: IntArray  # One element.
 
 
 def create_schedule(problem: Problem) -> Schedule:
@@ -68,10 +70,12 @@ def create_schedule(problem: Problem) -> Schedule:
         np.full((problem.lock_count, cell_count), UNSCHEDULED, np.int32),
         np.zeros((problem.lock_count if len(problem.collision_costs) else 0, 4, cell_count)),
         np.zeros((4, cell_count)),
+        np.zeros((2 * len(problem.befores), 3), np.int64),  # A move removes and adds a job at most once.
+        np.zeros(1, np.int64),
     )
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def compute_collision_costs(problem: Problem, schedule: Schedule, job: int, first: int, last: int) -> None:
     """Set `scratch[0, first:last + 1]` to the cost of the windows on mixed channels that each start loses."""
     if not len(schedule.exposures):
@@ -96,7 +100,7 @@ def compute_collision_costs(problem: Problem, schedule: Schedule, job: int, firs
         scratch[0, cell - 1] += later_cost
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> float:
     """Occupy (`change` 1) or free (-1) the job's cells. Return its cost apart from holds."""
     start, quiet, exposures = schedule.starts[job], problem.quiet_resources, schedule.exposures
@@ -119,17 +123,22 @@ def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> flo
     return float(problem.delay_costs[job] * start + schedule.scratch[0, start] - problem.values[job])
 
 
-@compile_in_place_kernel
-def set_hold(holds: IntArray, held_count: IntArray, loop: int, start: int, end: int) -> float:
+@compile_subroutine
+def set_hold(schedule: Schedule, loop: int, start: int, end: int) -> float:
     """Replace a loop's hold and return the change in cost."""
+    holds, log, row = schedule.holds, schedule.undo_log, schedule.undo_count[0]
     old_start, old_end = holds[loop, 0], holds[loop, 1]
+    if old_start == start and old_end == end:
+        return 0.0
+    log[row, 0], log[row, 1], log[row, 2] = loop, old_start, old_end
+    schedule.undo_count[0] = row + 1
     holds[loop, 0], holds[loop, 1] = start, end
     count_change = int(start != NO_HOLD) - int(old_start != NO_HOLD)
-    held_count[0] += count_change
+    schedule.held_count[0] += count_change
     return float(max(end - start, 0) - max(old_end - old_start, 0) + HOLD_OVERHEAD * count_change)
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def add_job(problem: Problem, schedule: Schedule, job: int, start: int) -> float:
     """Add a job whose locks are free. Return the change in cost, infinite if it breaks a limit."""
     schedule.starts[job] = start
@@ -140,7 +149,7 @@ def add_job(problem: Problem, schedule: Schedule, job: int, start: int) -> float
         loop = problem.participants.values[entry]
         first = min(holds[loop, 0], start - problem.befores[entry])
         last = max(holds[loop, 1], start + problem.afters[entry])
-        cost += set_hold(holds, schedule.held_count, loop, first, last)
+        cost += set_hold(schedule, loop, first, last)
         if last - first > problem.cap_cells[loop]:
             cost = np.inf
     for cell in range(start, start + problem.lengths[job]):
@@ -149,7 +158,7 @@ def add_job(problem: Problem, schedule: Schedule, job: int, start: int) -> float
     return cost if schedule.held_count[0] <= problem.held_limit else np.inf
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def remove_job(problem: Problem, schedule: Schedule, job: int) -> float:
     """Remove a job and return the change in cost."""
     start, holds = schedule.starts[job], schedule.holds
@@ -168,32 +177,50 @@ def remove_job(problem: Problem, schedule: Schedule, job: int) -> float:
             if other_start != UNSCHEDULED:
                 first = min(first, other_start - problem.befores[other_entry])
                 last = max(last, other_start + problem.afters[other_entry])
-        cost += set_hold(holds, schedule.held_count, loop, first, last)
+        cost += set_hold(schedule, loop, first, last)
     return cost
 
 
-@compile_in_place_kernel
-def mark_free_starts(problem: Problem, schedule: Schedule, job: int) -> tuple[int, int]:
-    """Return the first and last start at which the job's locks are free; `scratch[1]` flags those between."""
-    first, last, length = problem.earliest_starts[job], problem.latest_starts[job], problem.lengths[job]
-    scratch, free_count = schedule.scratch, 0
-    for cell in range(last + length - 1, first - 1, -1):
-        free_count = free_count + 1 if schedule.push_counts[cell] < problem.push_limit else 0
-        scratch[1, cell] = free_count >= length
+@compile_subroutine
+def skip_locked_starts(problem: Problem, schedule: Schedule, job: int, start: int) -> int:
+    """Return `start` if the job's locks are free there, else the start after an occupied cell."""
     for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
-        lock, length = problem.locks.values[entry], problem.lock_lengths[entry]
-        cells = range(last + length - 1, first - 1, -1)
-        free_count, first, last = 0, NO_HOLD, -1
-        for cell in cells:
-            free_count = free_count + 1 if schedule.owners[lock, cell] == UNSCHEDULED else 0
-            if free_count < length:
-                scratch[1, cell] = 0
-            elif scratch[1, cell]:
-                first, last = cell, max(last, cell)
+        for cell in range(start + problem.lock_lengths[entry] - 1, start - 1, -1):
+            if schedule.owners[problem.locks.values[entry], cell] != UNSCHEDULED:
+                return cell + 1
+    return start
+
+
+@compile_subroutine
+def mark_free_starts(problem: Problem, schedule: Schedule, job: int) -> tuple[int, int]:
+    """Return the first and last start at which the job's locks are free; `scratch[1]` flags the feasible."""
+    scratch, start, first, last = schedule.scratch, problem.earliest_starts[job], NO_HOLD, -1
+    while start <= problem.latest_starts[job]:
+        previous, start = start, skip_locked_starts(problem, schedule, job, start)
+        if start > previous:
+            continue
+        first = min(first, start)
+        for cell in range(max(first, last + 1), start):
+            scratch[1, cell] = 0
+        last = problem.latest_starts[job]
+        for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
+            lock, length = problem.locks.values[entry], problem.lock_lengths[entry]
+            for cell in range(start, last):
+                if schedule.owners[lock, cell + length] != UNSCHEDULED:
+                    last = cell
+                    break
+        for cell in range(start, last + 1):
+            scratch[1, cell] = 1
+        start = last + 1
+    if problem.push_limit < len(problem.lengths):
+        free_count, length = 0, problem.lengths[job]
+        for cell in range(last + length - 1, first - 1, -1):
+            free_count = free_count + 1 if schedule.push_counts[cell] < problem.push_limit else 0
+            scratch[1, cell] *= free_count >= length
     return first, last
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
     """Add a job at its cheapest feasible start, if that lowers the cost. Return the change in cost."""
     first_free, last_free = mark_free_starts(problem, schedule, job)
@@ -237,15 +264,16 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
 @compile_in_place_kernel
 def insert_jobs(problem: Problem, schedule: Schedule, jobs: IntArray) -> None:
     for job in jobs:
+        schedule.undo_count[0] = 0
         insert_job(problem, schedule, job)
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def choose_entry(offsets: IntArray, row: int, draw: float) -> int:
     return int(offsets[row] + draw * (offsets[row + 1] - offsets[row]))
 
 
-@compile_in_place_kernel
+@compile_subroutine
 def choose_start(problem: Problem, schedule: Schedule, job: int, draws: FloatArray) -> int:
     """Return a random start that is aligned with a participant's hold or with another job on a lock."""
     earliest, latest = problem.earliest_starts[job], problem.latest_starts[job]
@@ -262,6 +290,21 @@ def choose_start(problem: Problem, schedule: Schedule, job: int, draws: FloatArr
     if schedule.owners[lock, start] not in (UNSCHEDULED, job):
         start = schedule.starts[schedule.owners[lock, start]]
     return int(max(start, earliest))
+
+
+@compile_subroutine
+def undo_move(problem: Problem, schedule: Schedule, moved: IntArray, moved_count: int) -> None:
+    """Restore the (job, start) rows of `moved`, and the holds in the undo log."""
+    for index in range(moved_count):
+        if schedule.starts[moved[index, 0]] != UNSCHEDULED:
+            mark_job(problem, schedule, moved[index, 0], -1)
+    for index in range(moved_count):
+        schedule.starts[moved[index, 0]] = moved[index, 1]
+        if moved[index, 1] != UNSCHEDULED:
+            mark_job(problem, schedule, moved[index, 0], 1)
+    holds, log = schedule.holds, schedule.undo_log
+    for row in range(schedule.undo_count[0] - 1, -1, -1):
+        holds[log[row, 0], 0], holds[log[row, 0], 1] = log[row, 1], log[row, 2]
 
 
 @compile_in_place_kernel
@@ -294,6 +337,7 @@ def anneal_schedule(
                         moved[count, 0], count = owner, count + 1
         if count == len(moved):
             continue
+        schedule.undo_count[0], held_count = 0, schedule.held_count[0]
         change = temperature * problem.values[job] * np.log(1.0 - draws[move, 0])
         for index in range(count):
             moved[index, 1] = schedule.starts[moved[index, 0]]
@@ -303,7 +347,5 @@ def anneal_schedule(
         for index in range(is_forced, count if change < np.inf else 0):
             change += insert_job(problem, schedule, moved[index, 0])
         if change >= 0:
-            for index in range(count):
-                remove_job(problem, schedule, moved[index, 0])
-            for index in range(count):
-                add_job(problem, schedule, moved[index, 0], moved[index, 1])
+            undo_move(problem, schedule, moved, count)
+            schedule.held_count[0] = held_count
