@@ -135,3 +135,9 @@ async def test_json_of_another_server_is_refused():
     ):
         with pytest.raises(ApiError, match="not a Vantra node"):
             await client.get("/v1/status")
+
+
+async def test_idle_agent_connection_gets_keepalives(http):
+    headers = create_headers(Role.LOOP, "a")
+    async with http.ws_connect(AGENT_PATH, headers=headers, autoping=False) as socket:
+        assert (await socket.receive()).type is aiohttp.WSMsgType.PONG

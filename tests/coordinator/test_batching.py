@@ -1,8 +1,9 @@
 import asyncio
+import signal
 
 import pytest
 
-from vantra.coordinator.analysis_process import AnalysisProcess
+from vantra.coordinator.analysis_process import AnalysisProcess, Priority
 from vantra.coordinator.batching import BatchingStore
 from vantra.detection.analysis import analyze_hold
 from vantra.fleet.model import Settings
@@ -73,3 +74,16 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
     finally:
         await child.close()
     assert verdict_count >= 20
+
+
+async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priority():
+    child = AnalysisProcess()
+    try:
+        assert await child.analyze_holds([]) == []
+        child.priority, starved_process = Priority.IDLE, child.process
+        starved_process.send_signal(signal.SIGSTOP)
+        await child.analyze_holds([])
+        assert starved_process.returncode == -signal.SIGKILL
+        assert child.priority is Priority.NICE
+    finally:
+        await child.close()

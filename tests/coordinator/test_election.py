@@ -6,6 +6,7 @@ import itertools
 import pytest
 
 from tests.coordinator.scripted_cluster import SkewedClock, run_on_cluster
+from vantra.coordinator.election import CoordinatorRole
 from vantra.protocol.messages import CancelRound, LeaseDenied
 from vantra.store.interface import Put
 
@@ -106,3 +107,17 @@ async def test_one_wrong_wall_clock_does_not_set_a_new_timeline(cluster):
     await asyncio.sleep(10)
     assert cluster.list_leaders() == [0]
     assert abs(cluster.get_clock().get_time() - cluster.get_unix_time()) < 1
+
+
+@run_on_cluster
+async def test_only_planners_lead_and_only_servers_count_for_load_balancing(cluster):
+    for index in range(5):
+        cluster.start_node(index, role=CoordinatorRole.SERVER if index < 3 else CoordinatorRole.PLANNER)
+    leaders = []
+    for _ in range(2):
+        await asyncio.sleep(5)
+        leaders += cluster.list_leaders()
+        assert cluster.nodes[0].is_ready and cluster.nodes[0].election.record.server_count == 3
+        await cluster.crash_nodes(leaders[-1])
+    await asyncio.sleep(10)
+    assert sorted(leaders) == [3, 4] and not cluster.list_leaders()

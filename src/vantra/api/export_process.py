@@ -7,6 +7,7 @@ A child has no state, and exits at the end of its input.
 import asyncio
 import gc
 import logging
+import os
 import sys
 from contextlib import suppress
 
@@ -15,7 +16,6 @@ import msgspec
 from vantra.api.export_formats import ROW_ENCODERS
 from vantra.coordinator.child_pipes import (
     configure_child_signals,
-    lower_priority,
     read_frame,
     send_request,
     write_frame,
@@ -25,6 +25,7 @@ from vantra.store.receivers import decode_inline_state
 
 logger = logging.getLogger(__name__)
 
+NICENESS = 5
 READ_BUFFER_BYTES = 8 * 2**20
 
 
@@ -78,5 +79,5 @@ def _serve_requests(export_format: str) -> None:
 if __name__ == "__main__":
     configure_child_signals()
     gc.freeze()
-    lower_priority()
+    os.nice(NICENESS)
     _serve_requests(sys.argv[1])

@@ -34,7 +34,7 @@ from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
-from vantra.coordinator.analysis_process import AnalysisProcess
+from vantra.coordinator.analysis_process import AnalysisProcess, Priority
 from vantra.coordinator.election import CoordinatorRole
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.stop_storage import DirectoryStopStorage
@@ -100,7 +100,7 @@ def _create_services(settings: ServerSettings, store: Store, probe_member: Membe
         random.Random(),
         get_unix_time=time.time,
         run_blocking=asyncio.to_thread,
-        analysis_process=AnalysisProcess(),
+        analysis_process=AnalysisProcess(Priority.IDLE),
         stop_storage=DirectoryStopStorage(state_directory / "stops"),
         clock_domain=_read_clock_domain(settings),
         role=settings.role,

@@ -8,17 +8,20 @@ import asyncio
 import gc
 import itertools
 import logging
+import math
+import os
 import sys
 from collections.abc import Sequence
 from contextlib import suppress
+from enum import StrEnum
 from weakref import WeakKeyDictionary
 
 import msgspec
+import psutil
 from threadpoolctl import threadpool_limits
 
 from vantra.coordinator.child_pipes import (
     configure_child_signals,
-    lower_priority,
     read_frame,
     send_request,
     write_frame,
@@ -33,12 +36,21 @@ from vantra.protocol.verdicts import ReceiverState
 
 logger = logging.getLogger(__name__)
 
-LOW_PRIORITY_ARGUMENT = "--low-priority"
+NICENESS = 10
+# A child on idle cores is starved if it gets less than this share of a core in one interval of a batch.
+STARVATION_INTERVAL_SECONDS = 2.0
+MIN_CORE_SHARE = 0.05
 # Includes the start of the child. One that takes longer is replaced.
 BATCH_TIMEOUT_SECONDS = 120.0
-CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)
+CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)  # May be followed by a `Priority`.
 
 AnalysisArguments = tuple[ReceiverState, Observation, HoldContext]
+
+
+class Priority(StrEnum):
+    NICE = "nice"
+    # Linux preempts such a process at once. Behind a nice one, a worker or etcd may wait for a time slice.
+    IDLE = "idle"
 
 
 class _Job(msgspec.Struct, array_like=True):
@@ -62,7 +74,8 @@ class AnalysisProcess:
     # In a smaller fleet, bursts are too short to amortize the memory and start-up of the child.
     min_loop_count = 2000
 
-    def __init__(self) -> None:
+    def __init__(self, priority: Priority = Priority.NICE) -> None:
+        self.priority = priority
         self.process: asyncio.subprocess.Process | None = None
         self._keys: WeakKeyDictionary[Topology | RoundIndex, int] = WeakKeyDictionary()
         self._key_counter = itertools.count()
@@ -73,16 +86,32 @@ class AnalysisProcess:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 self.process = process = self.process or await asyncio.create_subprocess_exec(
                     *CHILD_COMMAND,
-                    LOW_PRIORITY_ARGUMENT,
+                    self.priority,
                     stdin=asyncio.subprocess.PIPE,
                     stdout=asyncio.subprocess.PIPE,
                 )
-                data = await send_request(process, self.encode_batch(batch))
+                data = await self._send_request(process, self.encode_batch(batch))
         except (OSError, EOFError) as error:
             logger.warning("The analysis process failed: %r", error)
             await self.close()
             return [None] * len(batch)
         return msgspec.msgpack.decode(data, type=list[HoldAnalysis | None])
+
+    async def _send_request(self, process: asyncio.subprocess.Process, request: bytes) -> bytes:
+        """Raise `TimeoutError` if the child is starved. Later children then have `Priority.NICE`."""
+        reply, cpu_seconds = asyncio.create_task(send_request(process, request)), _read_cpu_seconds(process)
+        try:
+            while self.priority is Priority.IDLE:
+                await asyncio.wait([reply], timeout=STARVATION_INTERVAL_SECONDS)
+                if reply.done():
+                    break
+                previous_seconds, cpu_seconds = cpu_seconds, _read_cpu_seconds(process)
+                if cpu_seconds - previous_seconds < MIN_CORE_SHARE * STARVATION_INTERVAL_SECONDS:
+                    self.priority = Priority.NICE
+                    raise TimeoutError("the machine has no idle core")
+            return await reply
+        finally:
+            reply.cancel()
 
     async def close(self) -> None:
         process, self.process = self.process, None
@@ -107,6 +136,22 @@ class AnalysisProcess:
             )
         request.retained_keys.update(keys.values())
         return msgspec.msgpack.encode(request)
+
+
+def _read_cpu_seconds(process: asyncio.subprocess.Process) -> float:
+    try:
+        times = psutil.Process(process.pid).cpu_times()
+    except psutil.Error:  # The child has exited, which its pipe reports.
+        return math.nan
+    return times.user + times.system
+
+
+def _set_priority(arguments: list[str]) -> None:
+    if Priority.NICE in arguments or Priority.IDLE in arguments:
+        os.nice(NICENESS)
+    if Priority.IDLE in arguments and sys.platform == "linux":
+        with suppress(OSError):  # A sandbox may forbid it.
+            os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 def _serve_requests() -> None:
@@ -134,6 +179,5 @@ if __name__ == "__main__":
     compile_detector()
     gc.freeze()
     gc.set_threshold(100_000)  # Decoding a large fleet would otherwise trigger many full collections.
-    if LOW_PRIORITY_ARGUMENT in sys.argv:
-        lower_priority()
+    _set_priority(sys.argv[1:])
     _serve_requests()

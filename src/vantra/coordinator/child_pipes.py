@@ -1,13 +1,10 @@
 """Length-prefixed requests and replies on the standard streams of a child process."""
 
 import asyncio
-import os
 import signal
-from contextlib import suppress
 from typing import IO
 
 LENGTH_BYTES = 8
-MAX_NICENESS = 19
 
 
 async def send_request(process: asyncio.subprocess.Process, request: bytes) -> bytes:
@@ -23,13 +20,6 @@ async def send_request(process: asyncio.subprocess.Process, request: bytes) -> b
 def configure_child_signals() -> None:
     signal.signal(signal.SIGINT, signal.SIG_IGN)  # An interrupt ends the parent, and so the input.
     signal.signal(signal.SIGPIPE, signal.SIG_DFL)
-
-
-def lower_priority() -> None:
-    """Run only on otherwise idle cores. Niceness alone lets a waking worker or etcd wait for a time slice."""
-    os.nice(MAX_NICENESS)
-    with suppress(AttributeError, OSError):  # Only Linux has this policy.
-        os.sched_setscheduler(0, os.SCHED_IDLE, os.sched_param(0))
 
 
 def read_frame(stream: IO[bytes]) -> bytes:
