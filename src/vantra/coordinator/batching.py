@@ -46,6 +46,20 @@ class Batcher(Generic[Item, Result]):
                     future.set_result(result)
 
 
+class BatchTimer:
+    """Resumes its callers together, so that their requests form one batch."""
+
+    def __init__(self) -> None:
+        self._is_due = asyncio.Event()
+        self._is_due.set()
+
+    async def wait_for_batch(self, max_delay_seconds: float) -> None:
+        if self._is_due.is_set():
+            self._is_due = asyncio.Event()
+            asyncio.get_running_loop().call_later(max_delay_seconds, self._is_due.set)
+        await self._is_due.wait()
+
+
 class _Transaction(NamedTuple):
     compares: Sequence[Compare]
     operations: Sequence[Put | Delete]

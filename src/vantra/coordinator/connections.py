@@ -5,6 +5,7 @@ import logging
 from collections.abc import Callable
 
 from vantra.coordinator.guardrails import has_guardrail
+from vantra.coordinator.observations import MIN_PACED_HOLD_COUNT
 from vantra.coordinator.session import Session, SessionServices
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.validation import is_valid_identifier
@@ -17,6 +18,9 @@ MAX_HELLO_ROUNDS = 64
 MAX_CONNECTIONS_PER_LOOP = 8
 # Delivering a round yields to lease requests after this many sessions.
 DELIVERY_BATCH_SIZE = 8
+# All nodes deliver at once, so a large round is spread over this fraction of the time until its start.
+DELIVERY_LEAD_FRACTION = 0.35
+MAX_DELIVERY_SECONDS = 5.0  # Event-loop time.
 # Agents stay where they are after a failover, so a worker this far above the mean sheds some.
 MAX_LOAD_RATIO = 1.2
 MIN_EXCESS_SESSIONS = 100
@@ -176,14 +180,22 @@ class Connections:
         is_large = len(index.holds) > len(self._sessions_by_loop)
         loop_ids = self._sessions_by_loop if is_large else index.list_affected_loops()
         sessions = [x for loop_id in loop_ids for x in self._sessions_by_loop.get(loop_id, ())]
+        pause_seconds = self._compute_delivery_seconds(index) * DELIVERY_BATCH_SIZE / max(len(sessions), 1)
         for count, session in enumerate(sessions, start=1):
             if session in self._connections:
                 session.update_round(index)
                 if self._services.plans.get_round(index.plan.id) is None:
                     session.forget_round(index.plan.id)
             if count % DELIVERY_BATCH_SIZE == 0:
-                await asyncio.sleep(0)
+                await asyncio.sleep(pause_seconds)
         await self._shed_sessions(index, sessions)
+
+    def _compute_delivery_seconds(self, index: RoundIndex) -> float:
+        clock = self._services.clock
+        if len(index.holds) < MIN_PACED_HOLD_COUNT or not self._services.plans.is_active(index.plan.id):
+            return 0.0
+        lead_seconds = max(0.0, index.plan.start - clock.get_time()) / clock.speed
+        return min(DELIVERY_LEAD_FRACTION * lead_seconds, MAX_DELIVERY_SECONDS)
 
     async def _shed_sessions(self, index: RoundIndex, sessions: list[Session]) -> None:
         """Disconnect excess agents during a round, when the planner does not look at presence."""

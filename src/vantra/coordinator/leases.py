@@ -10,7 +10,7 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from vantra.coordinator.batching import BatchingStore
+from vantra.coordinator.batching import BatchingStore, BatchTimer
 from vantra.coordinator.election import Election
 from vantra.coordinator.guardrails import Guardrails
 from vantra.coordinator.lease_repository import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
@@ -19,7 +19,7 @@ from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 from vantra.coordinator.stops import Stops
-from vantra.coordinator.tasks import Observable, sleep_until_multiple
+from vantra.coordinator.tasks import Observable
 from vantra.leasing import rules
 from vantra.protocol.messages import (
     AcquireLease,
@@ -37,7 +37,7 @@ from vantra.store.interface import Store, StoreFullError
 
 # The store's cost is per transaction, so a fleet of this size merges concurrent renewals and releases.
 MIN_MERGING_LOOP_COUNT = 2000
-# There, renewals wait for a multiple of the shorter of these intervals.
+# There, renewals wait for up to the shorter of these intervals.
 RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
 RENEWAL_INTERVAL_LEASES = 0.075
 
@@ -67,6 +67,7 @@ class Leases(Observable[[str]]):
         super().__init__()
         self.repository = LeaseRepository(store)
         self._merging_store = BatchingStore(store)
+        self._renewal_timer = BatchTimer()
         self._plans = plans
         self._election = election
         self._stops = stops
@@ -120,7 +121,9 @@ class Leases(Observable[[str]]):
 
         if self._merges_updates():
             lease_seconds = self._plans.fleets.topology.settings.lease_seconds / self._clock.speed
-            await sleep_until_multiple(min(RENEWAL_INTERVAL_SECONDS, RENEWAL_INTERVAL_LEASES * lease_seconds))
+            await self._renewal_timer.wait_for_batch(
+                min(RENEWAL_INTERVAL_SECONDS, RENEWAL_INTERVAL_LEASES * lease_seconds)
+            )
         record = await self._update_lease(sender, request.experiment_id, apply_renewal)
         if record and record.lease.token != request.token:
             record = None

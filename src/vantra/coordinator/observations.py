@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.analysis_process import AnalysisProcess
 from vantra.coordinator.batch_writer import BatchWriter
-from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore
+from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore, BatchTimer
 from vantra.coordinator.hold_context import HoldContextReader
 from vantra.coordinator.lease_repository import parse_round_id
 from vantra.coordinator.leases import Leases
@@ -20,7 +20,7 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.service_clock import ServiceClock
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.sweep_services import SweepServices
-from vantra.coordinator.tasks import RunBlocking, retry_store_errors, sleep_until_multiple
+from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold
 from vantra.experiment.round_index import RoundIndex
@@ -37,7 +37,7 @@ MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
 MIN_PACED_HOLD_COUNT = 2000
 # How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
 MAX_OVERRUN_CAPS = 1.0
-# Progress messages are saved at multiples of this event-loop time, so that their store requests are merged.
+# Progress messages wait for up to this event-loop time, so that their store requests are merged.
 PROGRESS_INTERVAL_SECONDS = 0.5
 
 
@@ -91,6 +91,7 @@ class ObservationRouter:
         self._writer = BatchWriter(store, timing.retry_seconds)
         self._readers: dict[int, HoldContextReader] = {}
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
+        self._progress_timer = BatchTimer()
         self._analysis_lock = asyncio.Lock()
         self._pacers: dict[int, AnalysisPacer] = {}
         services.rounds.add_listener(lambda _: self._drop_finished_rounds())
@@ -106,7 +107,7 @@ class ObservationRouter:
                 await self._analysis_process.close()
 
     async def process_progress(self, loop_id: str, progress: HoldProgress) -> None:
-        await sleep_until_multiple(PROGRESS_INTERVAL_SECONDS)
+        await self._progress_timer.wait_for_batch(PROGRESS_INTERVAL_SECONDS)
         if active_round := self._services.rounds.rounds.get(parse_round_id(progress.experiment_id)):
             await self._get_reader(active_round.index).publish_progress(loop_id, progress)
 

@@ -10,10 +10,10 @@ from vantra.store.interface import Change, Compare, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.rounds import (
     HEADER_CODEC,
-    PLAN_CODEC,
     ROUND_COUNTER_KEY,
     ROUND_PREFIX,
     RoundRepository,
+    decode_plan,
     get_header_key,
     get_plan_key,
 )
@@ -94,7 +94,7 @@ class RoundFeed(Observable[[ActiveRound]]):
                 if (entry := await self.repository.load_plan(round_id)) is None:
                     return
                 fleet = await self._fleets.load_version(header.fleet_version)
-                index = await self._run_blocking(RoundIndex, fleet.topology, PLAN_CODEC.decode(entry.value))
+                index = await self._run_blocking(RoundIndex, fleet.topology, await decode_plan(entry.value))
                 active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
             active_round.cancelled_at = header.cancelled_at
         if active_round.is_cancelled or active_round.is_finished:

@@ -31,11 +31,6 @@ async def wait_for_event(event: asyncio.Event, timeout_seconds: float) -> None:
             await event.wait()
 
 
-async def sleep_until_multiple(interval_seconds: float) -> None:
-    """Resume at the next multiple of `interval_seconds` of event-loop time, together with other callers."""
-    await asyncio.sleep(-asyncio.get_running_loop().time() % interval_seconds)
-
-
 async def retry_store_errors(operation: Callable[[], Awaitable[Result]], retry_seconds: float) -> Result:
     """Repeat the idempotent `operation` until the store answers, with delays of up to 8 `retry_seconds`."""
     delay_seconds = retry_seconds

@@ -91,15 +91,17 @@ async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int
     if not manifest.startswith(_CHUNKED_FORMAT):
         raise ValueError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
     generation, chunk_count = _MANIFEST.unpack(manifest[1:])
-    chunks = []
+    decompressor, parts = zlib.decompressobj(), []
     for index in range(chunk_count):
         chunk_key = f"{_get_chunk_prefix(key)}{generation}/{index}"
         # Chunks are immutable, so the current one is valid even if `revision` is compacted.
         chunk = await store.get(chunk_key) or await store.get(chunk_key, revision=revision)
         if chunk is None:
             raise CompactedError(f"chunk {chunk_key!r} does not exist at revision {revision}")
-        chunks.append(chunk.value)
-    return zlib.decompress(b"".join(chunks))
+        parts.append(decompressor.decompress(chunk.value))
+    if not decompressor.eof:
+        raise ValueError(f"the {chunk_count} chunks of key {key!r} are incomplete")
+    return b"".join(parts)
 
 
 def is_inline(manifest: bytes) -> bool:

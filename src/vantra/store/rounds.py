@@ -1,13 +1,14 @@
 """Saved rounds, and the ledger of what finished rounds used."""
 
+import asyncio
 from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
 from vantra.planning.sweep_ledger import RoundUsage
-from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.rounds import Experiment, Hold, RoundPlan
 from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
-from vantra.store.codec import Codec
+from vantra.store.codec import Codec, Record
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import iterate_pages
 
@@ -16,6 +17,7 @@ ROUND_COUNTER_KEY = f"{ROUND_PREFIX}counter"
 
 _LEDGER_PREFIX = "ledger/"
 _LEDGER_PAGE_SIZE = 32
+_ITEMS_PER_YIELD = 256
 
 
 class RoundHeader(msgspec.Struct, frozen=True):
@@ -29,6 +31,34 @@ HEADER_CODEC = Codec(RoundHeader)
 PLAN_CODEC = Codec(RoundPlan)
 _USAGE_CODEC = Codec(RoundUsage)
 _COUNTER_CODEC = Codec(int)
+
+
+class _SplitPlan(msgspec.Struct):
+    """A `RoundPlan` whose holds and experiments are still encoded."""
+
+    id: int
+    sweep_id: int
+    start: float
+    end: float
+    holds: list[msgspec.Raw]
+    experiments: list[msgspec.Raw]
+
+
+async def decode_plan(data: bytes) -> RoundPlan:
+    """Decode like `PLAN_CODEC`, but yield to the event loop after every `_ITEMS_PER_YIELD` items."""
+    plan = Codec(_SplitPlan).decode(data)
+    holds = await _decode_items(plan.holds, Hold)
+    experiments = await _decode_items(plan.experiments, Experiment)
+    return RoundPlan(plan.id, plan.sweep_id, plan.start, plan.end, holds, experiments)
+
+
+async def _decode_items(encoded_items: list[msgspec.Raw], item_type: type[Record]) -> tuple[Record, ...]:
+    decoder, items = msgspec.msgpack.Decoder(item_type), list[Record]()
+    for start in range(0, len(encoded_items), _ITEMS_PER_YIELD):
+        if start:
+            await asyncio.sleep(0)
+        items += map(decoder.decode, encoded_items[start : start + _ITEMS_PER_YIELD])
+    return tuple(items)
 
 
 def get_header_key(round_id: int) -> str:

@@ -1,0 +1,64 @@
+"""How a large fleet limits its load on the store."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from tests.coordinator.scripted_cluster import build_fleet, build_loop, run_on_cluster
+from vantra.agent.push import ACQUIRE_LEAD_TRIALS
+from vantra.coordinator.leases import MIN_MERGING_LOOP_COUNT
+from vantra.coordinator.outcomes import REPORT_PREFIX
+from vantra.fleet.model import Resource
+from vantra.protocol.messages import LeaseGranted, RenewLease, Welcome
+from vantra.protocol.records import LeaseState
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Put
+
+_LOOPS = [build_loop(f"x{index}", f"s{index}") for index in range(MIN_MERGING_LOOP_COUNT)]
+LARGE_FLEET = replace(
+    build_fleet(*_LOOPS), resources=(*build_fleet().resources, *(Resource(x.resources[0]) for x in _LOOPS))
+)
+SENDERS = [loop.id for loop in _LOOPS[:8]]
+
+
+@run_on_cluster
+async def test_merged_renewals_and_releases_change_only_current_leases(cluster):
+    await cluster.start_fleet(LARGE_FLEET)
+    agents = [await cluster.connect_agent(0, sender) for sender in SENDERS]
+    experiments = await cluster.save_round(*SENDERS)
+    pushes = [(a, x, await a.acquire_lease(x)) for a, x in zip(agents, experiments, strict=True)]
+    cluster.links[0].requests.clear()
+    for agent, experiment, grant in pushes:
+        agent.send_message(RenewLease(experiment.id, grant.token))
+        await asyncio.sleep(0.02)
+    await asyncio.sleep(0.3)
+    assert sum("lease/" in keys for keys in cluster.links[0].requests) <= 2
+    assert all(a.list_messages(LeaseGranted)[-1].expires_at > grant.expires_at for a, _, grant in pushes)
+
+    # Node 0 does not learn of this release, so its merged transaction has one outdated compare.
+    await (await cluster.connect_agent(1, SENDERS[3])).release_lease(experiments[3], None)
+    await cluster.sleep_until(experiments[0].end)
+    await asyncio.gather(*(agent.release_lease(x, grant.token) for agent, x, grant in pushes))
+    states = [(await cluster.read_lease(experiment)).state for experiment in experiments]
+    assert states == [LeaseState.COMPLETED] * 3 + [LeaseState.VOIDED] + [LeaseState.COMPLETED] * 4
+    assert not await cluster.nodes[0].leases.list_open_leases()
+
+
+@run_on_cluster
+async def test_lease_requests_are_spread_and_precede_the_first_pulse(cluster):
+    await cluster.start_fleet(replace(LARGE_FLEET, settings=replace(LARGE_FLEET.settings, trial_seconds=0.1)))
+    agents = [await cluster.connect_agent(0, sender) for sender in SENDERS]
+    delays = {agent.list_messages(Welcome)[0].acquire_delay_seconds for agent in agents}
+    assert len(delays) == len(SENDERS) and max(delays) < ACQUIRE_LEAD_TRIALS * 0.1
+
+
+@run_on_cluster
+async def test_finished_round_is_deleted_in_small_transactions(cluster):
+    for index in range(300):
+        revision = await cluster.store.commit([], [Put(f"{REPORT_PREFIX}7-x{index}", b"")])
+    await cluster.start_fleet()
+    revisions = []
+    async for changes in cluster.store.watch(REPORT_PREFIX, revision):
+        revisions += [change.revision for change in changes]
+        if len(revisions) == 300:
+            break
+    assert max(map(revisions.count, revisions)) <= MAX_TRANSACTION_OPERATIONS
