@@ -116,9 +116,32 @@ def test_threshold_holds_its_level_on_any_fixed_readings(readings):
     rng = np.random.default_rng(0)
     responses = np.triu(np.ones((17, 16)))
     responses -= responses.mean(axis=1, keepdims=True)
-    steps = Steps(responses @ responses.T, responses @ readings)
+    steps = Steps(responses @ responses.T, responses @ readings, readings - np.mean(readings))
     results = [evaluate_edges(schedule, steps, 1.0, 0.05, rng) for schedule in draw_schedules(16, 1000, rng)]
     assert not exceeds_rate(sum(result.is_detection for result in results), len(results), 0.05)
+    # A later train detects with probability `next_level`.
+    count = sum(result.is_detection or rng.random() < result.next_level for result in results)
+    assert not exceeds_rate(count, len(results), 0.05)
+
+
+@pytest.mark.parametrize(("effect", "min_rate", "max_rate"), [(0.0, 0.0, 0.02), (2.0, 0.95, 1.0)])
+def test_trains_too_short_to_decide_alone_decide_together(effect, min_rate, max_rate):
+    rng = np.random.default_rng(0)
+    responses = np.triu(np.ones((5, 6)), 1)
+    responses -= responses.mean(axis=1, keepdims=True)
+
+    def run_attempt():
+        level = 0.02
+        for schedule in draw_schedules(4, 20, rng):
+            readings = effect * np.pad(schedule, 1) + rng.normal(size=6)
+            steps = Steps(responses @ responses.T, responses @ readings, readings - readings.mean())
+            result = evaluate_edges(schedule, steps, 2.0, level, rng)
+            if result.is_detection or (level := result.next_level) < 0.001:
+                break
+        return result.is_detection
+
+    count = sum(run_attempt() for _ in range(400))
+    assert count >= min_rate * 400 and not exceeds_rate(count, 400, max_rate)
 
 
 @pytest.mark.parametrize(

@@ -145,7 +145,8 @@ def test_without_randomization_a_periodic_job_exceeds_the_false_alarm_rate():
         for index in range(train_count):
             job = DisturbanceSignal(Disturbance("water", "periodic", 60, 5, 30), key=str(index))
             readings = [job.compute_value(k * cell_seconds) + rng.normal() for k in range(cell_count + 2)]
-            steps = cfar.Steps(step_responses @ step_responses.T, step_responses @ readings)
+            residuals = readings - np.mean(readings)
+            steps = cfar.Steps(step_responses @ step_responses.T, step_responses @ readings, residuals)
             count += cfar.evaluate_edges(choose_schedule(), steps, 1.0, rate, rng).is_detection
         return count
 

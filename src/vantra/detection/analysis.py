@@ -28,10 +28,8 @@ from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverStat
 __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 
 
-MAX_CARRIED_LEVEL = 0.4
-# After this many failures one train is too weak, so trains are pooled until they earn this level.
-WEAK_FAILURE_COUNT = 2
-WEAK_DECISION_LEVEL = 0.1
+# An attempt fails when its level falls to this fraction of the initial one.
+MIN_LEVEL_FRACTION = 0.3
 
 
 class HoldAnalysis(msgspec.Struct, frozen=True):
@@ -55,6 +53,7 @@ class _HoldAnalyzer:
         self.pushes, self.voids = phases.list_pushes(observation, context)
         # These are fixed before this hold's readings are used, so they are independent of its draws.
         self.suspects = ledger.select_suspects()
+        self.expected_effects = ledger.tests["effect"].copy()
         models = ledger.evidence.channels if self.hold.confirmations else []
         self.noise_shapes = [int(noise.compute_shape_weights(model.noise).argmax()) for model in models]
         self.neighbor_effects = ledger.compute_neighbor_effects()
@@ -64,7 +63,6 @@ class _HoldAnalyzer:
         keys = ledger.tests[["sender", "channel", "probe"]][pending].tolist()
         self.test_indexes = dict(zip(keys, pending.tolist(), strict=True))
         self.empty_senders: set[int] = set()
-        self.tested_senders: set[int] = set()
         self.measured_senders: set[int] = set()
         self.empty_reason = UndecidedReason.MISSING_READINGS
 
@@ -193,10 +191,9 @@ class _HoldAnalyzer:
             if is_redundant and abs(estimate.effect) < model.quantum / 2 and not is_suspect:
                 self.empty_senders.add(sender)
                 continue
-            sign = math.copysign(1.0, ledger.tests["effect"][index])
             self._pool_estimate(sender, index, estimate)
             if is_suspect and push.experiment.train and push.experiment.id in self.hold.confirmations:
-                self._confirm_suspect(index, sign, push, push.experiment.train, measurement.design)
+                self._confirm_suspect(index, push, push.experiment.train, measurement.design)
                 if ledger.is_open[sender]:
                     screening.discard_contradicted_evidence(
                         ledger.tests, index, estimate.effect, estimate.variance
@@ -229,36 +226,36 @@ class _HoldAnalyzer:
                 return False
         return True
 
-    def _confirm_suspect(
-        self, index: int, sign: float, push: CompletedPush, train: TrainDesign, design: Design
-    ) -> None:
+    def _confirm_suspect(self, index: int, push: CompletedPush, train: TrainDesign, design: Design) -> None:
         ledger, evidence = self.ledger, self.ledger.evidence
         sender, channel, probe = ledger.tests[index].item()[:3]
         pair, model = evidence.pairs[sender], evidence.channels[channel]
-        if sender in self.tested_senders:
-            return  # This draw entered the fit of the earlier train, so a carried level would depend on it.
         if not self._are_required_loops_held(channel, push, train):
             self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
             return
-        self.tested_senders.add(sender)
+        effect = float(self.expected_effects[index])
         attempt, pair.attempt = pair.attempt, None
         if attempt is None or (attempt.channel, attempt.probe) != (channel, probe):
             attempt = budget.start_attempt(
-                evidence, pair, channel, probe, sign, ledger.settings.false_alarm_rate
+                evidence, pair, channel, probe, math.copysign(1.0, effect), ledger.settings.false_alarm_rate
             )
         attempt.tokens.append(push.token)
-        steps = cfar.measure_steps(design, push, get_coupling_lag(model), self.noise_shapes[channel])
+        # The level of a later train must not depend on its own draw, so its readings are left out.
+        experiments = map(self.context.round_index.experiments.__getitem__, self.hold.confirmations)
+        starts = (x.train.start for x in experiments if x.train and x.sender == push.sender)
+        end_time = min((start for start in starts if start > train.start), default=math.inf)
+        steps = cfar.measure_steps(
+            design, push, get_coupling_lag(model), self.noise_shapes[channel], end_time
+        )
         rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
         schedule = recover_schedule(train, push.experiment.pulses)
-        edges = cfar.evaluate_edges(schedule, steps, attempt.sign, attempt.level, rng)
-        is_weak = ledger.tests["failure_count"][index] >= WEAK_FAILURE_COUNT
-        is_pooling = math.isinf(edges.threshold) or (is_weak and attempt.level < WEAK_DECISION_LEVEL)
-        if edges.is_detection and not is_pooling:
+        edges = cfar.evaluate_edges(schedule, steps, attempt.sign * abs(effect), attempt.level, rng)
+        if edges.is_detection:
             budget.refund_attempt(evidence, attempt)
             self.decisions.add_verdict(index, attempt.tokens, edges)
             self.traces.append(_build_trace(ledger.loop.id, model.configuration.id, push, design))
-        elif is_pooling and attempt.level * edges.e_value > attempt.initial_level / 4:
-            attempt.level = min(attempt.level * edges.e_value, MAX_CARRIED_LEVEL)
+        elif edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level:
+            attempt.level = edges.next_level
             pair.attempt = attempt
         else:
             ledger.tests["failure_count"][index] += 1

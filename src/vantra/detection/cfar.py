@@ -3,6 +3,9 @@
 Rise and fall are separate least-squares coefficients: the mean step at the starts of the pulses and
 at their ends. The threshold is their noise level times a multiplier that only a fraction `level`
 of all schedules would exceed on the same readings.
+
+A train need not spend its whole level. The rest is divided among the schedules that are not detections,
+by their likelihood, and the drawn schedule's part is the level of the next train.
 """
 
 import math
@@ -15,11 +18,17 @@ from vantra.detection.design import Design
 from vantra.detection.phases import CompletedPush
 from vantra.detection.regression import NOISE_SHAPES, SHAPE_UNIT_VARIANCES, whiten_series
 from vantra.experiment.lag import FloatArray, Lag
-from vantra.experiment.trains import count_schedules, draw_schedules
+from vantra.experiment.trains import draw_schedules
 
 # Schedules expected above the threshold; fewer would make the threshold itself noisy.
 TAIL_SCHEDULE_COUNT = 16
+MIN_SCHEDULE_COUNT = 200
 MAX_SCHEDULE_COUNT = 40_000
+# A train spends the share of its level that equals its estimated power, up to this bound.
+MAX_SPENT_SHARE = 0.85
+MAX_CARRIED_LEVEL = 0.45
+# The best schedule is taken to leave at least this fraction of the squared readings unexplained.
+MIN_RESIDUAL_FRACTION = 0.02
 
 
 class Steps(NamedTuple):
@@ -27,36 +36,42 @@ class Steps(NamedTuple):
 
     information: FloatArray
     scores: FloatArray
+    residuals: FloatArray  # The whitened readings during the train.
 
 
 class EdgeResult(NamedTuple):
     rise: float
     fall: float
-    threshold: float  # Infinite if the train has too few schedules to decide at the given level.
+    threshold: float
     p_value: float
-    # Has mean 1 on an uncoupled channel, so it may multiply the level of a further train.
-    e_value: float
     is_detection: bool
+    next_level: float  # For a further train, if this one is not a detection.
 
 
-def measure_steps(design: Design, push: CompletedPush, lag: Lag, shape: int) -> Steps:
-    """Summarize the readings without using the drawn schedule. `shape` must not depend on it either."""
+def measure_steps(design: Design, push: CompletedPush, lag: Lag, shape: int, end_time: float) -> Steps:
+    """Summarize the readings before `end_time` without using the drawn schedule.
+
+    `shape` and `end_time` must not depend on the schedule either.
+    """
     is_other = np.ones(len(design.regressors), bool)
     is_other[: len(design.probes)] = [other is not push for other, _ in design.probes]
-    steps = lag.compute_step_responses(design.times, push.possible_edges.mean(axis=1))
-    series = np.column_stack([design.regressors[is_other].T, steps.T, design.values - design.values[-1]])
+    count, boundaries = design.times.searchsorted(end_time), push.possible_edges.mean(axis=1)
+    times, values = design.times[:count], design.values[:count]
+    steps = lag.compute_step_responses(times, boundaries)
+    series = np.column_stack([design.regressors[is_other, :count].T, steps.T, values - values[-1]])
     whitened = whiten_series(
-        design.times / design.trial_seconds,
+        times / design.trial_seconds,
         np.ascontiguousarray(series),
-        design.extra_variances,
+        np.ascontiguousarray(design.extra_variances[:, :count]),
         NOISE_SHAPES[[shape]],
         SHAPE_UNIT_VARIANCES[[shape]],
     )[0][0]
     others, tested = np.split(whitened, [is_other.sum()], axis=1)
-    cross = others.T @ tested
-    products = tested.T @ tested
-    products -= cross.T @ np.linalg.solve(others.T @ others + np.diag(design.precisions[is_other]), cross)
-    return Steps(products[:-1, :-1], products[:-1, -1])
+    precisions = others.T @ others + np.diag(design.precisions[is_other])
+    residuals = tested - others @ np.linalg.solve(precisions, others.T @ tested)
+    products = tested.T @ residuals
+    first, last = times.searchsorted([boundaries[0], boundaries[-1] + lag.delay + lag.time_constant])
+    return Steps(products[:-1, :-1], products[:-1, -1], residuals[max(first - 1, 0) : last + 1, -1])
 
 
 def compute_edges(schedules: NDArray[np.bool_], steps: Steps) -> tuple[FloatArray, FloatArray, FloatArray]:
@@ -77,28 +92,43 @@ def compute_edges(schedules: NDArray[np.bool_], steps: Steps) -> tuple[FloatArra
     )
 
 
-def evaluate_edges(
-    schedule: NDArray[np.bool_], steps: Steps, sign: float, level: float, rng: np.random.Generator
-) -> EdgeResult:
-    """Test for a rise of `sign` and an opposite fall, with false-alarm probability at most `level`.
+def _compute_log_likelihoods(schedules: NDArray[np.bool_], steps: Steps, effect: float) -> FloatArray:
+    """Return how well each schedule explains the readings if a push has `effect`, at any noise level."""
+    changes = effect * np.diff(schedules.astype(float), prepend=0, append=0)
+    energies = np.einsum("ij,ij->i", changes @ steps.information, changes)
+    gains, total = 2 * changes @ steps.scores - energies, steps.residuals @ steps.residuals
+    least_sum = max(total - gains.max(), MIN_RESIDUAL_FRACTION * (total + effect**2))
+    return np.asarray(-len(steps.residuals) / 2 * np.log(least_sum + (gains.max() - gains)))
 
-    The bound holds for any `steps` that are independent of `schedule`.
+
+def _compute_probabilities(log_likelihoods: FloatArray) -> FloatArray:
+    likelihoods = np.exp(log_likelihoods - log_likelihoods.max())
+    return np.asarray(likelihoods / likelihoods.sum())
+
+
+def evaluate_edges(
+    schedule: NDArray[np.bool_], steps: Steps, effect: float, level: float, rng: np.random.Generator
+) -> EdgeResult:
+    """Test for a rise with the sign of the expected `effect`, and an opposite fall.
+
+    If `steps` and `effect` are independent of `schedule`, the probability of a detection plus the mean
+    of `next_level` is at most `level`. So is the probability of a detection by any of the later trains.
     """
-    count = min(math.ceil(TAIL_SCHEDULE_COUNT / level), MAX_SCHEDULE_COUNT)
+    count = min(max(math.ceil(TAIL_SCHEDULE_COUNT / level), MIN_SCHEDULE_COUNT), MAX_SCHEDULE_COUNT)
     schedules = draw_schedules(len(schedule), count, rng)
     schedules[0] = schedule
     rises, falls, errors = compute_edges(schedules, steps)
+    sign = math.copysign(1.0, effect)
     statistics = np.minimum(sign * rises, -sign * falls) / errors
     # Ties count against detection, including those that differ by rounding.
     ordered, tolerance = np.sort(statistics), 1e-9 * np.abs(statistics).max()
     ranks = count - ordered.searchsorted(statistics - tolerance)
-    multiplier = max(0.0, ordered[-1 - int(level * count)]) + tolerance
-    can_decide = level * min(count, count_schedules(len(schedule))) >= 2
-    threshold = float(multiplier * errors[0]) if can_decide else math.inf
-    rise, fall, rank = float(rises[0]), float(falls[0]), int(ranks[0])
-    # Among few schedules a real coupling ranks first; among many, a weak one only ranks high.
-    power = -1.0 if can_decide else -2.0
-    e_value = float(rank**power / np.mean(ranks**power))
-    return EdgeResult(
-        rise, fall, threshold, rank / count, e_value, min(sign * rise, -sign * fall) > threshold
-    )
+    log_likelihoods = _compute_log_likelihoods(schedules, steps, effect)
+    power = _compute_probabilities(log_likelihoods) @ (ranks <= level * count)
+    multiplier = max(0.0, ordered[-1 - int(min(power, MAX_SPENT_SHARE) * level * count)]) + tolerance
+    is_detection, next_level = statistics > multiplier, 0.0
+    if not is_detection[0]:
+        probability = _compute_probabilities(log_likelihoods[~is_detection])[0]
+        next_level = min(float(probability * (level * count - is_detection.sum())), MAX_CARRIED_LEVEL)
+    rise, fall, threshold = float(rises[0]), float(falls[0]), float(multiplier * errors[0])
+    return EdgeResult(rise, fall, threshold, int(ranks[0]) / count, bool(is_detection[0]), next_level)

@@ -48,7 +48,10 @@ class Ledger:
         harms = signs[suspects["channel"]] * suspects["effect"]
         is_small = harms + suspects["error"] < self.min_effects[indexes]  # False while it is NaN.
         is_harmful = (harms > 0) & ~is_small & (suspects["failure_count"] < HARMFUL_ATTEMPTS)
-        order = np.lexsort((scores, is_harmful))
+        attempts = (self.evidence.pairs[sender].attempt for sender in suspects["sender"].tolist())
+        keys = suspects[["channel", "probe"]].tolist()
+        is_started = [bool(x and (x.channel, x.probe) == key) for x, key in zip(attempts, keys, strict=True)]
+        order = np.lexsort((scores, is_harmful, is_started))
         return dict(zip(suspects["sender"][order].tolist(), indexes[order].tolist(), strict=True))
 
     def compute_neighbor_effects(self) -> FloatArray:

@@ -23,6 +23,7 @@ FIRST_LOOK_MARGIN = 1.7
 LATER_LOOK_MARGIN = 1.5
 # The same for a coupled pair's confirmation.
 CONFIRMATION_MARGIN = 1.3
+LATER_CONFIRMATION_MARGIN = 2.0
 # A screening pulse lasts this many trials plus this many time constants.
 PULSE_TRIALS = 4.0
 PULSE_TIME_CONSTANTS = 2.0
@@ -95,7 +96,8 @@ def _size_train(
         cell_count += 2
     size = (abs(float(test["effect"])) - 0.5 * float(test["error"])) / float(ledger.min_effects[index])
     size = 1.0 if math.isnan(size) else max(size, screening.SUSPECT_EFFECT)
-    information = ((CONFIRMATION_MARGIN - ndtri(level)) / size) ** 2 * 1.3 ** int(test["failure_count"])
+    margin = LATER_CONFIRMATION_MARGIN if pair.attempt else CONFIRMATION_MARGIN
+    information = ((margin - ndtri(level)) / size) ** 2 * 1.3 ** int(test["failure_count"])
     seconds = TRAIN_FACTOR * information / information_rate
     # Short cells are attenuated by the lag, so a lagged train shrinks slowly as the effect grows.
     seconds += (

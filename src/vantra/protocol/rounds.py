@@ -56,7 +56,6 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     start: float
     end: float
     # Experiments whose trains this loop tests for a coupled verdict, fixed before the draw.
-    # Of several trains of one sender, only the first that completes is tested.
     confirmations: tuple[str, ...] = ()
     # Loops whose reported holds the detector needs for those tests.
     required_loops: tuple[str, ...] = ()
