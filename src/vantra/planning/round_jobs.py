@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import MIN_CELL_COUNT
 from vantra.planning.round_arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
 from vantra.planning.round_demand import Requests, RoundDemand
@@ -22,6 +23,14 @@ MAX_TRAIN_CELLS = 64
 
 MAX_PULSES_PER_PROBE = 6
 
+# A fault voids a whole experiment. While that is frequent, a job repeats a part of about this length.
+PART_CELLS = 12
+# Where its locks would be idle, a job grows to this many times its length, and to at least this length.
+REDUNDANCY = 3.0
+MIN_REDUNDANT_CELLS = 60
+# The jobs of a lock grow only until they last this long together.
+MAX_REDUNDANT_LOAD_CELLS = 240
+
 
 class Jobs(NamedTuple):
     """One row per job. Durations are in cells."""
@@ -34,6 +43,7 @@ class Jobs(NamedTuple):
     pulse_counts: IntArray  # For a train, the largest possible number.
     train_cell_counts: IntArray  # 0 for screening.
     lengths: IntArray  # For which the job occupies its locks.
+    part_counts: IntArray  # Equal experiments that share the job's length and pulses.
 
     @property
     def probe_counts(self) -> IntArray:
@@ -126,6 +136,25 @@ def _shape_trains(
     return widths, gaps, counts // 2, counts, limits.lead_cells + counts * widths + gaps
 
 
+def compute_lock_loads(fleet: FleetArrays, senders: IntArray, lengths: IntArray) -> FloatArray:
+    """Return, for each job, the total length of the jobs on its busiest lock."""
+    jobs, locks = gather_rows(fleet.locks, senders)
+    return reduce_groups(np.maximum, jobs, np.bincount(locks, lengths[jobs])[locks], np.ones(len(senders)))
+
+
+def _repeat_parts(parts: Jobs, cells: FloatArray, limits: _Limits) -> Jobs:
+    """Return jobs that repeat `parts` for about `cells`, with references after each pulse or train."""
+    gaps = np.maximum(round_nearest(REPEATED_GAP_FRACTION * parts.width_cells), parts.gap_cells)
+    gap_counts = np.where(parts.train_cell_counts > 0, 1, parts.pulse_counts)
+    periods = (parts.lengths + gap_counts * (gaps - parts.gap_cells)).clip(min=1)
+    counts = np.minimum(round_nearest(cells / periods), limits.total_cells // periods)
+    counts = np.minimum(counts, limits.pulse_counts // parts.pulse_counts.clip(min=1))
+    repeated = parts._replace(
+        gap_cells=gaps, pulse_counts=counts * parts.pulse_counts, lengths=counts * periods, part_counts=counts
+    )
+    return Jobs._make(np.where(counts > 1, repeated, parts))
+
+
 def shape_jobs(fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs: IntArray) -> Jobs:
     """Size each job for its requests, within its participants' caps and its sender's equipment limits."""
     zeros = np.zeros(jobs.max() + 1, np.int64)
@@ -133,8 +162,21 @@ def shape_jobs(fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs
     probe_masks = reduce_groups(np.bitwise_or, jobs, 1 << requests.probes, zeros)
     min_cell_counts = reduce_groups(np.maximum, jobs, requests.cell_counts, zeros)
     limits = _compute_limits(fleet, demand, requests, jobs, senders)
-    screening = _shape_screening(
-        demand, requests, jobs, limits, np.bitwise_count(probe_masks).astype(np.int64)
-    )
-    trains = _shape_trains(demand, requests, jobs, limits, min_cell_counts)
-    return Jobs(senders, probe_masks, limits.lead_cells, *np.where(min_cell_counts > 0, trains, screening))
+    probe_counts = np.bitwise_count(probe_masks).astype(np.int64)
+
+    def shape_within(limits: _Limits) -> Jobs:
+        screening = _shape_screening(demand, requests, jobs, limits, probe_counts)
+        trains = _shape_trains(demand, requests, jobs, limits, min_cell_counts)
+        shapes = np.where(min_cell_counts > 0, trains, screening)
+        return Jobs._make((senders, probe_masks, limits.lead_cells, *shapes, zeros + 1))
+
+    undivided = shape_within(limits)
+    if not demand.expects_voids:
+        return undivided
+    min_pulse_counts = np.where(min_cell_counts > 0, MIN_CELL_COUNT // 2, probe_counts)
+    pulse_counts = np.maximum(PART_CELLS // (2 * undivided.width_cells), min_pulse_counts)
+    parts = shape_within(limits._replace(pulse_counts=np.minimum(pulse_counts, limits.pulse_counts)))
+    loads = compute_lock_loads(fleet, senders, undivided.lengths)
+    cells = undivided.lengths * np.maximum(MAX_REDUNDANT_LOAD_CELLS / loads, 1.0)
+    cells = np.minimum(cells, np.maximum(REDUNDANCY * undivided.lengths, MIN_REDUNDANT_CELLS))
+    return _repeat_parts(parts, cells, limits)
