@@ -161,7 +161,8 @@ class LocalHold:
         context, configuration = self._context, self._context.configuration
         start = self.plan.start - context.clock.offset
         if self._tuner.rest_until > start + configuration.trial_seconds:
-            self.end_hold(VoidReason.LOCAL_LIMIT)
+            # A restarted process gets the assignment of the round that its predecessor began.
+            self.end_hold(VoidReason.NOT_STARTED if context.is_due(start) else VoidReason.LOCAL_LIMIT)
             return
         takeover_time = start - configuration.trial_seconds - configuration.transition_seconds
         sync_time = takeover_time - 2 * configuration.trial_seconds

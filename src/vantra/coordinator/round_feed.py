@@ -24,6 +24,7 @@ class ActiveRound:
         self.fleet = fleet
         self.index = index
         self.cancelled_at: float | None = None
+        self.is_futile = False  # This process cancelled it, because too many loops had left.
         self.is_finished = False
         self.is_closed = asyncio.Event()  # Cancelled or finished.
         # True until the round is cancelled or finished.

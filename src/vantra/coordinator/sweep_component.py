@@ -30,7 +30,6 @@ from vantra.planning.sweep_rules import (
     compute_round_limit,
     compute_stall_timeout,
 )
-from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 from vantra.store.sweeps import require_commit
@@ -47,16 +46,6 @@ SCHEDULING_DELAY_SECONDS = 1.0
 MAX_OFFLINE_FRACTION = 0.02
 CONNECTION_INTERVAL_SECONDS = 3.0  # Event-loop time.
 REPLAN_INTERVAL_SECONDS = 600.0
-# Rounds get redundant experiments after about two rounds were lost for these reasons.
-FAULT_REASONS = (
-    VoidReason.LEASE_EXPIRED,
-    VoidReason.AGENT_RESTARTED,
-    VoidReason.NOT_STARTED,
-    VoidReason.LATE_GRANT,
-    VoidReason.LATE_PUSH,
-)
-VOID_FRACTION_WEIGHT = 0.2
-MAX_PLAIN_VOID_FRACTION = 0.3
 
 
 class Component:
@@ -87,7 +76,6 @@ class ComponentRunner:
     effort: ComponentEffort
     _open_pairs: OpenPairs | None = None  # Cached during a stall.
     _round_id: int = 0  # Allocated, and not yet saved.
-    _void_fraction: float = 0.0  # Moving average over rounds of the experiments lost to faults.
 
     async def run(self) -> None:
         clock, topology = self.services.clock, self.component.topology
@@ -95,7 +83,7 @@ class ComponentRunner:
             open_count = sum(demand.open_count for demand in demands.values())
             if open_count != self.effort.open_count:
                 self._open_pairs = None
-                await self._save_effort(ComponentEffort(open_count))
+                await self._save_effort(self.effort.reset_counts(open_count))
             window, has_full_window = self._find_window()
             await clock.sleep_until(window[0] - self._compute_lead_seconds())
             await self._wait_for_agents()
@@ -111,11 +99,7 @@ class ComponentRunner:
         self._publish_wait(())
 
     async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
-        if not finished_round.is_cancelled:
-            void_fraction = sum(usage.voids.get(reason, 0) for reason in FAULT_REASONS) / max(
-                1, usage.experiment_count
-            )
-            self._void_fraction += VOID_FRACTION_WEIGHT * (void_fraction - self._void_fraction)
+        if finished_round.is_futile or not finished_round.is_cancelled:
             await self._save_effort(self.effort.add_round(usage))
             # Otherwise rounds that are refused at once would use up the limit within minutes.
             if self.services.clock.get_time() < finished_round.index.plan.start:
@@ -186,7 +170,7 @@ class ComponentRunner:
             constraints=constraints.loops,
             blocked_resources=constraints.blocked_resources,
             hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
-            expects_voids=self._void_fraction > MAX_PLAIN_VOID_FRACTION,
+            expects_voids=self.effort.expects_voids,
             seed=self.rng.getrandbits(63),
         )
         while plan := await self.services.run_blocking(self.component.planner.plan_round, request):

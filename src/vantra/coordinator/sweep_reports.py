@@ -1,6 +1,7 @@
 """Which holds have reported, from one watch for the rounds of all components."""
 
 import asyncio
+from collections.abc import AsyncGenerator
 from contextlib import aclosing
 
 from vantra.coordinator.outcomes import REPORT_PREFIX
@@ -24,20 +25,24 @@ class ReportTracker:
                     else:
                         self._add_report(int(round_id), loop_id)
 
-    async def wait_for_reports(self, round_id: int, missing_loops: set[str]) -> None:
-        """Remove each loop from `missing_loops` when its analysis is saved, until none is left."""
+    async def follow_reports(self, round_id: int, missing_loops: set[str]) -> AsyncGenerator[None, None]:
+        """Remove each loop from `missing_loops` when its analysis is saved.
+
+        Yields at the start and after changes, until no loop is left.
+        """
         missing_loops.difference_update(self._reported_loops.get(round_id, ()))
-        _, is_complete = self._waiters[round_id] = missing_loops, asyncio.Event()
+        _, has_changed = self._waiters[round_id] = missing_loops, asyncio.Event()
         try:
-            if missing_loops:
-                await is_complete.wait()
+            while missing_loops:
+                has_changed.clear()
+                yield
+                await has_changed.wait()
         finally:
             del self._waiters[round_id]
 
     def _add_report(self, round_id: int, loop_id: str) -> None:
         self._reported_loops.setdefault(round_id, set()).add(loop_id)
         if round_id in self._waiters:
-            missing_loops, is_complete = self._waiters[round_id]
+            missing_loops, has_changed = self._waiters[round_id]
             missing_loops.discard(loop_id)
-            if not missing_loops:
-                is_complete.set()
+            has_changed.set()

@@ -2,6 +2,9 @@
 
 import asyncio
 from collections import Counter
+from contextlib import aclosing
+
+from msgspec.structs import replace
 
 from vantra.clock import sleep_for
 from vantra.coordinator.outcomes import RoundOutcome
@@ -13,6 +16,7 @@ from vantra.coordinator.sweep_context import (
 )
 from vantra.coordinator.sweep_reports import ReportTracker
 from vantra.coordinator.sweep_services import SweepServices
+from vantra.planning.round_futility import is_round_futile
 from vantra.planning.sweep_ledger import (
     DAY_SECONDS,
     WEEK_SECONDS,
@@ -102,7 +106,7 @@ class SweepRounds:
         loops = await self._services.run_blocking(
             summarize_loop_usage,
             active_round.index,
-            active_round.cancelled_at,
+            None if active_round.is_futile else active_round.cancelled_at,
             {loop_id for loop_id in outcome.missing_loops if not self._cluster.presence.is_online(loop_id)},
             outcome.held_seconds,
             outcome.hold_aborts,
@@ -114,6 +118,11 @@ class SweepRounds:
                 sender = active_round.index.topology.loops[loop_id]
                 await self._services.amplitudes.reduce_amplitude(sender, amplitude / 2)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._services.clock.get_time()
+        if active_round.is_futile:
+            for loop_id in filter(self._cluster.presence.is_online, outcome.missing_loops):
+                loops[loop_id] = replace(
+                    loops[loop_id], hold_end=min(loops[loop_id].hold_end, active_round.cancelled_at or now)
+                )
         usage = RoundUsage(
             plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids
         )
@@ -126,10 +135,19 @@ class SweepRounds:
     async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
         missing_loops = set(active_round.index.holds)
         await run_until_first_returns(
-            self.reports.wait_for_reports(active_round.index.plan.id, missing_loops),
+            self._wait_for_reports(active_round, missing_loops),
             self._wait_for_report_timeout(active_round, missing_loops),
         )
         return await self._cluster.outcomes.read_outcome(active_round.index)
+
+    async def _wait_for_reports(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
+        """Release the remaining loops from their holds as soon as they can contribute nothing."""
+        index, clock = active_round.index, self._services.clock
+        async with aclosing(self.reports.follow_reports(index.plan.id, missing_loops)) as changes:
+            async for _ in changes:
+                if not active_round.is_cancelled and is_round_futile(index, missing_loops, clock.get_time()):
+                    active_round.is_futile = True
+                    await self.cancel_round(active_round)
 
     async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
         clock, plan, settings = (
@@ -147,7 +165,8 @@ class SweepRounds:
         if active_round.cancelled_at is not None:
             if active_round.cancelled_at < plan.start - min_timeout:
                 return
-            await sleep_for(clock, min_timeout)
+            # A loop that is offline counts as held until its planned end, unless it returns meanwhile.
+            await sleep_for(clock, timeout if active_round.is_futile else min_timeout)
         previous_count = len(missing_loops) + 1
         while len(missing_loops) < previous_count and any(
             map(self._cluster.presence.is_online, missing_loops)

@@ -48,6 +48,17 @@ TRANSIENT_TIMEOUT_SECONDS = DAY_SECONDS
 PERMANENT_TIMEOUT_SECONDS = 1800.0
 MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
 VOIDED_ROUND_WEIGHT = 0.25  # Toward that limit, of a round without a completed experiment.
+# Rounds get redundant experiments after about two rounds were lost for these reasons.
+FAULT_REASONS = (
+    VoidReason.LEASE_EXPIRED,
+    VoidReason.AGENT_RESTARTED,
+    VoidReason.NOT_STARTED,
+    VoidReason.LATE_GRANT,
+    VoidReason.LATE_PUSH,
+    VoidReason.CANCELLED,  # Of a round that is counted, so it became futile.
+)
+VOID_FRACTION_WEIGHT = 0.2
+MAX_PLAIN_VOID_FRACTION = 0.25
 
 _PERMANENT_REASONS = frozenset(
     {
@@ -73,10 +84,23 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     open_count: int
     round_count: float = 0.0
     stalled_seconds: float = 0.0
+    void_fraction: float = 0.0  # Moving average, over all rounds, of the experiments lost to faults.
+
+    @property
+    def expects_voids(self) -> bool:
+        return self.void_fraction > MAX_PLAIN_VOID_FRACTION
+
+    def reset_counts(self, open_count: int) -> "ComponentEffort":
+        return ComponentEffort(open_count, void_fraction=self.void_fraction)
 
     def add_round(self, usage: RoundUsage) -> "ComponentEffort":
         weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
-        return msgspec.structs.replace(self, round_count=self.round_count + weight)
+        fraction = sum(usage.voids.get(x, 0) for x in FAULT_REASONS) / max(1, usage.experiment_count)
+        return msgspec.structs.replace(
+            self,
+            round_count=self.round_count + weight,
+            void_fraction=self.void_fraction + VOID_FRACTION_WEIGHT * (fraction - self.void_fraction),
+        )
 
 
 class Obstacle(msgspec.Struct, frozen=True, gc=False):
