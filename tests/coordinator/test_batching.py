@@ -11,6 +11,7 @@ from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.memory import MemoryStore
+from vantra.store.receivers import prepare_write
 
 
 @pytest.fixture
@@ -62,14 +63,22 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
         for plan in iter(sweep.plan_round, None):
             results = sweep.execute_round(plan)
             batch = [
-                (sweep.states[observation.loop], observation, context) for observation, context in results
+                (prepare_write(None, sweep.states[x.loop], None).compressed_state, x, context)
+                for x, context in results
             ]
             if plan.id == 2:
                 child.process.kill()
                 assert await child.analyze_holds(batch) == [None] * len(batch)
             analyses = await child.analyze_holds(batch)
-            assert analyses == [analyze_hold(*arguments) for arguments in batch]
-            verdict_count += sum(len(analysis.new_verdicts) for analysis in analyses)
+            for analysis, (observation, context) in zip(analyses, results, strict=True):
+                state = sweep.states[observation.loop]
+                expected = analyze_hold(state, observation, context)
+                assert analysis.write == prepare_write(
+                    state, expected.state, expected.demand, expected.traces
+                )
+                assert analysis.voids == expected.voids
+                assert analysis.new_verdict_count == len(expected.new_verdicts)
+                verdict_count += analysis.new_verdict_count
             sweep.analyze_holds(results)
     finally:
         await child.close()

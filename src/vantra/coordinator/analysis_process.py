@@ -26,13 +26,13 @@ from vantra.coordinator.child_pipes import (
     send_request,
     write_frame,
 )
-from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold, compile_detector
+from vantra.detection.analysis import HoldContext, analyze_hold, compile_detector
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
 from vantra.fleet.topology import Topology
-from vantra.protocol.records import Lease, Observation
+from vantra.protocol.records import Lease, Observation, VoidReason
 from vantra.protocol.rounds import RoundPlan
-from vantra.protocol.verdicts import ReceiverState
+from vantra.store.receivers import ReceiverWrite, decompress_state, prepare_write
 
 logger = logging.getLogger(__name__)
 
@@ -44,7 +44,25 @@ MIN_CORE_SHARE = 0.05
 BATCH_TIMEOUT_SECONDS = 120.0
 CHILD_COMMAND = (sys.executable, "-P", "-m", __name__)  # May be followed by a `Priority`.
 
-AnalysisArguments = tuple[ReceiverState, Observation, HoldContext]
+AnalysisArguments = tuple[bytes, Observation, HoldContext]
+
+
+class EncodedAnalysis(msgspec.Struct, frozen=True, array_like=True):
+    write: ReceiverWrite | None  # None if the observation is already counted, or outdated.
+    voids: dict[str, VoidReason]
+    new_verdict_count: int
+
+
+def analyze_stored_hold(
+    compressed_state: bytes, observation: Observation, context: HoldContext
+) -> EncodedAnalysis:
+    """Like `analyze_hold`, from and to the stored form, so that the event loop handles only bytes."""
+    state = decompress_state(compressed_state)
+    analysis = analyze_hold(state, observation, context)
+    if analysis.state == state:
+        return EncodedAnalysis(None, {}, 0)
+    write = prepare_write(state, analysis.state, analysis.demand, analysis.traces)
+    return EncodedAnalysis(write, analysis.voids, len(analysis.new_verdicts))
 
 
 class Priority(StrEnum):
@@ -55,7 +73,7 @@ class Priority(StrEnum):
 
 class _Job(msgspec.Struct, array_like=True):
     round_key: int
-    state: ReceiverState
+    compressed_state: bytes
     observation: Observation
     leases: list[Lease]
     reported_holds: dict[str, tuple[float, float]]
@@ -80,8 +98,8 @@ class AnalysisProcess:
         self._keys: WeakKeyDictionary[Topology | RoundIndex, int] = WeakKeyDictionary()
         self._key_counter = itertools.count()
 
-    async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[HoldAnalysis | None]:
-        """Return the results of `analyze_hold`, or None for each if the child failed."""
+    async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
+        """Return the results of `analyze_stored_hold`, or None for each if the child failed."""
         try:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 self.process = process = self.process or await asyncio.create_subprocess_exec(
@@ -95,7 +113,7 @@ class AnalysisProcess:
             logger.warning("The analysis process failed: %r", error)
             await self.close()
             return [None] * len(batch)
-        return msgspec.msgpack.decode(data, type=list[HoldAnalysis | None])
+        return msgspec.msgpack.decode(data, type=list[EncodedAnalysis | None])
 
     async def _send_request(self, process: asyncio.subprocess.Process, request: bytes) -> bytes:
         """Raise `TimeoutError` if the child is starved. Later children then have `Priority.NICE`."""
@@ -165,8 +183,10 @@ def _serve_requests() -> None:
         for key, (fleet_key, plan) in request.new_rounds.items():
             rounds[key] = RoundIndex(topologies[fleet_key], plan)
         results = [
-            analyze_hold(
-                job.state, job.observation, HoldContext(rounds[job.round_key], job.leases, job.reported_holds)
+            analyze_stored_hold(
+                job.compressed_state,
+                job.observation,
+                HoldContext(rounds[job.round_key], job.leases, job.reported_holds),
             )
             for job in request.jobs
         ]

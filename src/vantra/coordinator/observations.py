@@ -7,7 +7,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
-from vantra.coordinator.analysis_process import AnalysisProcess
+from vantra.coordinator.analysis_process import AnalysisProcess, EncodedAnalysis, analyze_stored_hold
 from vantra.coordinator.batch_writer import BatchWriter
 from vantra.coordinator.batching import BATCH_SIZE, Batcher, BatchingStore, BatchTimer
 from vantra.coordinator.hold_context import HoldContextReader
@@ -22,11 +22,10 @@ from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
-from vantra.detection.analysis import HoldAnalysis, HoldContext, analyze_hold
+from vantra.detection.analysis import HoldContext
 from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.messages import HoldProgress, ObservationProcessed
 from vantra.protocol.records import LeaseState, Observation, VoidReason
-from vantra.protocol.verdicts import ReceiverState
 from vantra.store.interface import Compare, Store
 from vantra.store.receivers import ReceiverRepository
 
@@ -145,10 +144,9 @@ class ObservationRouter:
         completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
         report = HoldReport(observation.end - observation.start, observation.abort_reason, {})
         while True:
-            stored, analysis = await receivers.load_receiver(observation.loop), None
-            if stored.state:
-                analysis = await self._analyze_hold(stored.state, observation, context)
-            if analysis is None or analysis.state == stored.state:  # Already counted, or outdated.
+            stored = await receivers.load_compressed_state(observation.loop)
+            analysis = await self._analyze_hold(stored.value, observation, context) if stored else None
+            if not (stored and analysis and analysis.write):
                 put = build_report_put(observation.round_id, observation.loop, report)
                 await self._store.commit([round_guard, Compare(put.key, 0)], [put])
                 return
@@ -157,30 +155,28 @@ class ObservationRouter:
                 observation.round_id, observation.loop, replace(report, void_counts=void_counts)
             )
             started_at = event_loop.time()
-            if await receivers.save_receiver(
-                stored, analysis.state, analysis.demand, analysis.traces, [round_guard], [put]
-            ):
+            if await receivers.commit_write(analysis.write, stored.revision, [round_guard], [put]):
                 self._statistics.record_latency(VERDICT_SAVE, event_loop.time() - started_at)
                 self._statistics.counters["observations_analyzed"] += 1
-                self._statistics.counters["verdicts_saved"] += len(analysis.new_verdicts)
+                self._statistics.counters["verdicts_saved"] += analysis.new_verdict_count
                 return
             if await self._services.rounds.load_round(observation.round_id) is None:
                 self._statistics.counters["observations_discarded"] += 1
                 return
 
     async def _analyze_hold(
-        self, state: ReceiverState, observation: Observation, context: HoldContext
-    ) -> HoldAnalysis:
+        self, compressed_state: bytes, observation: Observation, context: HoldContext
+    ) -> EncodedAnalysis:
         process, loop_count = self._analysis_process, len(context.round_index.topology.loops)
         is_large = process and observation.times and loop_count >= process.min_loop_count
         if (
             is_large
             and self._analyses
-            and (analysis := await self._analyses.submit_item((state, observation, context)))
+            and (analysis := await self._analyses.submit_item((compressed_state, observation, context)))
         ):
             return analysis
         async with self._analysis_lock:
-            return await self._run_blocking(analyze_hold, state, observation, context)
+            return await self._run_blocking(analyze_stored_hold, compressed_state, observation, context)
 
     def _get_reader(self, index: RoundIndex) -> HoldContextReader:
         if index.plan.id not in self._readers:

@@ -7,7 +7,7 @@ revision of the key's staging marker. The next save or deletion removes an aband
 
 import struct
 import zlib
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 from urllib.parse import quote
 
 from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
@@ -19,6 +19,10 @@ _INLINE_FORMAT = b"\x01"
 _CHUNKED_FORMAT = b"\x02"
 _MANIFEST = struct.Struct(">QI")  # Generation and chunk count.
 _COMPRESSION_LEVEL = 1
+
+
+def compress_value(value: bytes) -> bytes:
+    return zlib.compress(value, _COMPRESSION_LEVEL)
 
 
 async def save_chunked(
@@ -33,7 +37,13 @@ async def save_chunked(
     Returns None if a compare is false, or if a concurrent save or deletion of `key` interrupted staging.
     The transaction needs 2 compares, 3 operations and `CHUNK_BYTES` in addition to the caller's.
     """
-    data = zlib.compress(value, _COMPRESSION_LEVEL)
+    return await save_compressed(store, key, compress_value(value), compares, operations)
+
+
+async def save_compressed(
+    store: Store, key: str, data: bytes, compares: Sequence[Compare], operations: Sequence[Put | Delete]
+) -> int | None:
+    """Like `save_chunked`, for the result of `compress_value`."""
     prefix = _get_chunk_prefix(key)
     if len(data) <= CHUNK_BYTES:
         return await store.commit(
@@ -86,22 +96,32 @@ async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int
 
     Raises `CompactedError` if the value has since been replaced and `revision` is compacted.
     """
+    decompressor = zlib.decompressobj()  # One chunk at a time, so that the event loop runs in between.
+    parts = [decompressor.decompress(chunk) async for chunk in _read_chunks(store, key, manifest, revision)]
+    if not decompressor.eof:
+        raise ValueError(f"the {len(parts)} chunks of key {key!r} are incomplete")
+    return b"".join(parts)
+
+
+async def resolve_compressed(store: Store, key: str, manifest: bytes, revision: int) -> bytes:
+    """Like `resolve_chunked`, without decompression."""
+    return b"".join([chunk async for chunk in _read_chunks(store, key, manifest, revision)])
+
+
+async def _read_chunks(store: Store, key: str, manifest: bytes, revision: int) -> AsyncIterator[bytes]:
     if is_inline(manifest):
-        return decode_inline(manifest)
+        yield manifest[1:]
+        return
     if not manifest.startswith(_CHUNKED_FORMAT):
         raise ValueError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
     generation, chunk_count = _MANIFEST.unpack(manifest[1:])
-    decompressor, parts = zlib.decompressobj(), []
     for index in range(chunk_count):
         chunk_key = f"{_get_chunk_prefix(key)}{generation}/{index}"
         # Chunks are immutable, so the current one is valid even if `revision` is compacted.
         chunk = await store.get(chunk_key) or await store.get(chunk_key, revision=revision)
         if chunk is None:
             raise CompactedError(f"chunk {chunk_key!r} does not exist at revision {revision}")
-        parts.append(decompressor.decompress(chunk.value))
-    if not decompressor.eof:
-        raise ValueError(f"the {chunk_count} chunks of key {key!r} are incomplete")
-    return b"".join(parts)
+        yield chunk.value
 
 
 def is_inline(manifest: bytes) -> bool:

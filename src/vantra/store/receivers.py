@@ -11,7 +11,13 @@ from collections.abc import Sequence
 import msgspec
 
 from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, Verdict
-from vantra.store.chunks import CHUNK_BYTES, decode_inline, resolve_chunked, save_chunked
+from vantra.store.chunks import (
+    CHUNK_BYTES,
+    compress_value,
+    decode_inline,
+    resolve_compressed,
+    save_compressed,
+)
 from vantra.store.codec import Codec
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
@@ -52,12 +58,68 @@ class StoredReceiver(msgspec.Struct, frozen=True):
     revision: int  # 0 if `state` is None.
 
 
+class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
+    """The encoded values of one save, by key. None deletes the key."""
+
+    receiver: str
+    compressed_state: bytes
+    records: dict[str, bytes | None]
+    traces: dict[str, bytes | None]
+
+
 def decode_couplings(value: bytes) -> list[Verdict]:
     return _COUPLINGS_CODEC.decode(zlib.decompress(value))
 
 
 def decode_inline_state(manifest: bytes) -> ReceiverState:
     return _STATE_CODEC.decode(decode_inline(manifest))
+
+
+def decompress_state(data: bytes) -> ReceiverState:
+    return _STATE_CODEC.decode(zlib.decompress(data))
+
+
+def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
+    """Enforce P4: a pair's version strictly increases, and its token never decreases."""
+    previous = {verdict.sender: verdict for verdict in old_verdicts}
+    for new in new_verdicts:
+        old = previous.get(new.sender, new)
+        if old != new and (new.version <= old.version or new.token < old.token):
+            raise VerdictOrderError(
+                f"pair {new.sender!r} -> {new.receiver!r}: version {new.version} with token {new.token} "
+                f"cannot replace version {old.version} with token {old.token}"
+            )
+
+
+def prepare_write(
+    old_state: ReceiverState | None,
+    state: ReceiverState,
+    demand: ReceiverDemand | None,
+    traces: Sequence[EvidenceTrace] = (),
+) -> ReceiverWrite:
+    """Encode `state`, and those records derived from it that differ from `old_state`."""
+    receiver, old_verdicts = state.receiver, old_state.verdicts if old_state else ()
+    records = {DEMAND_PREFIX + receiver: DEMAND_CODEC.encode(demand) if demand else None}
+    trace_records: dict[str, bytes | None] = {
+        _get_trace_key(receiver, trace.sender): compress_value(_TRACE_CODEC.encode(trace)) for trace in traces
+    }
+    has_new_verdicts = old_verdicts != state.verdicts
+    if has_new_verdicts:
+        check_verdict_order(old_verdicts, state.verdicts)
+        couplings = {verdict.sender: verdict for verdict in state.verdicts if verdict.coupled}
+        old_couplings = {verdict.sender: verdict for verdict in old_verdicts if verdict.coupled}
+        if couplings != old_couplings:
+            value = _COUPLINGS_CODEC.encode(list(couplings.values()))
+            records[COUPLING_PREFIX + receiver] = compress_value(value) if couplings else None
+            records[COUPLING_HEAD_KEY] = b""
+            trace_records |= {_get_trace_key(receiver, s): None for s in old_couplings if s not in couplings}
+    if (
+        has_new_verdicts
+        or old_state is None
+        or (old_state.open_senders, old_state.undecided) != (state.open_senders, state.undecided)
+    ):
+        records[_STATUS_PREFIX + receiver] = compress_value(_CODES_CODEC.encode(compute_pair_codes(state)))
+    return ReceiverWrite(receiver, compress_value(_STATE_CODEC.encode(state)), records, trace_records)
 
 
 class ReceiverRepository:
@@ -76,9 +138,16 @@ class ReceiverRepository:
             await self._resolve_receiver(*item, revision) for item in zip(receiver_ids, entries, strict=True)
         ]
 
+    async def load_compressed_state(self, receiver_id: str) -> Entry | None:
+        """Return the receiver's entry, with the value that `decompress_state` takes."""
+        if (entry := await self._store.get(RECEIVER_PREFIX + receiver_id)) is None:
+            return None
+        data = await resolve_compressed(self._store, entry.key, entry.value, entry.revision)
+        return Entry(entry.key, data, entry.revision)
+
     async def resolve_state(self, entry: Entry, revision: int) -> ReceiverState:
         """Decode an entry that a read below `RECEIVER_PREFIX` returned at `revision`."""
-        return _STATE_CODEC.decode(await resolve_chunked(self._store, entry.key, entry.value, revision))
+        return decompress_state(await resolve_compressed(self._store, entry.key, entry.value, revision))
 
     async def load_pair_codes(
         self, receiver_ids: Sequence[str], *, revision: int = 0
@@ -111,58 +180,28 @@ class ReceiverRepository:
 
         `demand` is None for a loop that has left the fleet.
         """
-        receiver, old_state = stored.receiver, stored.state
-        old_verdicts = old_state.verdicts if old_state else ()
-        demand_key = DEMAND_PREFIX + receiver
-        writes = [*operations, Put(demand_key, DEMAND_CODEC.encode(demand)) if demand else Delete(demand_key)]
-        trace_writes: list[Put | Delete] = [
-            _put_compressed(_get_trace_key(receiver, trace.sender), _TRACE_CODEC.encode(trace))
-            for trace in traces
-        ]
-        has_new_verdicts = old_verdicts != state.verdicts
-        if has_new_verdicts:
-            self.check_verdict_order(old_verdicts, state.verdicts)
-            couplings = {verdict.sender: verdict for verdict in state.verdicts if verdict.coupled}
-            old_couplings = {verdict.sender: verdict for verdict in old_verdicts if verdict.coupled}
-            if couplings != old_couplings:
-                value = _COUPLINGS_CODEC.encode(list(couplings.values()))
-                key = COUPLING_PREFIX + receiver
-                writes += (
-                    _put_compressed(key, value) if couplings else Delete(key),
-                    Put(COUPLING_HEAD_KEY, b""),
-                )
-                trace_writes += (
-                    Delete(_get_trace_key(receiver, s)) for s in old_couplings if s not in couplings
-                )
-        if (
-            has_new_verdicts
-            or old_state is None
-            or (old_state.open_senders, old_state.undecided) != (state.open_senders, state.undecided)
-        ):
-            codes = _CODES_CODEC.encode(compute_pair_codes(state))
-            writes.append(_put_compressed(_STATUS_PREFIX + receiver, codes))
+        write = prepare_write(stored.state, state, demand, traces)
+        return await self.commit_write(write, stored.revision, compares, operations)
 
-        unique_trace_writes = list({write.key: write for write in trace_writes}.values())
-        first_batch, *trace_batches = _split_writes(writes, unique_trace_writes)
-        key, value = RECEIVER_PREFIX + receiver, _STATE_CODEC.encode(state)
-        compares = [*compares, Compare(key, stored.revision)]
-        revision = await save_chunked(self._store, key, value, compares, first_batch)
+    async def commit_write(
+        self,
+        write: ReceiverWrite,
+        loaded_revision: int,
+        compares: Sequence[Compare],
+        operations: Sequence[Put | Delete],
+    ) -> int | None:
+        """Like `save_receiver`, for a `write` that was prepared from the state at `loaded_revision`."""
+        first_batch, *trace_batches = _split_writes(
+            [*operations, *_list_operations(write.records)], _list_operations(write.traces)
+        )
+        key = RECEIVER_PREFIX + write.receiver
+        compares = [*compares, Compare(key, loaded_revision)]
+        revision = await save_compressed(self._store, key, write.compressed_state, compares, first_batch)
         if revision is not None:
             # Traces beyond one transaction's limits. Losing them loses plots, and no verdict.
             for batch in trace_batches:
                 await self._store.commit([Compare(key, revision)], batch)
         return revision
-
-    def check_verdict_order(self, old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
-        """Enforce P4: a pair's version strictly increases, and its token never decreases."""
-        previous = {verdict.sender: verdict for verdict in old_verdicts}
-        for new in new_verdicts:
-            old = previous.get(new.sender, new)
-            if old != new and (new.version <= old.version or new.token < old.token):
-                raise VerdictOrderError(
-                    f"pair {new.sender!r} -> {new.receiver!r}: version {new.version} with token {new.token} "
-                    f"cannot replace version {old.version} with token {old.token}"
-                )
 
     async def _resolve_receiver(self, receiver_id: str, entry: Entry | None, revision: int) -> StoredReceiver:
         if entry is None:
@@ -189,8 +228,8 @@ def _count_bytes(write: Put | Delete) -> int:
     return _KEY_BYTES + (len(write.value) if isinstance(write, Put) else 0)
 
 
-def _put_compressed(key: str, value: bytes) -> Put:
-    return Put(key, zlib.compress(value, 1))
+def _list_operations(records: dict[str, bytes | None]) -> list[Put | Delete]:
+    return [Delete(key) if value is None else Put(key, value) for key, value in records.items()]
 
 
 def _get_trace_key(receiver: str, sender: str) -> str:
