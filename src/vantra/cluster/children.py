@@ -16,6 +16,13 @@ from vantra.store.etcd import DEFAULT_PROGRESS_SECONDS
 PROGRESS_SECONDS = 5
 
 _INHERITED_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "GOGC", "GOMAXPROCS", "GOMEMLIMIT")
+# Each garbage collection delays requests, and occupies all of etcd's threads. So etcd collects less often
+# while its heap is small, and leaves half of the cores to the workers (journal/etcd-latency.md).
+_GO_DEFAULTS = {
+    "GOGC": "400",
+    "GOMEMLIMIT": "1400MiB",
+    "GOMAXPROCS": str(min(8, max(2, (os.cpu_count() or 1) // 2))),
+}
 
 
 def create_member_process(
@@ -45,6 +52,9 @@ def create_member_process(
         "quota-backend-bytes": config.cluster.quota_bytes,
         # etcd keeps the entries since the last snapshot in memory; its default is 100,000.
         "snapshot-count": 10_000,
+        # Reads wait during each commit of the database and each step of a compaction, so both are kept short.
+        "backend-batch-limit": 128,
+        f"{experimental}compaction-batch-limit": 250,
         "pre-vote": "true",
         # The check refuses to add a learner while another member is down. `membership` keeps the quorum.
         "strict-reconfig-check": "false",
@@ -63,7 +73,9 @@ def create_member_process(
         options[f"{scope}key-file"] = config.tls.key_file
     options.update(extra_options or {})
     # Inherited ETCD_* and proxy variables would override or reroute the member.
-    environment = {name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ}
+    environment = _GO_DEFAULTS | {
+        name: os.environ[name] for name in _INHERITED_VARIABLES if name in os.environ
+    }
     if os.uname().machine in ("aarch64", "arm64"):
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     environment.update(extra_environment or {})
