@@ -9,7 +9,6 @@ Invariants:
 - Exactly one observation is submitted, also for a hold that is refused.
 """
 
-import bisect
 import math
 from dataclasses import dataclass
 from enum import IntEnum, auto
@@ -19,7 +18,7 @@ from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.marker import HoldMarker
 from vantra.agent.outbox import Outbox
-from vantra.agent.sampling import Sample
+from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sender import Sender
 from vantra.protocol.records import Observation, VoidReason
 from vantra.protocol.rounds import Experiment, Hold
@@ -85,7 +84,7 @@ class LocalHold:
         self.phase = HoldPhase.SCHEDULED
         self.deadline = math.inf
         self.marker: HoldMarker | None = None  # Set when the agent first writes.
-        self.samples: list[Sample] = []
+        self.samples = SampleLog(context.configuration.loop.channels)
         self._verified_sample_count = 0
         self._loop = context.configuration.loop
         self._call: Call | None = None
@@ -136,22 +135,18 @@ class LocalHold:
 
     def add_sample(self, sample: Sample) -> None:
         if sample.origin == self.plan.start < sample.time:
-            self.samples.append(sample)
+            self.samples.append_sample(sample)
 
     def add_clock_error(self, seconds: float) -> None:
         """Add `seconds` to the error of each time converted since the previous clock measurement."""
         if seconds:
             if not self._verified_sample_count:
                 self._observation_start += seconds
-            self.samples[self._verified_sample_count :] = [
-                sample._replace(time_error=sample.time_error + seconds)
-                for sample in self.samples[self._verified_sample_count :]
-                if seconds < self._context.configuration.trial_seconds
-            ]
+            if seconds >= self._context.configuration.trial_seconds:
+                self.samples.truncate_samples(self._verified_sample_count)
+            self.samples.add_time_error(self._verified_sample_count, seconds)
         verified_until = self._context.clock_verified_at + self._context.clock.offset
-        self._verified_sample_count = bisect.bisect(
-            self.samples, verified_until, key=lambda sample: sample.time
-        )
+        self._verified_sample_count = self.samples.count_samples(verified_until)
 
     def compute_deadline(self) -> float:
         """Return the time by which a hold that starts now must have ended (P7)."""
@@ -301,19 +296,16 @@ class LocalHold:
         if reason is None and end > self.plan.end - 1e-3:
             end = self.plan.end
         if reason is VoidReason.CLOCK_ERROR:
-            end = min(end, self.samples[-1].time if self.samples else self.plan.start)
-        samples = [sample for sample in self.samples if sample.time <= end]
+            end = min(end, self.samples.get_last_time() if self.samples else self.plan.start)
+        times, time_errors, readings = self.samples.list_columns(end)
         return Observation(
             loop=self.plan.loop,
             round_id=self.round_id,
             start=min(self._observation_start, end),
             end=end,
-            times=[sample.time for sample in samples],
-            time_errors=[sample.time_error for sample in samples],
-            readings={
-                channel.id: [sample.values.get(channel.id, math.nan) for sample in samples]
-                for channel in self._loop.channels
-            },
+            times=times,
+            time_errors=time_errors,
+            readings=readings,
             abort_reason=reason,
         )
 

@@ -1,7 +1,10 @@
 """Reads the channels once a trial and checks the guardrails."""
 
+import bisect
 import math
-from typing import NamedTuple
+from array import array
+
+import msgspec
 
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
@@ -14,11 +17,47 @@ READ_TIMEOUT_TRIALS = 0.9
 SLOW_READ_FACTOR = 2
 
 
-class Sample(NamedTuple):
+class Sample(msgspec.Struct, frozen=True, gc=False):
     time: float  # Service time.
     time_error: float
     values: Values  # Finite readings by channel id; empty if the read failed or timed out.
     origin: float | None = None  # Of its schedule; None for a read between two schedules.
+
+
+class SampleLog:
+    """The samples of one hold in time order, as rows of floats: time, time error and each channel's value."""
+
+    def __init__(self, channels: tuple[Channel, ...]) -> None:
+        self._missing_values = {channel.id: math.nan for channel in channels}
+        self._row_length = 2 + len(channels)
+        self._rows = array("d")
+
+    def __len__(self) -> int:
+        return len(self._rows) // self._row_length
+
+    def append_sample(self, sample: Sample) -> None:
+        row = [sample.time, sample.time_error, *(self._missing_values | sample.values).values()]
+        self._rows.fromlist(row[: self._row_length])  # The values of unknown channels come last.
+
+    def count_samples(self, end: float) -> int:
+        """Return the number of samples up to the service time `end`."""
+        return bisect.bisect(self._rows[:: self._row_length], end)
+
+    def truncate_samples(self, count: int) -> None:
+        del self._rows[count * self._row_length :]
+
+    def add_time_error(self, first_index: int, seconds: float) -> None:
+        for index in range(first_index, len(self)):
+            self._rows[index * self._row_length + 1] += seconds
+
+    def get_last_time(self) -> float:
+        return self._rows[-self._row_length]
+
+    def list_columns(self, end: float) -> tuple[list[float], list[float], dict[str, list[float]]]:
+        """Return the times up to `end`, their errors, and the values by channel id."""
+        rows = self._rows[: self.count_samples(end) * self._row_length]
+        times, errors, *values = [rows[i :: self._row_length].tolist() for i in range(self._row_length)]
+        return times, errors, dict(zip(self._missing_values, values, strict=True))
 
 
 def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[GuardrailViolation]:
