@@ -7,7 +7,7 @@ and the leader finally opens whatever is left, so a node may fail after its clai
 import asyncio
 from collections.abc import Callable, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.detection.receiver import open_pairs, summarize_demand
@@ -22,6 +22,7 @@ from vantra.store.sweeps import CONTROL_KEY, SweepRepository, require_commit
 SHARD_SIZE = 256
 BATCH_SIZE = 16
 CONCURRENT_BATCHES = 16
+CONCURRENT_SHARD_BATCHES = 2  # All nodes open shards at once, so more would only queue in the store.
 
 # Maps a receiver's id and state to its new state, or to None for no change.
 Transform = Callable[[str, ReceiverState | None], ReceiverState | None]
@@ -33,12 +34,13 @@ class ReceiverUpdater:
 
     store: Store
     compares: Sequence[Compare]
+    concurrency: int = CONCURRENT_BATCHES
 
     async def open_unclaimed_shards(self, topology: Topology, sweep_id: int) -> None:
-        loop_ids = list(topology.loops)
+        loop_ids, updater = list(topology.loops), replace(self, concurrency=CONCURRENT_SHARD_BATCHES)
         for start in range(0, len(loop_ids), SHARD_SIZE):
             if await SweepRepository(self.store).claim_shard(start, self.compares):
-                await self.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep_id)
+                await updater.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep_id)
 
     async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep_id: int) -> None:
         def open_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
@@ -65,7 +67,7 @@ class ReceiverUpdater:
                         await asyncio.sleep(RETRY_SECONDS)
 
         async with asyncio.TaskGroup() as group:
-            for _ in range(CONCURRENT_BATCHES):
+            for _ in range(self.concurrency):
                 group.create_task(update_batches())
 
     async def _update_receiver(
