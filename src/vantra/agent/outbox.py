@@ -13,7 +13,7 @@ from vantra.protocol.records import Observation, VoidReason
 
 # Event-loop seconds before the first repetition. The interval doubles up to the maximum.
 RELEASE_RETRY_SECONDS = 1.5
-OBSERVATION_RETRY_SECONDS = 20.0
+OBSERVATION_RETRY_SECONDS = 45.0  # The analysis first waits for leases and for other loops' reports.
 MAX_RETRY_SECONDS = 120.0
 # An observation can be measured again, and the service requests a release that it still needs.
 MAX_ATTEMPT_COUNT = 30

@@ -1,7 +1,10 @@
-"""Runs a simulated coordinator's detector on another core without losing reproducibility."""
+"""Runs a simulated coordinator's detector on other cores without losing reproducibility."""
 
 import asyncio
+import math
+import os
 import subprocess
+import sys
 from collections.abc import Sequence
 
 import msgspec
@@ -20,28 +23,51 @@ from vantra.simulation.virtual.event_loop import SimulationError
 # A full batch indicates a backlog, which a long duration would let grow.
 BATCH_SECONDS = 18.0
 FULL_BATCH_SECONDS = 3.0
+MAX_CHILD_COUNT = 2  # Per coordinator.
+CORES_PER_CHILD = 4  # One child for each of three coordinators, and the main process.
+MIN_SPLIT_SIZE = 2
 PIPE_BYTES = 512 * 1024  # A full batch fits, so a write does not wait for the reader.
 
 
+class _Child(AnalysisProcess):
+    def __init__(self) -> None:
+        super().__init__()
+        self.popen = subprocess.Popen(
+            CHILD_COMMAND, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pipesize=PIPE_BYTES
+        )
+
+    def send_batch(self, batch: Sequence[AnalysisArguments]) -> None:
+        assert self.popen.stdin
+        write_frame(self.popen.stdin, self.encode_batch(batch))
+
+    def receive_results(self) -> list[EncodedAnalysis]:
+        assert self.popen.stdout
+        if not (data := read_frame(self.popen.stdout)):
+            raise SimulationError(f"the analysis process exited with returncode={self.popen.wait()}")
+        return msgspec.msgpack.decode(data, type=list[EncodedAnalysis])
+
+
 class VirtualAnalysisProcess(AnalysisProcess):
+    """Splits each batch among its children. Their number does not affect the results."""
+
     min_loop_count = 100
 
     def __init__(self) -> None:
         super().__init__()
+        core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
+        child_count = min(max(core_count // CORES_PER_CHILD, 1), MAX_CHILD_COUNT)
         # Started at once, so that the children load the detector while the agents connect.
-        self._child = subprocess.Popen(
-            CHILD_COMMAND, stdin=subprocess.PIPE, stdout=subprocess.PIPE, pipesize=PIPE_BYTES
-        )
+        self._children = [_Child() for _ in range(child_count)]
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
-        child = self._child
-        assert child.stdin and child.stdout
-        write_frame(child.stdin, self.encode_batch(batch))
+        size = max(math.ceil(len(batch) / len(self._children)), MIN_SPLIT_SIZE)
+        children = self._children[: math.ceil(len(batch) / size)]
+        for index, child in enumerate(children):
+            child.send_batch(batch[index * size : (index + 1) * size])
         await asyncio.sleep(BATCH_SECONDS if len(batch) < BATCH_SIZE else FULL_BATCH_SECONDS)
-        if not (data := read_frame(child.stdout)):
-            raise SimulationError(f"the analysis process exited with returncode={child.wait()}")
-        return msgspec.msgpack.decode(data, type=list[EncodedAnalysis | None])
+        return [result for child in children for result in child.receive_results()]
 
     async def close(self) -> None:
-        with self._child as child:
-            child.kill()
+        for child in self._children:
+            with child.popen as popen:
+                popen.kill()
