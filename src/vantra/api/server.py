@@ -31,7 +31,7 @@ from vantra.api.keepalives import KeepaliveSender
 from vantra.api.logs import configure_logging
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.routing import MemberProbe, Services
-from vantra.api.settings import ServerSettings
+from vantra.api.settings import ServerSettings, TlsFiles
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
 from vantra.coordinator.analysis_process import AnalysisProcess, Priority
@@ -84,11 +84,20 @@ async def _start_listening(runner: web.AppRunner, settings: ServerSettings) -> N
         runner,
         settings.host,
         settings.port,
-        ssl_context=settings.tls.create_context(ssl.Purpose.CLIENT_AUTH) if settings.tls else None,
+        ssl_context=_create_server_context(settings.tls) if settings.tls else None,
         backlog=LISTEN_BACKLOG,
         reuse_port=True,
     ).start()
     logger.info("Listening", extra={"host": settings.host, "port": settings.port})
+
+
+def _create_server_context(tls: TlsFiles) -> ssl.SSLContext:
+    context = tls.create_context(ssl.Purpose.CLIENT_AUTH)
+    # Handshakes limit the failover of agents. A key exchange on a larger curve than the certificates' takes
+    # five times as long. From OpenSSL 3.5 on, the default includes post-quantum groups, so it stays.
+    if ssl.OPENSSL_VERSION_INFO < (3, 5):
+        context.set_ecdh_curve("prime256v1")
+    return context
 
 
 def _create_services(settings: ServerSettings, store: Store, probe_member: MemberProbe | None) -> Services:

@@ -90,13 +90,19 @@ class Presence(Observable[[str]]):
     def get_local_presence(self, loop_id: str) -> LoopPresence:
         return self._entries.get(loop_id, {}).get(self._election.node, LoopPresence())
 
-    def set_local_presence(self, loop_id: str, entry: LoopPresence | None) -> None:
-        """Record a session of this node, or with None its end. This node sees the change at once."""
+    def set_local_presence(
+        self, loop_id: str, entry: LoopPresence | None, *, has_guardrail: bool = True
+    ) -> None:
+        """Record a session of this node, or with None its end. This node sees the change at once.
+
+        No grant waits for the connection of a loop without a guardrail, so that is published like a rest.
+        """
         index = zlib.crc32(loop_id.encode()) % SHARD_COUNT
         shard = self._local_shards[index]
         if shard.get(loop_id) == entry:
             return
-        priority = _Priority.REST if entry and loop_id in shard else _Priority.CONNECTION
+        is_awaited = has_guardrail and loop_id not in shard
+        priority = _Priority.CONNECTION if entry is None or is_awaited else _Priority.REST
         if entry and entry.alarms != self.get_local_presence(loop_id).alarms:
             priority = _Priority.ALARM
         if entry is None:

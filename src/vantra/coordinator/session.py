@@ -104,7 +104,8 @@ class Session:
             loop, topology.settings, previous.version + 1 if previous else 1, epoch_id, delay_seconds
         )
         if previous is None and not self.hello.is_watchdog:
-            services.presence.set_local_presence(loop.id, services.presence.get_local_presence(loop.id))
+            entry = services.presence.get_local_presence(loop.id)
+            services.presence.set_local_presence(loop.id, entry, has_guardrail=has_guardrail(loop))
             assignments = [self._queue_round(index) for index in services.plans.list_rounds()]
             if any(assignment and assignment.experiments for assignment in assignments):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
