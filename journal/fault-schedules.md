@@ -30,10 +30,12 @@ Batches of new seeds, each on the code of its time:
 | P5 | A clock step shortened a pulse that was then recorded as completed. |
 | P5 | A stop just after the last edge removed the closing neutral phase. |
 | P5 | A receiver's own stuck push ended 2 s before a neighbor's. A 15 s pulse was cited for a 30 s receiver. |
+| P5 | A clock step cut the [sender's closing neutral phase](sender-phases.md) short. |
 | P7 | A watchdog overwrote a recovered tuner. A restart waited out a dwell time beyond the cap. |
 | Limits | A backward clock step reversed a ramp beyond the parameter's extremes. A restore ignored `max_concurrent_pushes`. |
 | Guardrails | Readings paused for two trials at the start of a hold, and were not reported after a clock step. |
 | Stops | A reordered message overrode a newer stop state. Refused rounds used up the retry limit in minutes. |
+| Completion | A node missed the deletion of its presence record, because the write and the deletion were compacted together. Its loops stayed offline. Seen once in 3,000 schedules. |
 | Verdicts | An uncoupled verdict had a NaN threshold. Several retry loops never converged. |
 
 Some failures were errors in the checks: they counted a delayed write or one ramp step as a hold,

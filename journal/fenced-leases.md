@@ -43,3 +43,21 @@ a watch, treats an offline monitor like any other alarm, and lets a node refuse 
 
 A dead connection stays open until its ping times out. At first its silence counted as a stale reading although
 the agent was reporting through a new connection. Silence now counts only if every connection of the loop has it.
+
+An agent reported only its first bad channel. With guardrails on two resources, a failed read thus ended the pushes on
+only one. No fault schedule found this, because generated loops have one guardrail.
+
+A hung read was reported after a trial of the loop that reads, which is too late for a faster sender. A timeout of the
+sender's trial would end every push near a sensor that is merely slow. So the report is due after the sender's trial
+or twice the slowest successful read, whichever is longer, and the reading is still awaited.
+
+## Reduced amplitudes
+
+Each sweep started at full amplitude, so it violated the same guardrails every week. Recovering a step per sweep would
+only do that less often, so a reduction now lasts until an operator resets it or changes the push values. The worker
+that receives a violation stores the reduction; before, a failover lost those that followed a release.
+
+That made a wrong attribution expensive. In a 3-loop fleet where one loop also violates the guardrail by exploring, the
+others were blamed whenever it was not held, and 10 of 40 seeds left one of their pairs undecided. A loop with a reduced
+amplitude now holds during every push on its resources, and none of the 40 does. A violation with a cause outside the
+fleet is still attributed to the sender of that moment.

@@ -72,8 +72,8 @@ version before it.
 | cdefefb | The dwell check skipped pulses shorter than two ramps. | Weaker: empty for long ramps. Replaced in 5892e25 by a check at each target. A ramp may be reversed before it arrives. |
 | 0dfdd8c | 30 more minutes before counting held loops. | Weaker. Reverted in 5892e25. |
 | 0dfdd8c, 5e55685 | Slew and lease durations allow the error injected into the clock that measures them. | Weaker by that error. A process cannot tell a step of its monotonic clock from a suspension. Now stated assumptions. |
-| 934b0fc | After a stop, a hold may last one fleet-wide trial instead of the loop's own. | Weaker for loops with short trials; P5 needs that neutral phase. The limit on pushes is unchanged. |
-| dde1b9e | A hung guardrail read gets one trial of the receiver. | Weaker for a sender with a shorter trial. Now a stated assumption. |
+| 934b0fc | After a stop, a hold may last one fleet-wide trial instead of the loop's own. | Weaker for loops with short trials; reverted in cc29d8b. |
+| dde1b9e | A hung guardrail read gets one trial of the receiver. | Weaker for a sender with a shorter trial. Reverted in fd92bac. |
 | 738f084, 5e55685 | Urgent revocations and owner aborts override the dwell time. | The same documented rule; the check had missed those whose release was lost. |
 | 934b0fc, 738f084 | Guard-removal tests have new workloads and 5 seeds. | Stricter with the guard (all seeds pass). Without it, one seed must fail, which still shows that the check can. |
 | 0dfdd8c | A new fault kind changed every seed's schedule. | As strict. Restores are never combined with stops. |
