@@ -45,7 +45,7 @@ class GridPlant:
                     loop_id,
                     resources=("grid",),
                     parameters={"scaling": Parameter(low=0.7, neutral=1.0, high=1.3)},
-                    channels=(Channel("voltage", goal="maximize", unit="V"),),
+                    channels=(Channel("voltage", goal="maximize", unit="V", max_lag_seconds=0),),
                 )
                 for loop_id in self._network.scalings
             ),

@@ -171,7 +171,8 @@ def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_re
 
 def test_sender_that_violates_a_guardrail_at_every_amplitude_stops_pushing():
     harness = SweepHarness(
-        [build_loop("a"), build_loop("b", channels=(Channel("draw", max=130.0),))], gain=1e5
+        [build_loop("a"), build_loop("b", channels=(Channel("draw", max=130.0, max_lag_seconds=0),))],
+        gain=1e5,
     )
 
     @harness.run_script

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from vantra.detection.cfar import Steps, evaluate_edges
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings
+from vantra.planning.round_planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.plant import Plant
@@ -37,6 +38,16 @@ def check_rates(scenario, verdicts):
         assert verdict.effect * compute_response(gains[pair], (1, -1)[verdict.probe_index]) > 0
 
 
+def check_clearances(scenario, verdicts):
+    couplings = scenario.plant.couplings
+    results = [verdicts.get((coupling.sender, coupling.receiver)) for coupling in couplings]
+    assert not exceeds_rate(sum(bool(v and not v.coupled) for v in results), len(couplings), 0.1)
+
+
+def list_reasons(sweep):
+    return [reason for state in sweep.states.values() for reason in state.undecided.values()]
+
+
 @pytest.mark.parametrize("name", [name for name in SIGNAL_KINDS if name != "coarsely_quantized"])
 def test_rates_hold_at_exactly_min_effect(name):
     scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), 12, 0.25, 2, 0)
@@ -55,10 +66,55 @@ def test_effect_below_an_undithered_quantum_is_found_or_left_undecided():
     assert all(verdict in results for verdict in verdicts.values() if verdict.coupled)
 
 
-def test_underestimated_lag_without_an_own_response_causes_no_misses():
-    kind = SignalKind(ChannelModel(1, time_constant_seconds=60), declared_lag_seconds=30)
-    scenario = build_uniform_scenario(kind, Settings(), 12, 0.25, 2, 0)
+@pytest.mark.parametrize(
+    ("kind", "effect"),
+    [
+        pytest.param(
+            SignalKind(ChannelModel(1, time_constant_seconds=60), declared_lag_seconds=30),
+            2,
+            id="understated",
+        ),
+        pytest.param(
+            SignalKind(ChannelModel(1, time_constant_seconds=100), declared_lag_seconds=10),
+            2,
+            id="far_understated",
+        ),
+        pytest.param(
+            SignalKind(ChannelModel(1, time_constant_seconds=30, delay_seconds=60)), 30, id="strong_delayed"
+        ),
+        pytest.param(SignalKind(ChannelModel(1), declared_lag_seconds=30), 50, id="strong_fast"),
+        pytest.param(
+            SignalKind(declared_lag_seconds=60, coupling_time_constant_seconds=60), 2, id="declared_neighbor"
+        ),
+        pytest.param(
+            SignalKind(max_lag_seconds=90, coupling_time_constant_seconds=60), 2, id="bounded_neighbor"
+        ),
+    ],
+)
+def test_lag_that_the_own_loop_does_not_show_causes_no_misses(kind, effect):
+    scenario = build_uniform_scenario(kind, Settings(), 8, 0.25, effect, 0)
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+def test_strong_neighbor_slower_than_the_own_loop_is_not_cleared():
+    scenario = build_uniform_scenario(
+        SignalKind(coupling_time_constant_seconds=60), Settings(), 8, 0.15, 30, 0
+    )
+    check_clearances(scenario, IdealSweep(scenario, 0).run_rounds(100))
+
+
+def test_loop_that_never_pushes_does_not_trust_its_declared_lag():
+    scenario = build_uniform_scenario(SIGNAL_KINDS["undeclared_lag"], Settings(), 2, 1, 4, 0)
+    sweep = IdealSweep(scenario, 0)
+    sweep.constraints["loop-0"] = LoopConstraint(can_send=False)
+    assert sweep.run_rounds()["loop-1", "loop-0"].coupled
+
+
+def test_drift_that_hides_a_slow_effect_leaves_no_uncoupled_verdict():
+    scenario = build_uniform_scenario(SignalKind(ChannelModel(1, walk_sigma=1.5)), Settings(), 4, 0.25, 5, 0)
+    sweep = IdealSweep(scenario, 0)
+    assert sweep.run_rounds().keys() == {(c.sender, c.receiver) for c in scenario.plant.couplings}
+    assert list_reasons(sweep) == [UndecidedReason.UNKNOWN_LAG] * 9
 
 
 @pytest.mark.parametrize(

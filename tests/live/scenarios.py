@@ -12,7 +12,7 @@ def build_scenario(faults=()):
         Loop(
             loop_id,
             ("feed",),
-            (Channel("draw", goal="minimize"),),
+            (Channel("draw", goal="minimize", max_lag_seconds=0),),
             {"cap": Parameter(0, 1, 2)},
             fenced_actuator=True,
         )

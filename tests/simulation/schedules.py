@@ -9,7 +9,11 @@ PARAMETERS = {"setpoint": Parameter(16, 18, 22)}
 
 
 def create_loop(loop_id, **fields):
-    return Loop(loop_id, ("water",), **{"channels": (Channel("temp"),), "parameters": PARAMETERS} | fields)
+    return Loop(
+        loop_id,
+        ("water",),
+        **{"channels": (Channel("temp", max_lag_seconds=0),), "parameters": PARAMETERS} | fields,
+    )
 
 
 def create_coupling(sender, receiver, gain, shape="linear", **fields):

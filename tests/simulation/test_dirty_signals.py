@@ -6,7 +6,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.schedules import create_coupling, create_scenario
+from tests.simulation.schedules import create_coupling, create_loop, create_scenario
+from vantra.fleet.model import Channel
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.scenario import ChannelModel, Disturbance, ReactiveTuner
 from vantra.simulation.scoring import score_run
@@ -50,7 +51,9 @@ def test_generated_fleet_is_mapped_without_violation(options):
 
 @pytest.mark.parametrize("fields", CHANNEL_MODELS.values(), ids=CHANNEL_MODELS)
 def test_coupling_is_found_on_a_dirty_channel(fields):
-    scenario = create_scenario(model=ChannelModel(sigma=1.0, **fields))
+    channel = Channel("temp", max_lag_seconds=None if "own_gain" in fields else 0)
+    loops = [create_loop(name, channels=(channel,)) for name in "abc"]
+    scenario = create_scenario(loops, model=ChannelModel(sigma=1.0, **fields))
     spikes = np.random.default_rng(0).lognormal(sigma=2, size=4000)
     score, couplings = simulate_sweep(
         dataclasses.replace(scenario, traces={"spikes": list(spikes / spikes.std())})

@@ -1,6 +1,7 @@
 """Pins the stored format, including the detector's evidence and demands inside the records.
 
-A released fixture never changes: a change needs a new `FORMAT_VERSION` and a reader for the old one.
+A released fixture never changes. Fields with defaults and enum members may be appended; any other change
+needs a new `FORMAT_VERSION` and a reader for the old one.
 `python -m tests.store.test_stored_format` writes the fixture of the current version.
 """
 
@@ -23,12 +24,22 @@ FIXTURE_DIRECTORY = Path(__file__).with_name(f"format_{FORMAT_VERSION}")
 
 
 def describe_type(node, definitions):
-    """Return the name of a msgspec type, and add its structs and enums to `definitions`."""
+    """Return the name of a msgspec type, and add its structs and enums to `definitions`.
+
+    Each gets the layouts that it can read, ending with its own: trailing defaults and members are optional.
+    """
     if isinstance(node, msgspec.inspect.StructType):
-        fields = ", ".join(f"{x.encode_name}: {describe_type(x.type, definitions)}" for x in node.fields)
-        definitions.add(f"{node.cls.__name__} = {'array' if node.array_like else 'map'}({fields})")
+        fields = [f"{x.encode_name}: {describe_type(x.type, definitions)}" for x in node.fields]
+        definitions[node.cls] = [
+            f"{node.cls.__name__} = {'array' if node.array_like else 'map'}({', '.join(fields[:count])})"
+            for count in range(len(fields) + 1)
+            if not any(field.required for field in node.fields[count:])
+        ]
     elif isinstance(node, msgspec.inspect.EnumType):
-        definitions.add(f"{node.cls.__name__} = enum({', '.join(node.cls)})")
+        members = list(node.cls)
+        definitions[node.cls] = [
+            f"{node.cls.__name__} = enum({', '.join(members[:count])})" for count in range(len(members) + 1)
+        ]
     elif isinstance(node, tuple):
         return ", ".join(describe_type(item, definitions) for item in node if item is not None)
     elif isinstance(node, msgspec.inspect.Type):
@@ -45,16 +56,18 @@ def describe_layout():
         for module in pkgutil.iter_modules([str(Path(vantra.__file__).with_name(package))]):
             values = vars(importlib.import_module(f"vantra.{package}.{module.name}")).values()
             record_types += (value.record_type for value in values if isinstance(value, Codec))
-    lines = {
-        str(x.descr) for x in (TEST_DTYPE, demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE)
-    }
+    dtypes = TEST_DTYPE, demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE
+    definitions = {dtype: [str(dtype.descr)] for dtype in dtypes}
     for record_type in record_types:
-        lines.add(describe_type(msgspec.inspect.type_info(record_type), lines))
-    return sorted(lines)
+        name = describe_type(msgspec.inspect.type_info(record_type), definitions)
+        definitions[name] = [name]
+    return definitions
 
 
-def test_record_layouts_are_those_of_the_format_version():
-    assert describe_layout() == (FIXTURE_DIRECTORY / "layout.txt").read_text().splitlines()
+def test_record_layouts_only_extend_those_of_the_format_version():
+    definitions = describe_layout()
+    released = (FIXTURE_DIRECTORY / "layout.txt").read_text().splitlines()
+    assert set(released) <= {line for lines in definitions.values() for line in lines}
 
 
 def test_saved_history_is_readable_and_a_saved_sweep_resumes():
@@ -73,7 +86,8 @@ def test_saved_history_is_readable_and_a_saved_sweep_resumes():
 def write_fixture():
     harness = SweepHarness()
     FIXTURE_DIRECTORY.mkdir(exist_ok=True)
-    (FIXTURE_DIRECTORY / "layout.txt").write_text("\n".join(describe_layout()) + "\n")
+    layouts = sorted({lines[-1] for lines in describe_layout().values()})
+    (FIXTURE_DIRECTORY / "layout.txt").write_text("\n".join(layouts) + "\n")
 
     @harness.run_script
     async def save_paused_sweep():

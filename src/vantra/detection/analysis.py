@@ -13,13 +13,29 @@ from vantra.detection.decisions import Decisions
 from vantra.detection.design import Design
 from vantra.detection.evidence import NoiseModel, encode_evidence
 from vantra.detection.exposure import Exposure, assess_exposure
-from vantra.detection.lag_estimation import get_coupling_lag, is_lag_final, is_lag_longer
+from vantra.detection.lag_estimation import (
+    discard_own_lag,
+    get_coupling_lag,
+    get_lag_bound,
+    is_lag_final,
+    is_lag_longer,
+    is_lag_provisional,
+)
 from vantra.detection.lag_fit import score_lags
 from vantra.detection.ledger import Ledger
-from vantra.detection.measurement import Estimate, Measurement, Readings, measure_channel, select_readings
+from vantra.detection.measurement import (
+    FAST_EFFECT_SCORE,
+    Estimate,
+    Measurement,
+    Readings,
+    measure_channel,
+    select_readings,
+)
 from vantra.detection.phases import CompletedPush, HoldContext, Push
 from vantra.detection.receiver import summarize_demand
 from vantra.detection.regression import fit_regression
+from vantra.detection.requests import estimate_hold_count
+from vantra.experiment.lag import Lag
 from vantra.experiment.trains import recover_schedule
 from vantra.protocol.records import Observation, VoidReason
 from vantra.protocol.rounds import TrainDesign
@@ -30,6 +46,8 @@ __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 
 # An attempt fails when its level falls to this fraction of the initial one.
 MIN_LEVEL_FRACTION = 0.3
+# Holds per test above which screening at the bound on the lag is not attempted.
+MAX_BOUNDED_HOLD_COUNT = 8
 
 
 class HoldAnalysis(msgspec.Struct, frozen=True):
@@ -106,6 +124,20 @@ class _HoldAnalyzer:
         screening.clear_tests(ledger.evidence, ledger.tests, ledger.min_effects, ledger.settings)
         self.decisions.close_cleared_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
+        if ledger.is_open.any() and ledger.tests["is_cleared"][ledger.is_open[ledger.tests["sender"]]].all():
+            self._bound_provisional_lags()
+
+    def _bound_provisional_lags(self) -> None:
+        """Stop waiting for an own pulse that would measure the lags, as the loop may never push."""
+        for channel, model in enumerate(self.ledger.evidence.channels):
+            if model.is_bound_infeasible:
+                senders = self.ledger.tests["sender"][self.ledger.tests["channel"] == channel]
+                for sender in senders.tolist():
+                    self.decisions.abandon_pair(sender, UndecidedReason.UNKNOWN_LAG)
+            elif is_lag_provisional(model):
+                discard_own_lag(model)
+                self._discard_outdated_evidence(channel)
+        self.decisions.close_cleared_pairs()
 
     def _build_exposure(self, channel: int) -> Exposure:
         ledger, effects = self.ledger, self.neighbor_effects[channel]
@@ -152,14 +184,16 @@ class _HoldAnalyzer:
     def _measure_channel(self, channel: int, pushes: list[Push], readings: Readings) -> Measurement:
         model, trial_seconds = self.ledger.evidence.channels[channel], self.ledger.trial_seconds
         exposure = self._build_exposure(channel)
-        previous_noise = copy.copy(model.noise)
+        previous = copy.copy(model.noise), model.neighbor_lag, dict(model.slow_effect_counts)
         measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
         # A quantized sensor's stuck runs are recognized only once its noise is known.
         if model.quantum and sensor.find_stuck_readings(model, readings.values).any():
             readings = select_readings(model, self.observation, pushes, trial_seconds)
-            model.noise = previous_noise
+            model.noise, model.neighbor_lag, model.slow_effect_counts = previous
             measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
         lag = get_coupling_lag(model)
+        if get_lag_bound(model) and noise.count_blocks(model.noise) == noise.MAX_BLOCK_COUNT:
+            model.is_bound_infeasible = estimate_hold_count(self.ledger, model) > MAX_BOUNDED_HOLD_COUNT
         model.min_lag_seconds = min(model.min_lag_seconds, lag.effective_seconds)
         model.max_lag_seconds = max(model.max_lag_seconds, lag.effective_seconds)
         return measurement
@@ -193,7 +227,9 @@ class _HoldAnalyzer:
                 continue
             self._pool_estimate(sender, index, estimate)
             if is_suspect and push.experiment.train and push.experiment.id in self.hold.confirmations:
-                self._confirm_suspect(index, push, push.experiment.train, measurement.design)
+                self._confirm_suspect(
+                    index, push, push.experiment.train, measurement.design, measurement.likely_lag
+                )
                 if ledger.is_open[sender]:
                     screening.discard_contradicted_evidence(
                         ledger.tests, index, estimate.effect, estimate.variance
@@ -209,7 +245,11 @@ class _HoldAnalyzer:
             is_outdated = (tests["sender"] == sender) & ~tests["is_cleared"]
             tests["error"][is_outdated] = tests["look_error"][is_outdated] = math.inf
             pair.amplitude = amplitude
-        screening.pool_estimate(tests, index, estimate.effect, estimate.variance)
+        effect, variance = estimate.effect, estimate.variance
+        if estimate.fast_effect and not abs(estimate.fast_effect) < self.ledger.min_effects[index]:
+            # The pulse was too short to show the steady state, but it suffices to make a suspect.
+            effect, variance = estimate.fast_effect, (estimate.fast_effect / FAST_EFFECT_SCORE) ** 2
+        screening.pool_estimate(tests, index, effect, variance)
         self.measured_senders.add(sender)
         if self.ledger.is_open[sender] and estimate.push.token not in pair.tokens:
             pair.tokens.append(estimate.push.token)
@@ -226,7 +266,9 @@ class _HoldAnalyzer:
                 return False
         return True
 
-    def _confirm_suspect(self, index: int, push: CompletedPush, train: TrainDesign, design: Design) -> None:
+    def _confirm_suspect(
+        self, index: int, push: CompletedPush, train: TrainDesign, design: Design, lag: Lag
+    ) -> None:
         ledger, evidence = self.ledger, self.ledger.evidence
         sender, channel, probe = ledger.tests[index].item()[:3]
         pair, model = evidence.pairs[sender], evidence.channels[channel]
@@ -244,9 +286,7 @@ class _HoldAnalyzer:
         experiments = map(self.context.round_index.experiments.__getitem__, self.hold.confirmations)
         starts = (x.train.start for x in experiments if x.train and x.sender == push.sender)
         end_time = min((start for start in starts if start > train.start), default=math.inf)
-        steps = cfar.measure_steps(
-            design, push, get_coupling_lag(model), self.noise_shapes[channel], end_time
-        )
+        steps = cfar.measure_steps(design, push, lag, self.noise_shapes[channel], end_time)
         rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
         schedule = recover_schedule(train, push.experiment.pulses)
         edges = cfar.evaluate_edges(schedule, steps, attempt.sign * abs(effect), attempt.level, rng)
@@ -259,6 +299,8 @@ class _HoldAnalyzer:
             pair.attempt = attempt
         else:
             ledger.tests["failure_count"][index] += 1
+            if model.neighbor_lag == lag:
+                model.neighbor_lag = None  # It may have been fitted to a disturbance.
 
 
 def _build_trace(receiver: str, channel: str, push: CompletedPush, design: Design) -> EvidenceTrace:

@@ -7,7 +7,7 @@ import numpy as np
 from vantra.detection import screening
 from vantra.detection.budget import transfer_unused_budget
 from vantra.detection.cfar import EdgeResult
-from vantra.detection.lag_estimation import compute_settling_seconds
+from vantra.detection.lag_estimation import compute_settling_seconds, is_lag_provisional
 from vantra.detection.ledger import Ledger
 from vantra.experiment.demand import compute_held_limit
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
@@ -85,7 +85,8 @@ class Decisions:
         """Give an uncoupled verdict to each pair whose tests are all cleared, citing the weakest one."""
         ledger, tests = self._ledger, self._ledger.tests
         is_cleared = ledger.is_open.copy()
-        is_cleared[tests["sender"][~tests["is_cleared"]]] = False
+        is_provisional = np.array([is_lag_provisional(model) for model in ledger.evidence.channels], bool)
+        is_cleared[tests["sender"][~tests["is_cleared"] | is_provisional[tests["channel"]]]] = False
         margins = screening.compute_boundaries(tests["look_count"] - 1, ledger.settings) * tests["error"]
         bounds = (np.abs(tests["effect"]) + margins) / ledger.min_effects
         indexes = np.flatnonzero(is_cleared[tests["sender"]])
@@ -127,6 +128,6 @@ class Decisions:
     def _explain_exhaustion(self, sender: int) -> UndecidedReason:
         ledger, tests = self._ledger, self._ledger.tests
         channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
-        settling = max(compute_settling_seconds(ledger.evidence.channels[c]) for c in channels)
+        settling = max((compute_settling_seconds(ledger.evidence.channels[c]) for c in channels), default=0.0)
         is_slow = settling + 8 * ledger.trial_seconds > ledger.loop.get_max_hold_seconds(ledger.settings) / 2
         return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE

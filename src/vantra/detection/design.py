@@ -26,10 +26,14 @@ class Design(NamedTuple):
     precisions: FloatArray
     extra_variances: FloatArray
     probes: list[tuple[CompletedPush, int]]
+    effect_count: int  # Later entries of `probes` repeat these, for further lags.
 
-    def fit_values(self, added_variances: FloatArray) -> Fit:
-        trials, variances = self.times / self.trial_seconds, self.extra_variances + added_variances
-        return fit_regression(trials, self.values, self.regressors, self.precisions, variances)
+    def add_variances(self, variances: FloatArray) -> "Design":
+        return self._replace(extra_variances=self.extra_variances + variances)
+
+    def fit_values(self) -> Fit:
+        trials = self.times / self.trial_seconds
+        return fit_regression(trials, self.values, self.regressors, self.precisions, self.extra_variances)
 
 
 def mark_intervals(times: FloatArray, pushes: Sequence[Push], delay: float = 0.0) -> NDArray[np.bool_]:
@@ -52,9 +56,10 @@ def find_ambiguous_readings(
     return np.asarray(is_ambiguous.any(axis=0))
 
 
-def _build_responses(
-    times: FloatArray, pushes: Sequence[CompletedPush], lag: Lag
+def build_responses(
+    times: FloatArray, pushes: Sequence[CompletedPush], lags: Sequence[Lag]
 ) -> tuple[list[tuple[CompletedPush, int]], FloatArray]:
+    """Return the probes of `pushes`, and their unit responses by lag, probe and time."""
     probes: list[tuple[CompletedPush, int]] = []
     rows: list[int] = []
     for push in pushes:
@@ -62,9 +67,10 @@ def _build_responses(
         rows += [len(probes) + indexes.index(pulse.probe_index) for pulse in push.experiment.pulses]
         probes += [(push, index) for index in indexes]
     if not probes:
-        return probes, np.empty((0, len(times)))
-    steps = lag.compute_step_responses(times, np.concatenate([push.edges for push in pushes]).ravel())
-    return probes, (np.arange(len(probes))[:, None] == rows) @ (steps[::2] - steps[1::2])
+        return probes, np.empty((len(lags), 0, len(times)))
+    edges = np.concatenate([push.edges for push in pushes]).ravel()
+    steps = np.array([lag.compute_step_responses(times, edges) for lag in lags])
+    return probes, (np.arange(len(probes))[:, None] == rows) @ (steps[:, ::2] - steps[:, 1::2])
 
 
 def build_design(
@@ -72,18 +78,23 @@ def build_design(
     values: FloatArray,
     trial_seconds: float,
     pushes: Sequence[CompletedPush],
-    coupling_lag: Lag,
+    coupling_lags: Sequence[Lag],
     transient_starts: Sequence[float],
     own_lag: Lag,
     lag_error: float,
     noise_scale: float,
 ) -> Design:
-    """Model `values` as responses to `pushes`, drift, and a decay from each of `transient_starts`."""
-    probes, responses = _build_responses(times, pushes, coupling_lag)
+    """Model `values` as responses to `pushes`, drift, and a decay from each of `transient_starts`.
+
+    A response is any mixture of `coupling_lags`, and the coefficient of its first row is its steady state.
+    """
+    probes, responses = build_responses(times, pushes, coupling_lags)
+    responses[1:] -= responses[0]
+    effect_count, probes = len(probes), probes * len(coupling_lags)
     trials = (times - times[-1]) / trial_seconds
     half = len(times) // 2
     slope = compute_median((values[-half:] - values[:half]) / (trials[-half:] - trials[:half]))
-    regressors = [*responses, trials]
+    regressors = [*responses.reshape(-1, len(times)), trials]
     precisions = [FREE_PRECISION] * len(probes) + [1 / (DRIFT_PER_TRIAL**2 + (slope / noise_scale) ** 2)]
     extra_variances = np.zeros((2, len(times)))
     if own_lag.time_constant:
@@ -95,8 +106,20 @@ def build_design(
             regressors += [decay, elapsed * decay]
             precisions += [FREE_PRECISION, FREE_PRECISION + (1.5 * lag_error * size) ** -2]
             extra_variances[0] += (lag_error / 4 * size * decay) ** 2
+    for lag in coupling_lags[1:]:
+        if lag.time_constant:
+            decays = 1 - lag.compute_step_responses(times, np.array(transient_starts))
+            regressors.extend(decays * (times >= np.array(transient_starts)[:, None]))
+            precisions += [FREE_PRECISION] * len(decays)
     return Design(
-        times, values, trial_seconds, np.array(regressors), np.array(precisions), extra_variances, probes
+        times,
+        values,
+        trial_seconds,
+        np.array(regressors),
+        np.array(precisions),
+        extra_variances,
+        probes,
+        effect_count,
     )
 
 

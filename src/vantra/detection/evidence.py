@@ -54,6 +54,11 @@ class ChannelModel(msgspec.Struct, array_like=True):
     # The range of the coupling lags that the pooled evidence assumed.
     min_lag_seconds: float = math.inf
     max_lag_seconds: float = 0.0
+    is_lag_verified: bool = False  # An own pulse has shown that `measured_lag` is the loop's.
+    neighbor_lag: Lag | None = None  # Fitted to a neighbor's effect, if the coupling lag is only a bound.
+    is_bound_infeasible: bool = False  # Drift or the hold cap hides an effect at the bound on the lag.
+    # Holds in which a push's effect was slower than the own lag, by "sender/probe".
+    slow_effect_counts: dict[str, int] = {}
 
 
 class Attempt(msgspec.Struct, array_like=True):

@@ -5,6 +5,7 @@ hold only refines a time constant that is already plausible, because a burst of 
 """
 
 import math
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -13,6 +14,7 @@ from vantra.detection.evidence import INITIAL_LAG_ERROR, ChannelModel
 from vantra.detection.lag_fit import (
     MAX_PRIOR_PENALTY,
     MIN_QUALITY,
+    LagFit,
     compute_lag_error,
     evaluate_lag,
     search_lag,
@@ -22,6 +24,7 @@ from vantra.experiment.lag import FloatArray, Lag
 MIN_SAMPLE_COUNT = 8
 # At `INITIAL_LAG_ERROR`; a lag that is known better needs fewer.
 SETTLING_TIME_CONSTANTS = 3.5
+NEIGHBOR_SETTLING_FACTOR = 2.0
 FINAL_LAG_ERROR = 0.005
 MIN_LAG_ERROR = 0.001
 MAX_LAG_ERROR = 0.5
@@ -31,7 +34,19 @@ PLAUSIBLE_LAG_RATIO = 3.0
 # Safety factors on the declared lag: until it is measured, and if it cannot be.
 PROVISIONAL_LAG_FACTOR = 1.25
 UNMEASURABLE_LAG_FACTOR = 2.0
+# Least lag assumed for a channel that its own loop does not move.
+DEFAULT_MAX_LAG_SECONDS = 120.0
+# A response at this fraction of a bound correlates well with one at any lag below the bound.
+LIKELY_LAG_FRACTION = 0.45
+# Holds in which one push must show an effect slower than the own lag, until that lag is distrusted.
+SLOW_EFFECT_REPETITIONS = 4
 OUTDATED_LAG_FACTOR = 1.2
+# Fit quality that proves an own response with an unexpected lag, and one after a pulse that showed none.
+UNEXPECTED_QUALITY = 2 * MIN_QUALITY
+STRONG_QUALITY = 4 * MIN_QUALITY
+ABSENT_QUALITY = MIN_QUALITY / 2
+# A hold with more than this many squared noise units cannot show that a response is absent.
+QUIET_VARIANCE = 2.0
 _NO_PULSES = np.empty((0, 2))
 
 
@@ -40,13 +55,51 @@ def get_own_lag(model: ChannelModel) -> Lag:
     return model.measured_lag or Lag(model.configuration.lag_seconds)
 
 
-def get_coupling_lag(model: ChannelModel) -> Lag:
-    """Return the lag assumed for neighbors, whose path may be slower than the loop's own."""
-    declared = model.configuration.lag_seconds
+def get_lag_bound(model: ChannelModel) -> float | None:
+    """Return the bound on the neighbors' lags that screening assumes, or None if it assumes one lag."""
+    declared, bound = model.configuration.lag_seconds, model.configuration.max_lag_seconds
+    default_bound = max(UNMEASURABLE_LAG_FACTOR * declared, DEFAULT_MAX_LAG_SECONDS)
+    if model.is_bound_infeasible:
+        return None
+    own_seconds = model.measured_lag.time_constant + model.measured_lag.delay if model.measured_lag else 0.0
+    if model.slow_effect_counts and max(model.slow_effect_counts.values()) >= SLOW_EFFECT_REPETITIONS:
+        return max(default_bound, bound or 0.0, PLAUSIBLE_LAG_RATIO * own_seconds)
     if model.measured_lag is None:
-        return Lag((PROVISIONAL_LAG_FACTOR if model.has_own_response else UNMEASURABLE_LAG_FACTOR) * declared)
-    lag = model.measured_lag
+        return default_bound if bound is None and not model.has_own_response else bound
+    if bound is not None:
+        return bound if bound > own_seconds else None
+    # A declared lag this far above the own one describes another path.
+    return declared if model.is_lag_verified and declared > PLAUSIBLE_LAG_RATIO * own_seconds else None
+
+
+def is_lag_provisional(model: ChannelModel) -> bool:
+    """Return whether the lag is neither measured nor bounded, so that it supports no uncoupled verdict."""
+    is_bounded = not model.has_own_response or model.configuration.max_lag_seconds is not None
+    return model.is_bound_infeasible or not (model.is_lag_verified or is_bounded)
+
+
+def get_coupling_lag(model: ChannelModel) -> Lag:
+    """Return the lag assumed for neighbors. The effect of a faster neighbor is not understated."""
+    if (bound := get_lag_bound(model)) is not None:
+        return Lag(bound)
+    declared, lag = model.configuration.lag_seconds, model.measured_lag
+    if lag is None:
+        return Lag(PROVISIONAL_LAG_FACTOR * declared)
     return Lag(max((1 + model.lag_error) * lag.time_constant, declared / 2 - lag.delay), lag.delay)
+
+
+def get_likely_lag(model: ChannelModel) -> Lag:
+    """Return the best estimate of a coupled neighbor's lag, which may be far below the assumed one."""
+    if bound := get_lag_bound(model):
+        return model.neighbor_lag or Lag(LIKELY_LAG_FRACTION * bound)
+    return get_coupling_lag(model)
+
+
+def list_coupling_lags(model: ChannelModel) -> list[Lag]:
+    """Return the assumed lag, and the others under which the estimate of an effect must be unbiased."""
+    if bound := get_lag_bound(model):
+        return list(dict.fromkeys((Lag(bound), Lag(0.0), model.neighbor_lag or Lag(0.0))))
+    return [get_coupling_lag(model)]
 
 
 def is_lag_longer(seconds: float, other_seconds: float, trial_seconds: float) -> bool:
@@ -59,11 +112,15 @@ def compute_settling_seconds(model: ChannelModel) -> float:
     lag = get_own_lag(model)
     correction = math.log(model.lag_error / INITIAL_LAG_ERROR) / 2
     time_constants = max(1.0, SETTLING_TIME_CONSTANTS + correction)
-    return lag.delay + time_constants * lag.time_constant
+    # The exploration of a slow neighbor must decay too.
+    return max(
+        lag.delay + time_constants * lag.time_constant,
+        NEIGHBOR_SETTLING_FACTOR * (get_lag_bound(model) or 0.0),
+    )
 
 
 def is_lag_final(model: ChannelModel) -> bool:
-    return model.is_delay_known and model.lag_error <= FINAL_LAG_ERROR
+    return model.is_lag_verified and model.is_delay_known and model.lag_error <= FINAL_LAG_ERROR
 
 
 def _get_prior(model: ChannelModel) -> tuple[float, float]:
@@ -80,6 +137,7 @@ def _set_lag(model: ChannelModel, lag: Lag, error: float) -> None:
         and (math.log(lag.time_constant / time_constant) / prior_error) ** 2 < 2 * MAX_PRIOR_PENALTY
     ):
         error = (max(error, MIN_LAG_ERROR) ** -2 + prior_error**-2) ** -0.5
+    model.is_bound_infeasible &= model.measured_lag is not None
     model.measured_lag, model.lag_error = lag, min(max(error, MIN_LAG_ERROR), MAX_LAG_ERROR)
 
 
@@ -89,6 +147,8 @@ def learn_from_settling(
     """`times` count from the start of the hold."""
     known = get_own_lag(model)
     if len(times) < MIN_SAMPLE_COUNT or not (known.time_constant and model.has_own_response):
+        return
+    if not model.is_lag_verified and get_lag_bound(model) is not None:
         return
     changes = np.sort(np.abs(values[1:] - values[:-1]))
     if abs(values[1] - values[-1]) <= MIN_QUALITY * changes[len(changes) // 4]:
@@ -114,51 +174,167 @@ def learn_from_settling(
             )
 
 
-def learn_from_pulses(
-    model: ChannelModel,
+def round_to_delay(lag: Lag, trial_seconds: float) -> Lag:
+    """Return a delay of whole trials for a `lag` whose time constant the readings cannot resolve."""
+    return Lag(0.0, trial_seconds * round(lag.delay / trial_seconds + 0.01))
+
+
+def _search_pulse_lag(
     times: FloatArray,
     values: FloatArray,
-    is_undisturbed: NDArray[np.bool_],
     pulses: FloatArray,
+    max_delay: float,
     trial_seconds: float,
+    prior: tuple[float, float] = (1.0, math.inf),
+) -> list[LagFit]:
+    """Return the best fit and, before it if its delay exceeds a trial, the best with a shorter delay.
+
+    A delay of one pulse period matches each pulse to the next, and can win on the coarse grid.
+    """
+    max_delay = min(times[-1] / 3, max_delay)
+    delays = np.arange(0.0, max_delay, max(trial_seconds / 2, max_delay / 24))
+    time_constants = trial_seconds / 50 * (50 * times[-1] / trial_seconds) ** (np.arange(15.0) / 14)
+    fit = search_lag(times, values, pulses, time_constants, delays, prior)
+    if fit.lag.delay <= trial_seconds:
+        return [fit]
+    return [
+        search_lag(times, values, pulses, time_constants, delays[delays < 0.7 * fit.lag.delay], prior),
+        fit,
+    ]
+
+
+class OwnPulses(NamedTuple):
+    """The readings of a hold in which the loop pushed. Times count from the start of the hold."""
+
+    times: FloatArray
+    values: FloatArray
+    pulses: FloatArray
+    neighbor_pulses: FloatArray
+    is_undisturbed: NDArray[np.bool_]  # No neighbor pushed during the reading.
+
+    def evaluate_undisturbed(self, lag: Lag) -> LagFit:
+        return evaluate_lag(
+            self.times[self.is_undisturbed], self.values[self.is_undisturbed], self.pulses, lag
+        )
+
+    def evaluate_jointly(self, lag: Lag) -> LagFit:
+        return evaluate_lag(self.times, self.values, np.concatenate([self.pulses, self.neighbor_pulses]), lag)
+
+    def has_two_edges(self, lag: Lag) -> bool:
+        """Return whether the response shows on both sides of a pulse's middle, unlike a level shift."""
+        for middle in self.times.searchsorted(self.pulses.mean(axis=1) + lag.delay).tolist():
+            parts = slice(middle), slice(middle, None)
+            fits = (evaluate_lag(self.times[part], self.values[part], self.pulses, lag) for part in parts)
+            if all(fit.quality > ABSENT_QUALITY for fit in fits):
+                return True
+        return False
+
+    def compute_joint_quality(self, lag: Lag) -> float:
+        """Return the quality that the own pulses add to a fit of the neighbors' pulses."""
+        gain = (
+            evaluate_lag(self.times, self.values, self.neighbor_pulses, lag).score
+            - self.evaluate_jointly(lag).score
+        )
+        freedom = len(self.times) - len(self.pulses) - len(self.neighbor_pulses) - 4
+        return math.sqrt(freedom * math.expm1(2 * gain / len(self.times))) if gain > 0 else 0.0
+
+
+def _is_unexpected(lag: Lag, known: Lag, trial_seconds: float) -> bool:
+    return (
+        lag.time_constant + lag.delay
+        > PLAUSIBLE_LAG_RATIO * (known.time_constant + known.delay) + trial_seconds / 2
+    )
+
+
+def _is_explained_by_neighbors(hold: OwnPulses, own_lag: Lag, trial_seconds: float) -> bool:
+    if not len(hold.neighbor_pulses):
+        return False
+    fits = _search_pulse_lag(
+        hold.times, hold.values, hold.neighbor_pulses, DEFAULT_MAX_LAG_SECONDS, trial_seconds
+    )
+    return (
+        min(x.score for x in fits) - 2 * MAX_PRIOR_PENALTY < hold.evaluate_jointly(own_lag).score < math.inf
+    )
+
+
+def _is_own_response(model: ChannelModel, hold: OwnPulses, fit: LagFit, trial_seconds: float) -> bool:
+    """A burst or a neighbor's effect can resemble a weak or delayed own response."""
+    if fit.quality <= MIN_QUALITY:
+        return False
+    if _is_unexpected(fit.lag, get_own_lag(model), trial_seconds):
+        min_quality = UNEXPECTED_QUALITY if model.has_own_response else STRONG_QUALITY
+        if min(fit.quality, hold.evaluate_undisturbed(fit.lag).quality) < min_quality:
+            return False
+    elif model.is_lag_verified or (fit.quality > STRONG_QUALITY and fit.lag.delay < trial_seconds):
+        return True
+    return hold.has_two_edges(fit.lag) and not _is_explained_by_neighbors(hold, fit.lag, trial_seconds)
+
+
+def _fit_own_response(model: ChannelModel, hold: OwnPulses, trial_seconds: float) -> tuple[Lag, float]:
+    """Return the lag of the response to the own pulses, and its quality as far as no neighbor explains it."""
+    times, values, pulses = hold[:3]
+    known = get_own_lag(model)
+    if (
+        known == Lag(0.0)
+        and (quality := evaluate_lag(times, values, pulses, known).quality) >= 1 / FINAL_LAG_ERROR
+    ):
+        return known, quality
+    max_delay = 2 * (known.time_constant + known.delay) + 12 * trial_seconds
+    *others, fit = _search_pulse_lag(times, values, pulses, max_delay, trial_seconds, _get_prior(model))
+    for shorter in others:
+        scores = [hold.evaluate_undisturbed(candidate.lag).score for candidate in (shorter, fit)]
+        if shorter.score < fit.score or scores[0] < scores[1] < math.inf:
+            fit = shorter
+    if _is_own_response(model, hold, fit, trial_seconds):
+        return fit.lag, fit.quality
+    if hold.evaluate_jointly(fit.lag).score < hold.evaluate_jointly(known).score - MAX_PRIOR_PENALTY:
+        return known, 0.0
+    quality = hold.compute_joint_quality(known)  # Strong neighbors may have masked it.
+    return known, 0.0 if quality > MIN_QUALITY and _is_explained_by_neighbors(
+        hold, known, trial_seconds
+    ) else quality
+
+
+def _record_missing_response(
+    model: ChannelModel, hold: OwnPulses, quality: float, trial_seconds: float
 ) -> None:
-    """`times` and the loop's own `pulses` count from the start of the hold."""
-    if len(times) < MIN_SAMPLE_COUNT:
+    """Conclude that the loop does not move the channel, unless exploring neighbors hid the response."""
+    changes = np.diff(hold.values[hold.is_undisturbed])
+    is_absent = (
+        quality < ABSENT_QUALITY
+        and changes @ changes < QUIET_VARIANCE * 2 * len(changes) * model.noise.unit_variance
+    )
+    if not model.is_lag_verified:
+        is_doubtful = True
+    else:
+        is_doubtful = not model.is_delay_known or model.lag_error > 1 / STRONG_QUALITY
+        is_doubtful &= _is_unexpected(get_own_lag(model), Lag(model.configuration.lag_seconds), trial_seconds)
+    if (is_absent and is_doubtful) or model.lag_error >= MAX_LAG_ERROR:
+        discard_own_lag(model)
+
+
+def discard_own_lag(model: ChannelModel) -> None:
+    """Treat the channel as one that its loop does not move, until an own pulse shows otherwise."""
+    if model.measured_lag:  # It may have been fitted to a disturbance, so all evidence is outdated.
+        model.measured_lag, model.lag_error, model.min_lag_seconds = None, INITIAL_LAG_ERROR, -math.inf
+    model.has_own_response = model.is_delay_known = model.is_lag_verified = False
+
+
+def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float) -> None:
+    times, values, pulses = hold[:3]
+    if len(times) < MIN_SAMPLE_COUNT + len(pulses) or not np.diff(times.searchsorted(pulses)).any():
         return
     known = get_own_lag(model)
-    expected_seconds = known.time_constant + known.delay
-    lag, quality = known, 0.0 if known.time_constant else evaluate_lag(times, values, pulses, known).quality
-    undisturbed = times[is_undisturbed], values[is_undisturbed], pulses
-    if quality < 1 / FINAL_LAG_ERROR or known.delay:
-        max_delay = min(times[-1] / 3, 2 * expected_seconds + 12 * trial_seconds)
-        delays = np.arange(0.0, max_delay, max(trial_seconds / 2, max_delay / 24))
-        time_constants = trial_seconds / 50 * (50 * times[-1] / trial_seconds) ** (np.arange(15.0) / 14)
-        fit = search_lag(times, values, pulses, time_constants, delays, _get_prior(model))
-        if fit.lag.delay > trial_seconds:
-            # A delay of one pulse period matches each pulse to the next, and can win on the coarse grid.
-            delays = delays[delays < 0.7 * fit.lag.delay]
-            shorter = search_lag(times, values, pulses, time_constants, delays, _get_prior(model))
-            scores = [evaluate_lag(*undisturbed, candidate.lag).score for candidate in (shorter, fit)]
-            if shorter.score < fit.score or scores[0] < scores[1] < math.inf:
-                fit = shorter
-        lag, quality, _ = fit
-    exceeds_expected_lag = (
-        lag.time_constant + lag.delay > PLAUSIBLE_LAG_RATIO * expected_seconds + trial_seconds / 2
-    )
-    if quality > MIN_QUALITY and exceeds_expected_lag:
-        # A neighbor's coupling can resemble a delayed own response, so it must show without them too.
-        quality = min(quality, evaluate_lag(*undisturbed, lag).quality)
-    if quality <= MIN_QUALITY and model.measured_lag and model.lag_error >= MAX_LAG_ERROR:
-        # The ramp behind that lag did not repeat, so it was a disturbance. All evidence is outdated.
-        model.measured_lag, model.lag_error, model.min_lag_seconds = None, INITIAL_LAG_ERROR, -math.inf
-    model.has_own_response = quality > MIN_QUALITY or model.measured_lag is not None
+    lag, quality = _fit_own_response(model, hold, trial_seconds)
     if quality <= MIN_QUALITY:
+        _record_missing_response(model, hold, quality, trial_seconds)
         return
+    model.has_own_response = model.is_lag_verified = True
     error = (
         compute_lag_error(times, values, pulses, lag) if 8 * lag.time_constant > trial_seconds else math.inf
     )
     if error > MAX_LAG_ERROR and 3 * lag.time_constant < trial_seconds:
-        _set_lag(model, Lag(0.0, trial_seconds * round(lag.delay / trial_seconds + 0.01)), 1 / quality)
+        _set_lag(model, round_to_delay(lag, trial_seconds), 1 / quality)
     elif lag.time_constant > 2 * times[-1] or error >= MAX_LAG_ERROR:  # The hold shows only a ramp.
         if model.measured_lag is None:
             limit = max(2 * float(times[-1]), known.time_constant)
@@ -167,4 +343,4 @@ def learn_from_pulses(
     else:
         _set_lag(model, lag, error)
     # An unexpected delay stays open to replacement by the next own pulse.
-    model.is_delay_known = not (exceeds_expected_lag and lag.delay > trial_seconds)
+    model.is_delay_known = not (_is_unexpected(lag, known, trial_seconds) and lag.delay > trial_seconds)

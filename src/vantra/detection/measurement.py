@@ -1,5 +1,6 @@
 """Turn one channel's readings in one hold into effect estimates, and update the channel's model."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -17,20 +18,25 @@ from vantra.detection.design import (
 from vantra.detection.evidence import ChannelModel
 from vantra.detection.exposure import Exposure
 from vantra.detection.lag_estimation import (
-    get_coupling_lag,
+    OwnPulses,
+    get_lag_bound,
+    get_likely_lag,
     get_own_lag,
     is_lag_final,
     learn_from_pulses,
     learn_from_settling,
+    list_coupling_lags,
 )
+from vantra.detection.neighbor_lag import find_slow_effect, fit_neighbor_lag, record_slow_effect
 from vantra.detection.phases import CompletedPush, Push
-from vantra.experiment.lag import FloatArray
+from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.records import Observation, VoidReason
 
 MIN_SAMPLE_COUNT = 3
 # Residual degrees of freedom below which a hold cannot estimate its own variance.
 MIN_UNCALIBRATED_FREEDOM = 8
 OUTLIER_SCORE = 3.0
+FAST_EFFECT_SCORE = 4.2
 # Rounding errors of the fit stay below this fraction of the readings.
 MIN_RELATIVE_NOISE = 1e-9
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
@@ -48,6 +54,8 @@ class Estimate(NamedTuple):
     probe: int
     effect: float
     variance: float
+    # Under a bound on the lag: a significant part of an effect whose steady state is not, or 0.
+    fast_effect: float
 
 
 class Measurement(NamedTuple):
@@ -55,6 +63,20 @@ class Measurement(NamedTuple):
     voids: list[tuple[CompletedPush, VoidReason]]
     design: Design | None
     is_stuck: bool
+    likely_lag: Lag  # Independent of the draw of any train in the hold.
+
+
+def _list_neighbor_pushes(observation: Observation, pushes: Sequence[Push]) -> list[CompletedPush]:
+    return [push for push in pushes if isinstance(push, CompletedPush) and push.sender != observation.loop]
+
+
+def _list_unmodelled_pushes(observation: Observation, pushes: Sequence[Push]) -> list[Push]:
+    return [push for push in pushes if push.sender == observation.loop or type(push) is Push]
+
+
+def _list_pulses(pushes: Sequence[CompletedPush], observation: Observation) -> FloatArray:
+    """Return the (start, end) of each pulse, counted from the start of the hold."""
+    return np.concatenate([np.empty((0, 2)), *(push.edges for push in pushes)]) - observation.start
 
 
 def select_readings(
@@ -74,23 +96,24 @@ def select_readings(
 
     completed = [push for push in pushes if isinstance(push, CompletedPush)]
     own = [push for push in completed if push.sender == observation.loop]
+    neighbors = [push for push in completed if push.sender != observation.loop]
     errors = np.array(observation.time_errors)
     if not is_lag_final(model) and not any(push.sender == observation.loop for push in incomplete):
         selection = is_usable & ~find_ambiguous_readings(times, errors, own, get_own_lag(model))
         elapsed = times[selection] - observation.start
         if own:
-            pulses = np.concatenate([push.edges for push in own]) - observation.start
-            is_disturbed = mark_intervals(
-                times[selection], [p for p in completed if p.sender != observation.loop]
+            pulses = _list_pulses(own, observation), _list_pulses(neighbors, observation)
+            is_undisturbed = ~mark_intervals(times[selection], neighbors)
+            learn_from_pulses(
+                model, OwnPulses(elapsed, values[selection], *pulses, is_undisturbed), trial_seconds
             )
-            learn_from_pulses(model, elapsed, values[selection], ~is_disturbed, pulses, trial_seconds)
         else:
             learn_from_settling(model, elapsed, values[selection], trial_seconds)
     delay = get_own_lag(model).delay
     # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
     guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
     is_usable &= (times > observation.start + guard) & ~mark_intervals(times, own, guard)
-    is_usable &= ~find_ambiguous_readings(times, errors, completed, get_coupling_lag(model))
+    is_usable &= ~find_ambiguous_readings(times, errors, completed, get_likely_lag(model))
     return Readings(times[is_usable], values[is_usable], bool(is_stuck.any()))
 
 
@@ -112,12 +135,13 @@ def _find_disturbances(residuals: FloatArray) -> FloatArray | None:
 
 
 def _estimate_effects(
-    model: ChannelModel, design: Design, exposure: Exposure, noise_scale: float
-) -> tuple[FloatArray, FloatArray]:
-    """Fit the readings, update the noise model from the unexposed ones, and fit again without outliers."""
-    added_variances = np.zeros_like(design.extra_variances)
-    added_variances[0] = exposure.compute_variances(design.times, noise_scale)
-    fit = design.fit_values(added_variances)
+    model: ChannelModel, design: Design, added_variances: FloatArray
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Fit the readings, update the noise model from the unexposed ones, and fit again without outliers.
+
+    Returns the coefficients, their variances and the residuals.
+    """
+    fit = design.add_variances(added_variances).fit_values()
     residuals = (
         design.values - noise.compute_shape_weights(model.noise) @ fit.coefficients @ design.regressors
     )
@@ -129,11 +153,58 @@ def _estimate_effects(
     noise.add_differences(model.noise, np.hypot(residuals[1:] - residuals[:-1], floor)[is_consecutive])
     disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
     if disturbances is not None:
-        fit = design.fit_values(added_variances + disturbances)
+        fit = design.add_variances(added_variances + disturbances).fit_values()
     noise.add_fit(model.noise, fit)
     if fit.degrees_of_freedom < MIN_UNCALIBRATED_FREEDOM and not noise.is_calibrated(model.noise):
-        return np.empty(0), np.empty(0)
-    return noise.estimate_coefficients(model.noise, fit)
+        return np.zeros(len(design.probes)), np.full(len(design.probes), np.inf), residuals
+    return *noise.estimate_coefficients(model.noise, fit), residuals
+
+
+def _validate_pushes(
+    observation: Observation, pushes: Sequence[Push], times: FloatArray, trial_seconds: float
+) -> tuple[set[str], list[tuple[CompletedPush, VoidReason]]]:
+    """Return the ids of the neighbors' valid experiments, and those that are void on the channel."""
+    unmodelled = _list_unmodelled_pushes(observation, pushes)
+    neutral_times = times[~mark_intervals(times, pushes)]
+    valid_ids, voids = set(), []
+    for push in _list_neighbor_pushes(observation, pushes):
+        if not phases.is_covered(push, observation, trial_seconds):
+            continue
+        if phases.is_contaminated(push, pushes) or phases.is_contaminated(
+            push, unmodelled, phases.MIN_PHASE_TRIALS * trial_seconds
+        ):
+            voids.append((push, VoidReason.CONTAMINATED))
+        elif phases.is_long_enough(push, trial_seconds) and phases.has_complete_phases(
+            push, times, neutral_times
+        ):
+            valid_ids.add(push.experiment.id)
+        else:
+            voids.append((push, VoidReason.MISSING_PHASE))
+    return valid_ids, voids
+
+
+def _compute_exposure_variances(
+    model: ChannelModel, exposure: Exposure, times: FloatArray, noise_scale: float
+) -> FloatArray:
+    if lag := model.neighbor_lag:  # A neighbor's exploration still shows after its hold has started.
+        exposure = exposure._replace(
+            holds=exposure.holds + np.array([lag.delay + 2 * lag.time_constant, 0.0])
+        )
+    variances = np.zeros((2, len(times)))
+    variances[0] = exposure.compute_variances(times, noise_scale)
+    return variances
+
+
+def _find_fast_effects(design: Design, coefficients: FloatArray, variances: FloatArray) -> list[float]:
+    """Return `Estimate.fast_effect` for each probe."""
+    count, end = design.effect_count, len(design.probes)
+    if end == count:
+        return [0.0] * count
+    is_significant = coefficients**2 > FAST_EFFECT_SCORE**2 * variances
+    effects: list[float] = (
+        (coefficients * is_significant)[end - count : end] * ~is_significant[:count]
+    ).tolist()
+    return effects
 
 
 def measure_channel(
@@ -146,53 +217,54 @@ def measure_channel(
 ) -> Measurement:
     """Estimate the effect of each valid experiment among `pushes`, which all reach the channel."""
     times, values, is_stuck = readings
-    neighbors = [p for p in pushes if isinstance(p, CompletedPush) and p.sender != observation.loop]
-    unmodelled = [p for p in pushes if p.sender == observation.loop or type(p) is Push]
-    neutral_times = times[~mark_intervals(times, pushes)]
-    voids: list[tuple[CompletedPush, VoidReason]] = []
-    valid: dict[str, CompletedPush] = {}
-    for push in neighbors:
-        if not phases.is_covered(push, observation, trial_seconds):
-            continue
-        if phases.is_contaminated(push, pushes) or phases.is_contaminated(
-            push, unmodelled, phases.MIN_PHASE_TRIALS * trial_seconds
-        ):
-            voids.append((push, VoidReason.CONTAMINATED))
-        elif phases.is_long_enough(push, trial_seconds) and phases.has_complete_phases(
-            push, times, neutral_times
-        ):
-            valid[push.experiment.id] = push
-        else:
-            voids.append((push, VoidReason.MISSING_PHASE))
+    valid_ids, voids = _validate_pushes(observation, pushes, times, trial_seconds)
+    likely_lag = get_likely_lag(model)
     if len(times) < MIN_SAMPLE_COUNT:
-        return Measurement([], voids, None, is_stuck)
+        return Measurement([], voids, None, is_stuck, likely_lag)
 
-    transient_starts = [observation.start, *(push.end for push in unmodelled)]
-    scale = _estimate_noise_scale(model, values)
-    design = build_design(
-        times,
-        values,
-        trial_seconds,
-        neighbors,
-        get_coupling_lag(model),
-        transient_starts,
-        get_own_lag(model),
-        model.lag_error,
-        scale,
-    )
-    effects, variances = _estimate_effects(model, design, exposure, scale)
-    neutral_values = values[times.searchsorted(neutral_times)] if len(neutral_times) else values
+    neighbors, scale = _list_neighbor_pushes(observation, pushes), _estimate_noise_scale(model, values)
+    trains = [push for push in neighbors if push.experiment.train]
+    starts = [observation.start, *(push.end for push in _list_unmodelled_pushes(observation, pushes))]
+
+    def build_model() -> tuple[Design, FloatArray]:
+        lags, own_lag = list_coupling_lags(model), get_own_lag(model)
+        design = build_design(
+            times, values, trial_seconds, neighbors, lags, starts, own_lag, model.lag_error, scale
+        )
+        return design, _compute_exposure_variances(model, exposure, times, scale)
+
+    design, exposure_variances = build_model()
+    is_bounded = bool(get_lag_bound(model))
+    if (
+        is_bounded
+        and neighbors
+        and (fit := fit_neighbor_lag(model, design.add_variances(exposure_variances), neighbors))
+    ):
+        model.neighbor_lag = fit.lag
+        if not trains:  # The model that tests a train must not depend on its draw.
+            likely_lag = fit.lag
+            design, exposure_variances = build_model()
+    coefficients, variances, residuals = _estimate_effects(model, design, exposure_variances)
+    if valid_ids and not (is_bounded or trains):
+        residuals -= compute_median(residuals)
+        residuals /= scale * np.sqrt(1 + exposure_variances[0] + design.extra_variances[0])
+        if fit := find_slow_effect(model, design.add_variances(exposure_variances), neighbors, residuals):
+            push, probe = design.probes[fit.probe_index]
+            record_slow_effect(model, push.sender, probe, fit.lag)
+            valid_ids.discard(push.experiment.id)  # A retest shows whether it was a disturbance.
+
+    is_neutral = ~mark_intervals(times, pushes)
     # A train or an exploring neighbor can cause excursions as short as those of the noise.
-    is_quiet = exposure.compute_variances(times, scale) == 0
-    is_quiet &= ~mark_intervals(times, [push for push in neighbors if push.experiment.train])
-    sensor.update_baseline(model, neutral_values, np.where(is_quiet, values, np.nan))
+    is_quiet = (exposure_variances[0] == 0) & ~mark_intervals(times, trains)
+    sensor.update_baseline(
+        model, values[is_neutral] if is_neutral.any() else values, np.where(is_quiet, values, np.nan)
+    )
     if sensor.is_coarse(model):
         variances = variances + model.quantum**2 / 6
+    columns = coefficients.tolist(), variances.tolist(), _find_fast_effects(design, coefficients, variances)
     estimates = [
-        Estimate(push, probe, effect, variance)
-        for (push, probe), effect, variance in zip(
-            design.probes, effects.tolist(), variances.tolist(), strict=False
-        )
-        if push.experiment.id in valid
+        Estimate(push, probe, effect, variance, fast_effect)
+        for (push, probe), effect, variance, fast_effect in zip(design.probes, *columns, strict=False)
+        if push.experiment.id in valid_ids and variance < math.inf
     ]
-    return Measurement(estimates, voids, design, is_stuck)
+    return Measurement(estimates, voids, design, is_stuck, likely_lag)

@@ -60,6 +60,7 @@ def _carry_over_channel(
         lag_error=model.lag_error,
         quantum=model.quantum,
         has_own_response=model.has_own_response,
+        is_lag_verified=model.is_lag_verified,
     )
 
 

@@ -11,7 +11,13 @@ from scipy.special import ndtri
 from vantra.detection import noise, screening
 from vantra.detection.budget import compute_next_level
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_estimation import compute_settling_seconds, get_coupling_lag, get_own_lag
+from vantra.detection.lag_estimation import (
+    compute_settling_seconds,
+    get_coupling_lag,
+    get_lag_bound,
+    get_likely_lag,
+    get_own_lag,
+)
 from vantra.detection.ledger import Ledger
 from vantra.detection.regression import FREE_PRECISION, SHAPE_UNIT_VARIANCES, fit_regression
 from vantra.experiment import demand
@@ -41,6 +47,7 @@ MIN_TAIL_SCHEDULES = 5
 MAX_OPEN_NEIGHBORS = 1
 # Candidate values of (min_effect / standard error) squared for one more experiment.
 _INFORMATION_GRID = np.geomspace(2.0, 100.0, 60)[:, None]
+TYPICAL_INFORMATION = 20.0  # At which a test is cleared.
 
 
 @functools.cache
@@ -53,11 +60,12 @@ def _compute_pulse_variances(pulse_trials: int, time_constant_trials: float) -> 
     return np.asarray(fit.variances[:, 0] / SHAPE_UNIT_VARIANCES)
 
 
-def _describe_pulse(ledger: Ledger, model: ChannelModel) -> tuple[float, float, float]:
+def _describe_pulse(ledger: Ledger, model: ChannelModel, lag: Lag) -> tuple[float, float, float]:
     """Return a pulse's width, the part of it lost to lag, and the information per further second."""
     trial_seconds = ledger.trial_seconds
     # The hold that is being planned will measure an unknown lag, so it needs no safety factor.
-    lag = get_coupling_lag(model) if model.measured_lag or not model.has_own_response else get_own_lag(model)
+    if model.has_own_response and not model.measured_lag and get_lag_bound(model) is None:
+        lag = get_own_lag(model)
     time_constant = min(lag.time_constant, 1000 * trial_seconds)
     trials = round(PULSE_TRIALS + PULSE_TIME_CONSTANTS * time_constant / trial_seconds)
     variances = _compute_pulse_variances(trials, round(time_constant / trial_seconds, 1))
@@ -67,6 +75,13 @@ def _describe_pulse(ledger: Ledger, model: ChannelModel) -> tuple[float, float, 
         min_effect = model.configuration.min_effect_absolute / unit
     information = min_effect**2 * float(noise.compute_shape_weights(model.noise) @ (1 / variances))
     return trials * trial_seconds, time_constant, information / (trials * trial_seconds - time_constant)
+
+
+def estimate_hold_count(ledger: Ledger, model: ChannelModel) -> float:
+    """Return how many whole holds it takes to clear one test of the channel."""
+    _, lost_seconds, rate = _describe_pulse(ledger, model, get_coupling_lag(model))
+    push_seconds = ledger.loop.get_max_hold_seconds(ledger.settings) / 3  # The rest are references.
+    return TYPICAL_INFORMATION / rate / max(push_seconds - lost_seconds, 1.0)
 
 
 def _compute_screening_information(ledger: Ledger, indexes: NDArray[np.intp]) -> FloatArray:
@@ -109,7 +124,7 @@ def _size_train(
 def build_payload(ledger: Ledger) -> bytes:
     """Return the encoded `DemandPayload` of the ledger's open pairs."""
     tests, models = ledger.tests, ledger.evidence.channels
-    pulses = np.array([_describe_pulse(ledger, model) for model in models])
+    pulses = np.array([_describe_pulse(ledger, model, get_coupling_lag(model)) for model in models])
     suspects = ledger.select_suspects()
     is_screened_pair = ledger.is_open.copy()
     is_screened_pair[list(suspects)] = False
@@ -130,9 +145,11 @@ def build_payload(ledger: Ledger) -> bytes:
         lost_seconds + _compute_screening_information(ledger, screened) / rates
     )
     for request, index in zip(requests[len(screened) :], confirmed, strict=True):
-        request["cell_count"], request["seconds"] = _size_train(
-            ledger, index, *pulses[request["channel"], 1:]
+        model = models[request["channel"]]
+        pulse = _describe_pulse(
+            ledger, model, get_likely_lag(model) if model.neighbor_lag else get_coupling_lag(model)
         )
+        request["cell_count"], request["seconds"] = _size_train(ledger, index, *pulse[1:])
 
     channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
     for index, model in enumerate(models):
@@ -145,9 +162,12 @@ def build_payload(ledger: Ledger) -> bytes:
             settling_seconds += (
                 2 * pulses[index, 1] + noise.MIN_BLOCK_COUNT * noise.BLOCK_TRIALS * ledger.trial_seconds
             )
+        lag_seconds = get_coupling_lag(model).delay + pulses[index, 1]
+        if model.neighbor_lag and index in tests["channel"][confirmed]:
+            lag_seconds = get_likely_lag(model).effective_seconds
         channels[index] = (
             settling_seconds,
-            get_coupling_lag(model).delay + pulses[index, 1],
+            lag_seconds,
             pulses[index, 0],
             is_calibrated,
         )

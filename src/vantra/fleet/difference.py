@@ -135,6 +135,7 @@ def _describe_receiver(loop: Loop, settings: Settings) -> tuple[object, ...]:
             channel.unit,
             set(loop.get_channel_resources(channel)),
             channel.lag_seconds,
+            channel.max_lag_seconds,
             channel.min_effect_absolute,
             settings.min_effect if channel.min_effect_absolute is None else None,
         )

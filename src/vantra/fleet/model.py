@@ -48,6 +48,8 @@ class Channel(_Configuration, frozen=True):
     unit: str = ""
     # Smallest effect of interest in the channel's unit; replaces `Settings.min_effect`.
     min_effect_absolute: float | None = None
+    # Bound on the time constant plus the delay of any neighbor's effect; None derives it.
+    max_lag_seconds: float | None = None
 
     @property
     def has_guardrail(self) -> bool:

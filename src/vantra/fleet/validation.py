@@ -217,7 +217,7 @@ def _check_probes(loop: Loop) -> _Violations:
 def _check_channel(channel: Channel, loop: Loop) -> _Violations:
     yield from _check_name("id", channel.id)
     yield from _check_labels(channel, "unit")
-    yield from _check_durations(channel, "lag_seconds", allow_zero=True)
+    yield from _check_durations(channel, "lag_seconds", "max_lag_seconds", allow_zero=True)
     yield from _check_finite(channel, "min", "max")
     yield from _check_positive(channel, "min_effect_absolute")
     if channel.min is not None and channel.max is not None and channel.min >= channel.max:

@@ -25,6 +25,8 @@ class UndecidedReason(StrEnum):
     EMERGENCY_STOP = "emergency_stop"
     PLAN_LIMIT = "plan_limit"
     BLACKOUT = "blackout"
+    UNKNOWN_LAG = "unknown_lag"
+    COARSE_SENSOR = "coarse_sensor"
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -41,6 +41,7 @@ RESPONSE_DTYPE = np.dtype(
         ("side", "i8"),  # The sign of the positions that have an effect; 0 for both.
         ("knee", "f8"),
         ("gain", "f8"),
+        ("time_constant", "f8"),
         ("memory_seconds", "f8"),  # Older inputs are ignored.
         ("time", "f8"),
         ("step_start", "f8"),  # Identifies the constant interval to which `target` belongs.
@@ -49,7 +50,7 @@ RESPONSE_DTYPE = np.dtype(
     ]
 )
 MODEL_FIELDS = (
-    *("sigma", "offset", "time_constant_seconds", "delay_seconds", "quantum", "tail_df", "ar_sigma"),
+    *("sigma", "offset", "delay_seconds", "quantum", "tail_df", "ar_sigma"),
     *("ar_seconds", "walk_sigma", "ramp_per_hour", "cycle_amplitude", "cycle_seconds", "dropout"),
     *("nan_probability", "stuck_fraction", "stuck_seconds"),
 )
@@ -172,7 +173,7 @@ def advance_response(channel: Record, response: Record, trajectory: Record, segm
             response.step_start = start
             response.target = compute_target(channel, response, trajectory, segments[row])
         elapsed, response.time = min(end, time) - response.time, min(end, time)
-        decay = math.exp(-elapsed / channel.time_constant_seconds) if channel.time_constant_seconds else 0.0
+        decay = math.exp(-elapsed / response.time_constant) if response.time_constant else 0.0
         response.state = response.target + decay * (response.state - response.target)
 
 

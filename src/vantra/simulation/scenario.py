@@ -62,6 +62,7 @@ class Coupling(_Model, frozen=True, gc=False):
     gain: Finite
     knee: Probability = 0.5
     side: Literal["both", "high", "low"] = "both"
+    time_constant_seconds: NonNegative | None = None  # Replaces the channel's for this coupling.
 
 
 class Disturbance(_Model, frozen=True):

@@ -82,9 +82,9 @@ def _build_channels(models: Sequence[ChannelModel], rng: np.random.Generator) ->
     return channels
 
 
-def _compute_memory_seconds(model: ChannelModel, gain: float) -> float:
+def _compute_memory_seconds(model: ChannelModel, gain: float, time_constant: float) -> float:
     ratio = abs(gain) / (TRUNCATION_TOLERANCE * model.sigma) if model.sigma else math.inf
-    return model.time_constant_seconds * min(math.log1p(ratio), _MAX_MEMORY_TIME_CONSTANTS)
+    return time_constant * min(math.log1p(ratio), _MAX_MEMORY_TIME_CONSTANTS)
 
 
 class Sensors:
@@ -135,17 +135,20 @@ class Sensors:
         for coupling in self._scenario.plant.couplings:
             sender = self._loop_indexes[coupling.sender]
             parameter = list(self._scenario.fleet.loops[sender].parameters).index(coupling.parameter)
-            term = (sender, parameter, _encode_shape(coupling), coupling.gain)
+            term = (sender, parameter, _encode_shape(coupling), coupling.gain, coupling.time_constant_seconds)
             terms[coupling.receiver, coupling.channel].append(term)
         responses, offsets, retentions = [], [0], self._trajectories.retention_seconds
         for (loop, channel), model in zip(self._keys, self._models, strict=True):
             channel_terms = terms[loop.id, channel.id]
             if model.own_gain and loop.parameters:
                 shape = (dynamics.OWN_SHAPE, 0, 0.0)
-                channel_terms.append((self._loop_indexes[loop.id], 0, shape, model.own_gain))
-            for sender, parameter, shape, gain in channel_terms:
-                seconds = _compute_memory_seconds(model, gain)
-                responses.append((sender, parameter, *shape, gain, seconds, -math.inf, -math.inf, 0.0, 0.0))
+                channel_terms.append((self._loop_indexes[loop.id], 0, shape, model.own_gain, None))
+            for sender, parameter, shape, gain, time_constant in channel_terms:
+                lag = model.time_constant_seconds if time_constant is None else time_constant
+                seconds = _compute_memory_seconds(model, gain, lag)
+                responses.append(
+                    (sender, parameter, *shape, gain, lag, seconds, -math.inf, -math.inf, 0.0, 0.0)
+                )
                 retentions[sender] = max(retentions[sender], seconds + model.delay_seconds + history_seconds)
             offsets.append(len(responses))
         channels["first_response"], channels["end_response"] = offsets[:-1], offsets[1:]

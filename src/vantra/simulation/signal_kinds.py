@@ -20,6 +20,8 @@ class SignalKind(NamedTuple):
     disturbances: tuple[Disturbance, ...] = ()
     declared_lag_seconds: float = 0.0
     trace: Sequence[float] = ()
+    max_lag_seconds: float | None = None
+    coupling_time_constant_seconds: float | None = None
 
 
 SIGNAL_KINDS = {
@@ -39,6 +41,9 @@ SIGNAL_KINDS = {
     "stuck_sensor": SignalKind(replace(_BASE, stuck_fraction=0.3)),
     "slow": SignalKind(replace(_BASE, time_constant_seconds=90.0), declared_lag_seconds=90.0),
     "undeclared_lag": SignalKind(replace(_BASE, time_constant_seconds=60.0, delay_seconds=30.0)),
+    "unmeasurable_lag": SignalKind(
+        replace(_BASE, own_gain=0.0, time_constant_seconds=100.0, delay_seconds=20.0)
+    ),
 }
 
 
@@ -47,7 +52,7 @@ def build_uniform_scenario(
 ) -> Scenario:
     """Each coupling is `effect` noise units under one of the two probes, and 0 under the other."""
     rng = random.Random(seed)
-    channels = (Channel("load", lag_seconds=kind.declared_lag_seconds),)
+    channels = (Channel("load", lag_seconds=kind.declared_lag_seconds, max_lag_seconds=kind.max_lag_seconds),)
     parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
     loops = tuple(Loop(f"loop-{index}", ("shared",), channels, parameters) for index in range(loop_count))
     model = replace(kind.model, trace="trace" if kind.trace else None)
@@ -63,6 +68,7 @@ def build_uniform_scenario(
             "linear",
             rng.choice((-gain, gain)),
             side=rng.choice(_SIDES),
+            time_constant_seconds=kind.coupling_time_constant_seconds,
         )
         for sender, receiver in rng.sample(pairs, round(coupled_fraction * len(pairs)))
     )

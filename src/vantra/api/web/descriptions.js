@@ -24,6 +24,8 @@ const UNDECIDED_REASONS = {
   too_slow_for_cap: "The channel responds too slowly for the loop's hold cap.",
   held_fraction: "max_held_fraction does not allow the required loops to hold together.",
   push_limit: "The sender reached its limit on pushes.",
+  unknown_lag: "No fast effect was found, but drift or the hold cap hides a slow one. Declare the channel's max_lag_seconds.",
+  coarse_sensor: "The receiver's sensor is too coarse to show the smallest effect at its current level.",
   stuck_sensor: "The receiver's sensor appears to be stuck.",
   missing_readings: "Too many of the receiver's readings were missing.",
   inconclusive: "The evidence remained inconclusive within the effort limit.",
