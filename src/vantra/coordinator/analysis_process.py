@@ -91,6 +91,8 @@ class AnalysisProcess:
 
     # In a smaller fleet, bursts are too short to amortize the memory and start-up of the child.
     min_loop_count = 2000
+    # A batch is saved in one transaction, and reads wait while that is replicated.
+    batch_size = 6
 
     def __init__(self, priority: Priority = Priority.NICE) -> None:
         self.priority = priority

@@ -17,7 +17,10 @@ Result = TypeVar("Result")
 class Batcher(Generic[Item, Result]):
     """Processes one batch at a time. It never waits for a batch to fill."""
 
-    def __init__(self, process_batch: Callable[[list[Item]], Awaitable[Sequence[Result]]]) -> None:
+    def __init__(
+        self, process_batch: Callable[[list[Item]], Awaitable[Sequence[Result]]], batch_size: int = BATCH_SIZE
+    ) -> None:
+        self._batch_size = batch_size
         self._process_batch = process_batch
         self._queue: deque[tuple[Item, asyncio.Future[Result]]] = deque()
         self._has_items = asyncio.Event()
@@ -31,7 +34,7 @@ class Batcher(Generic[Item, Result]):
     async def run(self) -> None:
         while True:
             await self._has_items.wait()
-            batch = [self._queue.popleft() for _ in range(min(BATCH_SIZE, len(self._queue)))]
+            batch = [self._queue.popleft() for _ in range(min(self._batch_size, len(self._queue)))]
             if not self._queue:
                 self._has_items.clear()
             try:

@@ -79,7 +79,9 @@ class ObservationRouter:
         self._store = BatchingStore(store)
         self._receivers = ReceiverRepository(self._store)
         self._analysis_process = analysis_process
-        self._analyses = Batcher(analysis_process.analyze_holds) if analysis_process else None
+        self._analyses = (
+            Batcher(analysis_process.analyze_holds, analysis_process.batch_size) if analysis_process else None
+        )
         self._services = services
         self._leases = leases
         self._quarantines = quarantines

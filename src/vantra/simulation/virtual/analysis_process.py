@@ -51,6 +51,7 @@ class VirtualAnalysisProcess(AnalysisProcess):
     """Splits each batch among its children. Their number does not affect the results."""
 
     min_loop_count = 100
+    batch_size = BATCH_SIZE
 
     def __init__(self) -> None:
         super().__init__()
