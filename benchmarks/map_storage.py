@@ -115,6 +115,9 @@ async def measure_queries(node, rng, pair_count):
     resource = max(topology.senders_by_resource, key=lambda x: len(topology.senders_by_resource[x]))
     members = topology.senders_by_resource[resource]
     print(f"{len(loop_ids):,} loops, {pair_count:,} pairs, largest resource {len(members)}")
+    await measure_reads("archived pair", 200, lambda: maps.get_pair(*rng.sample(members, 2), sweep_id=1))
+    async with measure_stage("load an archived map"):
+        await maps.get_loop_couplings(loop_ids[0], sweep_id=2)
     for name, count, read in (
         ("loop's couplings", 2000, lambda: maps.get_loop_couplings(rng.choice(loop_ids))),
         ("  on the largest resource", 500, lambda: maps.get_loop_couplings(rng.choice(members))),
