@@ -34,7 +34,8 @@ Batches of new seeds, each on the code of its time:
 | P7 | A watchdog overwrote a recovered tuner. A restart waited out a dwell time beyond the cap. |
 | Limits | A backward clock step reversed a ramp beyond the parameter's extremes. A restore ignored `max_concurrent_pushes`. |
 | Guardrails | Readings paused for two trials at the start of a hold, and were not reported after a clock step. |
-| Stops | A reordered message overrode a newer stop state. Refused rounds used up the retry limit in minutes. |
+| Guardrails, stops | A cancelled or expired push that waited for its dwell time ignored both. |
+| Stops | A stalled watch delayed a stop by 130 s; workers now also poll. A reordered message overrode a newer stop state. Refused rounds used up the retry limit in minutes. |
 | Completion | A node missed the deletion of its presence record, because the write and the deletion were compacted together. Its loops stayed offline. Seen once in 3,000 schedules. |
 | Verdicts | An uncoupled verdict had a NaN threshold. Several retry loops never converged. |
 

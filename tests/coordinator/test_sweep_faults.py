@@ -122,7 +122,7 @@ def test_guardrail_violation_halves_the_amplitude_and_the_verdicts_record_it():
 
 def test_reduced_amplitude_lasts_until_it_is_reset_or_the_push_values_change():
     loops = [build_loop("a"), build_loop("b", channels=(Channel("draw", max=130.0),))]
-    harness = SweepHarness(loops, gain=60.0)
+    harness = SweepHarness(loops, gain=36.0)  # Only a full push violates the guardrail.
 
     async def run_sweep():
         voids = (await harness.finish_sweep()).progress.voids
@@ -167,6 +167,27 @@ def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_re
         await harness.finish_sweep(sweep)
         verdict = (await harness.read_verdicts())["ab"]
         assert (verdict.coupled, verdict.amplitude) == (True, 0.5)
+
+
+@pytest.mark.parametrize("event", ["stop", "own_guardrail", "neighbor_guardrail"])
+def test_cancelled_push_that_waits_for_its_dwell_time_still_ends_at_once_on(event):
+    channels = (Channel("draw", max=130.0, lag_seconds=0.0),)
+    sender = build_loop("a", channels=channels, min_dwell_seconds=200.0, max_hold_seconds=7200.0)
+    harness = SweepHarness([sender, build_loop("b", channels=channels, parameters={})])
+
+    @harness.run_script
+    async def run_test():
+        await harness.start_sweep()
+        await harness.wait_for_push("a")
+        await harness.call_service("sweeps.pause_sweep", "operator")
+        await asyncio.sleep(120)
+        assert harness.plant.get_mode("a") == "push"
+        if event == "stop":
+            await harness.call_service("stops.create_stop", None, "", "operator")
+        else:
+            harness.loops["a" if event == "own_guardrail" else "b"].plant_client.read_fault = "nan"
+        await asyncio.sleep(16)
+        assert harness.plant.get_mode("a") != "push"
 
 
 def test_sender_that_violates_a_guardrail_at_every_amplitude_stops_pushing():

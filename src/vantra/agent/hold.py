@@ -117,6 +117,8 @@ class LocalHold:
     def end_hold(self, reason: VoidReason | None) -> None:
         """Refuse or end the hold. `reason` is None at the planned end."""
         self._has_emergency_stop |= reason is VoidReason.EMERGENCY_STOP
+        if self.phase is HoldPhase.EXITING and reason:  # A push may still be waiting for its dwell time.
+            self._sender.abort_experiments(reason)
         if self.phase >= HoldPhase.EXITING:
             return
         skip_reason = reason or VoidReason.NOT_STARTED

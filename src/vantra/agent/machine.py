@@ -372,8 +372,8 @@ class AgentMachine:
         window_start = self.neighbors.find_active_start() if can_monitor else None
         if window_start is None or self._monitor_origin is None:
             self._monitor_origin = window_start
-        is_held = hold is not None and hold.phase is HoldPhase.HELD
-        self._sampler.set_origin(hold.plan.start if hold and is_held else self._monitor_origin)
+        is_sampled = hold and (hold.phase is HoldPhase.HELD or self.actuator.push_token is not None)
+        self._sampler.set_origin(hold.plan.start if hold and is_sampled else self._monitor_origin)
 
     def _build_marker(self, hold: LocalHold | None) -> Marker:
         configuration = self.context.configuration

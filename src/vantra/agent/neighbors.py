@@ -42,10 +42,17 @@ class NeighborPushes:
         self._windows = merged
 
     def cancel_round(self, round_id: int) -> None:
-        """Drop what remains of the round after its senders have had one trial to stop."""
-        limit = self._context.service_time + self._context.configuration.settings.trial_seconds
+        """Drop what remains of the round after its senders have had one trial to stop.
+
+        A loop with a guardrail keeps the current window, because a dwell time may prolong that push.
+        """
+        configuration = self._context.configuration
+        limit = self._context.service_time + configuration.settings.trial_seconds
+        latest_end = math.inf if configuration.guardrails else limit
         windows = self._by_round.get(round_id, ())
-        self.add_round(round_id, tuple((start, min(end, limit)) for start, end in windows if start < limit))
+        self.add_round(
+            round_id, tuple((start, min(end, latest_end)) for start, end in windows if start < limit)
+        )
 
     def find_window(self, service_time: float) -> Window | None:
         """Return the first window, extended by its settling time, that ends after `service_time`."""

@@ -3,6 +3,8 @@
 import math
 from collections import deque
 
+from msgspec.structs import replace
+
 from vantra.agent.actuator import Actuator
 from vantra.agent.context import Context
 from vantra.agent.limits import SECONDS_PER_DAY, Values
@@ -188,7 +190,7 @@ class Sender:
     def _classify_violation(self, violation: GuardrailViolation) -> VoidReason:
         if math.isnan(violation.value):
             return VoidReason.GUARDRAIL_STALE
-        has_pushed = self.push and self.push.started_pulse_count
+        has_pushed = (self.push and self.push.started_pulse_count) or self._actuator.push_token is not None
         return VoidReason.GUARDRAIL if has_pushed else VoidReason.GUARDRAIL_PREEXISTING
 
     def _skip_scheduled_experiments(self, reason: VoidReason) -> None:
@@ -201,8 +203,12 @@ class Sender:
         if self.push:
             self.push.abort(reason)
             self._finish_push(self.push)
-        if reason in URGENT_REASONS and self._actuator.move and self._actuator.push_token is not None:
-            self._actuator.move.ignores_dwell = True
+        move, token = self._actuator.move, self._actuator.push_token
+        if reason in URGENT_REASONS and move and token is not None and not move.ignores_dwell:
+            move.ignores_dwell = True
+            for experiment_id, release in self._unproven_releases.items():
+                if release.token == token and move.started_at is None:  # It is `reason` that ends the push.
+                    self._unproven_releases[experiment_id] = replace(release, void_reason=reason)
 
     def _finish_push(self, push: Push) -> None:
         release = push.release

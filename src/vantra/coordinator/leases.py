@@ -182,6 +182,10 @@ class Leases(Observable[[str]]):
                 local.objection = objection
                 self._statistics.counters["leases_revoked"] += 1
                 self._notify_listeners(sender)
+        revoked = [local.record.lease for local in self._local_leases.values() if local.objection]
+        for lease in (*revoked, *self._quarantines.list_leases()):
+            if self._find_urgent_reason(lease):
+                self._notify_listeners(lease.sender)
 
     def list_proof_requests(self, sender: str, incarnation: str | None) -> list[RevokeLease | ProveNeutral]:
         """Return what a session of `sender` is asked to prove; `incarnation` is None for a watchdog."""
@@ -197,7 +201,9 @@ class Leases(Observable[[str]]):
         return [
             ProveNeutral(lease.token)
             if is_restore_lease(lease)
-            else RevokeLease(lease.experiment_id, lease.token, lease.incarnation, reason)
+            else RevokeLease(
+                lease.experiment_id, lease.token, lease.incarnation, self._find_urgent_reason(lease) or reason
+            )
             for lease, reason in reasons
         ]
 
@@ -262,6 +268,16 @@ class Leases(Observable[[str]]):
         experiment = index.experiments[lease.experiment_id]
         return self._guardrails.find_objection(
             loop.resources, lease.granted_at, experiment.start, is_granted=is_granted
+        )
+
+    def _find_urgent_reason(self, lease: Lease) -> VoidReason | None:
+        """Return the alarm for which a revoked or expired push must stop waiting for its dwell time."""
+        topology = self._plans.topology
+        loop = topology.loops.get(lease.sender) if topology else None
+        if not (loop and loop.min_dwell_seconds) or is_restore_lease(lease):
+            return None
+        return self._guardrails.find_objection(
+            loop.resources, lease.granted_at, lease.granted_at, is_granted=True
         )
 
     def _find_experiment(self, sender: str, experiment_id: str) -> Experiment | None:

@@ -71,6 +71,10 @@ class Quarantines(Observable[[str]]):
         """Return the quarantined leases of `sender`."""
         return [record.lease for record in self._quarantined_by_sender.get(sender, {}).values()]
 
+    def list_leases(self) -> list[Lease]:
+        """Return all quarantined leases."""
+        return [record.lease for record in self._list_records()]
+
     def list_incidents(self, locks: Iterable[str]) -> list[Lease]:
         """Return the quarantined and recently voided leases that cover one of `locks`."""
         leases: dict[str, Lease] = {}
