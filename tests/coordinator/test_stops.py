@@ -43,6 +43,16 @@ async def test_stop_of_a_resource_that_the_fleet_lacks_binds_every_loop(cluster)
 
 
 @run_on_cluster
+async def test_stop_reaches_a_node_whose_watch_is_stalled(cluster):
+    await cluster.start_fleet()
+    agent = await cluster.connect_agent(1, "a")
+    cluster.links[1].watch_delays["stop/"] = 100
+    await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")
+    await asyncio.sleep(2)
+    assert get_stop_ids(agent) == ("s1",)
+
+
+@run_on_cluster
 async def test_stop_survives_the_restart_of_all_nodes_until_cleared(cluster):
     await cluster.start_fleet()
     await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")

@@ -33,6 +33,7 @@ STOP_PREFIX = "stop/"
 CLEARED_PREFIX = "stop-cleared/"
 CONFIRMED_PREFIX = "stop-confirmed/"
 MAX_STOP_RESOURCES = 10_000
+HEARTBEATS_PER_POLL = 2
 _VERSION_NAME = ".version"  # Rewritten with each change; grants compare its revision.
 _STOP_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
 
@@ -179,6 +180,7 @@ class Stops(Observable[[]]):
             group.create_task(self._mirror.run())
             group.create_task(self._writer.run())
             group.create_task(self._forward_local_stops())
+            group.create_task(self._poll_stops())
             group.create_task(self._share_confirmations())
             while True:
                 await self._storage.wait_for_change()
@@ -223,6 +225,15 @@ class Stops(Observable[[]]):
         for name, value in self._storage.load_values().items():
             if name.endswith(".stop"):
                 self._add_local_stop(_STOP_CODEC.decode(value))
+
+    async def _poll_stops(self) -> None:
+        """A watch can stall while requests succeed, and a stop must not wait for it."""
+        while True:
+            await asyncio.sleep(HEARTBEATS_PER_POLL * self._timing.heartbeat_seconds)
+            with suppress(StoreError):
+                for entry in (await self._store.get_range(STOP_PREFIX)).entries:
+                    if entry.revision > self._mirror.revision and (stop := _decode_stop(entry.value)):
+                        self._add_local_stop(stop)
 
     def _add_local_stop(self, stop: Stop) -> None:
         if stop.id not in self._local_stops:
