@@ -48,5 +48,6 @@ def compile_planner() -> None:
     """Compile or load the planner's kernels by scheduling a problem with one job."""
     zero, one, cost = np.zeros(1, np.int64), np.ones(1, np.int64), np.ones(1)
     row = RaggedArray(np.arange(2), zero)
-    by_job, by_entry = (one, zero, zero, cost, cost, row, row, row), (one, cost, zero, zero, one)
+    value = 10 * cost  # Annealing runs only if a job is scheduled.
+    by_job, by_entry = (one, zero, zero, value, cost, row, row, row), (one, cost, zero, zero, one)
     search_schedule(Problem(*by_job, *by_entry, row, one, 1, 1, 1), np.random.default_rng(0))

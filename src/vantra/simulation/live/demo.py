@@ -3,7 +3,6 @@
 import asyncio
 import dataclasses
 import math
-import os
 import sys
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
@@ -38,10 +37,6 @@ class ProcessCounts:
     workers_per_node: int
     plant_count: int
     hosts_per_plant: int
-
-
-def count_cores() -> int:
-    return len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
 
 
 def _compute_trial_rate(scenario: Scenario) -> float:

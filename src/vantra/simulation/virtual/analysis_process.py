@@ -2,9 +2,7 @@
 
 import asyncio
 import math
-import os
 import subprocess
-import sys
 from collections.abc import Sequence
 
 import msgspec
@@ -17,6 +15,7 @@ from vantra.coordinator.analysis_process import (
 )
 from vantra.coordinator.batching import BATCH_SIZE
 from vantra.coordinator.child_pipes import read_frame, write_frame
+from vantra.simulation.cores import count_cores
 from vantra.simulation.virtual.event_loop import SimulationError
 
 # The virtual duration of a batch, whatever its real one. The simulation runs on meanwhile.
@@ -55,8 +54,7 @@ class VirtualAnalysisProcess(AnalysisProcess):
 
     def __init__(self) -> None:
         super().__init__()
-        core_count = len(os.sched_getaffinity(0)) if sys.platform == "linux" else os.cpu_count() or 1
-        child_count = min(max(core_count // CORES_PER_CHILD, 1), MAX_CHILD_COUNT)
+        child_count = min(max(count_cores() // CORES_PER_CHILD, 1), MAX_CHILD_COUNT)
         # Started at once, so that the children load the detector while the agents connect.
         self._children = [_Child() for _ in range(child_count)]
 

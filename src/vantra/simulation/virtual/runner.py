@@ -33,8 +33,8 @@ Result = TypeVar("Result")
 
 MAX_SWEEP_SECONDS = 60 * 86400.0
 RECOVERY_SECONDS = 300.0  # Lets the loops resume after the last fault or hold.
-# The long-lived agents make full collections slow; this threshold makes them rare.
-_GC_ALLOCATION_THRESHOLD = 50_000
+# Above the number of objects that a round allocates and frees again, so that collections are rare.
+_GC_ALLOCATION_THRESHOLD = 1_000_000
 
 
 @dataclasses.dataclass(frozen=True)
