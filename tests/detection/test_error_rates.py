@@ -48,22 +48,21 @@ def list_reasons(sweep):
     return [reason for state in sweep.states.values() for reason in state.undecided.values()]
 
 
-@pytest.mark.parametrize("name", [name for name in SIGNAL_KINDS if name != "coarsely_quantized"])
+@pytest.mark.parametrize("name", SIGNAL_KINDS)
 def test_rates_hold_at_exactly_min_effect(name):
     scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), 12, 0.25, 2, 0)
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 
-def test_effect_below_an_undithered_quantum_is_found_or_left_undecided():
-    scenario = build_uniform_scenario(SIGNAL_KINDS["coarsely_quantized"], Settings(), 12, 0.25, 2, 0)
+@pytest.mark.parametrize("own_gain", [0, 300])
+def test_effect_that_a_quantizer_hides_is_not_cleared(own_gain):
+    kind = SignalKind(ChannelModel(1, 100, own_gain, quantum=30), max_lag_seconds=0)
+    scenario = build_uniform_scenario(kind, Settings(), 10, 0.3, 2, 0)
     sweep = IdealSweep(scenario, 0)
-    verdicts, couplings = sweep.run_rounds(), scenario.plant.couplings
-    results = [verdicts.get((coupling.sender, coupling.receiver)) for coupling in couplings]
-    assert not exceeds_rate(sum(bool(v and not v.coupled) for v in results), len(couplings), 0.1)
-    assert all(
-        v or c.sender in sweep.states[c.receiver].undecided for v, c in zip(results, couplings, strict=True)
-    )
-    assert all(verdict in results for verdict in verdicts.values() if verdict.coupled)
+    verdicts = sweep.run_rounds()
+    check_clearances(scenario, verdicts)
+    assert len(verdicts) + len(list_reasons(sweep)) == 10 * 9
+    assert UndecidedReason.COARSE_SENSOR in list_reasons(sweep)
 
 
 @pytest.mark.parametrize(

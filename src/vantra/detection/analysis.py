@@ -24,7 +24,6 @@ from vantra.detection.lag_estimation import (
 from vantra.detection.lag_fit import score_lags
 from vantra.detection.ledger import Ledger
 from vantra.detection.measurement import (
-    FAST_EFFECT_SCORE,
     Estimate,
     Measurement,
     Readings,
@@ -48,6 +47,8 @@ __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 MIN_LEVEL_FRACTION = 0.3
 # Holds per test above which screening at the bound on the lag is not attempted.
 MAX_BOUNDED_HOLD_COUNT = 8
+# Relative to `min_effect`: an experiment with a larger error on a coarse sensor counts as empty.
+MAX_COARSE_ERROR = 1.0
 
 
 class HoldAnalysis(msgspec.Struct, frozen=True):
@@ -184,13 +185,17 @@ class _HoldAnalyzer:
     def _measure_channel(self, channel: int, pushes: list[Push], readings: Readings) -> Measurement:
         model, trial_seconds = self.ledger.evidence.channels[channel], self.ledger.trial_seconds
         exposure = self._build_exposure(channel)
-        previous = copy.copy(model.noise), model.neighbor_lag, dict(model.slow_effect_counts)
-        measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
+        previous = copy.deepcopy(model) if model.quantum else None
+        arguments = exposure, trial_seconds, self.ledger.settings
+        measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
         # A quantized sensor's stuck runs are recognized only once its noise is known.
-        if model.quantum and sensor.find_stuck_readings(model, readings.values).any():
+        if previous and sensor.find_stuck_readings(model, readings.values).any():
+            model.neighbor_lag, model.slow_effect_counts = previous.neighbor_lag, previous.slow_effect_counts
             readings = select_readings(model, self.observation, pushes, trial_seconds)
-            model.noise, model.neighbor_lag, model.slow_effect_counts = previous
-            measurement = measure_channel(model, self.observation, pushes, readings, exposure, trial_seconds)
+            model.noise, model.quantizer = previous.noise, previous.quantizer
+            measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
+        if readings.is_stuck:
+            self.empty_reason = UndecidedReason.STUCK_SENSOR
         lag = get_coupling_lag(model)
         if get_lag_bound(model) and noise.count_blocks(model.noise) == noise.MAX_BLOCK_COUNT:
             model.is_bound_infeasible = estimate_hold_count(self.ledger, model) > MAX_BOUNDED_HOLD_COUNT
@@ -200,12 +205,11 @@ class _HoldAnalyzer:
 
     def _analyze_channel(self, channel: int, pushes: list[Push], readings: Readings) -> None:
         ledger, model = self.ledger, self.ledger.evidence.channels[channel]
-        baseline_count = model.baseline_count
         measurement = self._measure_channel(channel, pushes, readings)
-        # An undithered quantizer repeats its error for as long as the baseline stays the same.
-        is_repetition = model.baseline_count == baseline_count and sensor.is_coarse(model)
-        if measurement.is_stuck or is_repetition:
-            self.empty_reason = UndecidedReason.STUCK_SENSOR
+        # At some levels, a coarse sensor's estimates never add up to a decision.
+        max_error = math.inf
+        if sensor.is_coarse(model):
+            max_error = MAX_COARSE_ERROR * sensor.compute_min_effect(model, ledger.settings)
         for push, reason in measurement.voids:
             sender = ledger.sender_indexes.get(push.sender)
             if sender is not None and self.is_required[channel, sender]:
@@ -221,10 +225,9 @@ class _HoldAnalyzer:
             if self.is_unscreened[channel, sender]:
                 model.stalled_hold_count = 0
             is_suspect = self.suspects.get(sender) == index and ledger.is_open[sender]
-            is_redundant = is_repetition and ledger.tests["error"][index] ** 2 < 1.2 * estimate.variance
-            if is_redundant and abs(estimate.effect) < model.quantum / 2 and not is_suspect:
+            if estimate.variance > max_error**2 and not is_suspect:
                 self.empty_senders.add(sender)
-                continue
+                self.empty_reason = UndecidedReason.COARSE_SENSOR
             self._pool_estimate(sender, index, estimate)
             if is_suspect and push.experiment.train and push.experiment.id in self.hold.confirmations:
                 self._confirm_suspect(
@@ -245,11 +248,7 @@ class _HoldAnalyzer:
             is_outdated = (tests["sender"] == sender) & ~tests["is_cleared"]
             tests["error"][is_outdated] = tests["look_error"][is_outdated] = math.inf
             pair.amplitude = amplitude
-        effect, variance = estimate.effect, estimate.variance
-        if estimate.fast_effect and not abs(estimate.fast_effect) < self.ledger.min_effects[index]:
-            # The pulse was too short to show the steady state, but it suffices to make a suspect.
-            effect, variance = estimate.fast_effect, (estimate.fast_effect / FAST_EFFECT_SCORE) ** 2
-        screening.pool_estimate(tests, index, effect, variance)
+        screening.pool_estimate(tests, index, estimate.effect, estimate.variance)
         self.measured_senders.add(sender)
         if self.ledger.is_open[sender] and estimate.push.token not in pair.tokens:
             pair.tokens.append(estimate.push.token)

@@ -87,7 +87,7 @@ class Decisions:
         is_cleared = ledger.is_open.copy()
         is_provisional = np.array([is_lag_provisional(model) for model in ledger.evidence.channels], bool)
         is_cleared[tests["sender"][~tests["is_cleared"] | is_provisional[tests["channel"]]]] = False
-        margins = screening.compute_boundaries(tests["look_count"] - 1, ledger.settings) * tests["error"]
+        margins = screening.compute_boundaries(tests["look_count"], ledger.settings) * tests["error"]
         bounds = (np.abs(tests["effect"]) + margins) / ledger.min_effects
         indexes = np.flatnonzero(is_cleared[tests["sender"]])
         indexes = indexes[np.argsort(bounds[indexes], kind="stable")]

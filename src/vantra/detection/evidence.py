@@ -19,7 +19,7 @@ TEST_DTYPE = np.dtype(
         ("effect", "<f4"),  # Pooled estimate, in the channel's unit.
         ("error", "<f4"),  # Its standard error; infinite without evidence.
         ("look_error", "<f4"),  # `error` at the last comparison with the clearing boundary.
-        ("look_count", "u1"),
+        ("look_count", "u1"),  # See `screening.LOOK_STEP`.
         ("failure_count", "u1"),  # Failed confirmations.
         ("is_cleared", "?"),
         ("was_coupled", "?"),  # The pair's previous verdict was coupled through this test.
@@ -35,6 +35,19 @@ class NoiseModel(msgspec.Struct, array_like=True):
     unit_lower_bound: float = 0.0
     # Half the mean squared change between trials, per block of trials, as float32 values.
     block_variances: bytes = b""
+    # Pairs of consecutive changes, and the sum of their correlations. White noise has -0.5 each.
+    change_pair_count: int = 0
+    change_correlation_sum: float = 0.0
+
+
+class QuantizerCounts(msgspec.Struct, array_like=True):
+    """What a quantized sensor has shown in this sweep."""
+
+    reading_count: int = 0
+    repeat_count: int = 0  # Readings that equal the previous one.
+    change_count: int = 0  # Changes that only noise can have caused.
+    swing_count: int = 0  # Quick reversals across two quanta or more among those.
+    is_often_stuck: bool = False
 
 
 class ChannelModel(msgspec.Struct, array_like=True):
@@ -59,6 +72,12 @@ class ChannelModel(msgspec.Struct, array_like=True):
     is_bound_infeasible: bool = False  # Drift or the hold cap hides an effect at the bound on the lag.
     # Holds in which a push's effect was slower than the own lag, by "sender/probe".
     slow_effect_counts: dict[str, int] = {}
+    is_continuous: bool = False  # Some hold's readings lay on no lattice.
+    quantizer: QuantizerCounts = msgspec.field(default_factory=QuantizerCounts)
+
+    def invalidate_evidence(self) -> None:
+        """Have the channel's tests restarted, as after an increase of its lag."""
+        self.min_lag_seconds = -math.inf
 
 
 class Attempt(msgspec.Struct, array_like=True):

@@ -315,8 +315,9 @@ def _record_missing_response(
 
 def discard_own_lag(model: ChannelModel) -> None:
     """Treat the channel as one that its loop does not move, until an own pulse shows otherwise."""
-    if model.measured_lag:  # It may have been fitted to a disturbance, so all evidence is outdated.
-        model.measured_lag, model.lag_error, model.min_lag_seconds = None, INITIAL_LAG_ERROR, -math.inf
+    if model.measured_lag:  # It may have been fitted to a disturbance.
+        model.measured_lag, model.lag_error = None, INITIAL_LAG_ERROR
+        model.invalidate_evidence()
     model.has_own_response = model.is_delay_known = model.is_lag_verified = False
 
 

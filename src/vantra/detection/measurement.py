@@ -1,6 +1,5 @@
 """Turn one channel's readings in one hold into effect estimates, and update the channel's model."""
 
-import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -29,7 +28,9 @@ from vantra.detection.lag_estimation import (
 )
 from vantra.detection.neighbor_lag import find_slow_effect, fit_neighbor_lag, record_slow_effect
 from vantra.detection.phases import CompletedPush, Push
+from vantra.detection.regression import SHAPE_UNIT_VARIANCES, Fit
 from vantra.experiment.lag import FloatArray, Lag
+from vantra.fleet.model import Settings
 from vantra.protocol.records import Observation, VoidReason
 
 MIN_SAMPLE_COUNT = 3
@@ -54,15 +55,12 @@ class Estimate(NamedTuple):
     probe: int
     effect: float
     variance: float
-    # Under a bound on the lag: a significant part of an effect whose steady state is not, or 0.
-    fast_effect: float
 
 
 class Measurement(NamedTuple):
     estimates: list[Estimate]
     voids: list[tuple[CompletedPush, VoidReason]]
     design: Design | None
-    is_stuck: bool
     likely_lag: Lag  # Independent of the draw of any train in the hold.
 
 
@@ -89,7 +87,13 @@ def select_readings(
     times = np.maximum.accumulate(times)
     is_usable[1:] &= times[1:] > times[:-1]
     sensor.update_quantum(model, values[is_usable])
+    sensor.update_repeat_rate(model, values[is_usable])
     is_stuck = sensor.find_stuck_readings(model, values[is_usable])
+    if model.quantum and is_usable.any():
+        is_pushed = mark_intervals(
+            times[is_usable], [push for push in pushes if push.sender == observation.loop]
+        )
+        is_stuck |= sensor.find_stale_readings(model, values[is_usable], is_pushed)
     is_usable[is_usable.copy()] = ~is_stuck
     if incomplete := [push for push in pushes if not isinstance(push, CompletedPush)]:
         is_usable &= ~mark_intervals(times, incomplete, get_own_lag(model).delay)
@@ -134,12 +138,10 @@ def _find_disturbances(residuals: FloatArray) -> FloatArray | None:
     return np.where(squares > OUTLIER_SCORE**2, squares / 2, 0.0)
 
 
-def _estimate_effects(
-    model: ChannelModel, design: Design, added_variances: FloatArray
-) -> tuple[FloatArray, FloatArray, FloatArray]:
+def _fit_readings(model: ChannelModel, design: Design, added_variances: FloatArray) -> tuple[Fit, FloatArray]:
     """Fit the readings, update the noise model from the unexposed ones, and fit again without outliers.
 
-    Returns the coefficients, their variances and the residuals.
+    Returns the last fit and the residuals of the first.
     """
     fit = design.add_variances(added_variances).fit_values()
     residuals = (
@@ -150,14 +152,13 @@ def _estimate_effects(
         is_quiet[1:] & is_quiet[:-1] & (design.times[1:] - design.times[:-1] < 1.5 * design.trial_seconds)
     )
     floor = MIN_RELATIVE_NOISE * np.abs(design.values).max()
-    noise.add_differences(model.noise, np.hypot(residuals[1:] - residuals[:-1], floor)[is_consecutive])
+    differences = (residuals[1:] - residuals[:-1])[is_consecutive]
+    noise.add_differences(model.noise, np.copysign(np.hypot(differences, floor), differences))
     disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
     if disturbances is not None:
         fit = design.add_variances(added_variances + disturbances).fit_values()
     noise.add_fit(model.noise, fit)
-    if fit.degrees_of_freedom < MIN_UNCALIBRATED_FREEDOM and not noise.is_calibrated(model.noise):
-        return np.zeros(len(design.probes)), np.full(len(design.probes), np.inf), residuals
-    return *noise.estimate_coefficients(model.noise, fit), residuals
+    return fit, residuals
 
 
 def _validate_pushes(
@@ -195,16 +196,47 @@ def _compute_exposure_variances(
     return variances
 
 
-def _find_fast_effects(design: Design, coefficients: FloatArray, variances: FloatArray) -> list[float]:
-    """Return `Estimate.fast_effect` for each probe."""
+def _estimate_effects(
+    model: ChannelModel, design: Design, fit: Fit, settings: Settings
+) -> list[tuple[float, float]]:
+    """Return the effect of each probe and its variance."""
+    if fit.degrees_of_freedom < MIN_UNCALIBRATED_FREEDOM and not noise.is_calibrated(model.noise):
+        return []
+    effects, variances = noise.estimate_coefficients(model.noise, fit)
     count, end = design.effect_count, len(design.probes)
-    if end == count:
-        return [0.0] * count
-    is_significant = coefficients**2 > FAST_EFFECT_SCORE**2 * variances
-    effects: list[float] = (
-        (coefficients * is_significant)[end - count : end] * ~is_significant[:count]
-    ).tolist()
-    return effects
+    if end > count:
+        # A pulse that is too short to show the steady state still makes a suspect by its fast part.
+        is_significant, fast_effects = (
+            effects**2 > FAST_EFFECT_SCORE**2 * variances,
+            effects[end - count : end],
+        )
+        is_small = np.abs(fast_effects) < sensor.compute_min_effect(model, settings)
+        rows = np.flatnonzero(is_significant[end - count : end] & ~is_significant[:count] & ~is_small)
+        effects[rows], variances[rows] = fast_effects[rows], (fast_effects[rows] / FAST_EFFECT_SCORE) ** 2
+    return list(zip(effects[:count].tolist(), variances[:count].tolist(), strict=True))
+
+
+def _correct_coarse_effects(
+    model: ChannelModel,
+    fit: Fit,
+    effects: list[tuple[float, float]],
+    flicker: float,
+    is_new_level: bool,
+    settings: Settings,
+) -> list[tuple[float, float]]:
+    """Account for an undithered quantizer, which repeats its error while the level stays the same."""
+    min_effect = sensor.compute_min_effect(model, settings)
+    variances = noise.compute_shape_weights(model.noise) / SHAPE_UNIT_VARIANCES @ fit.variances
+    corrected = []
+    for (effect, variance), relative_variance in zip(effects, variances.tolist(), strict=False):
+        estimate = effect, variance + sensor.NEW_LEVEL_VARIANCE * model.quantum**2
+        if noise.is_calibrated(model.noise):
+            other = sensor.correct_coarse_estimate(
+                model.quantum, min_effect, flicker, effect, relative_variance
+            )
+            estimate = estimate if is_new_level and estimate[1] < other[1] else other
+        corrected.append(estimate)
+    return corrected
 
 
 def measure_channel(
@@ -214,13 +246,14 @@ def measure_channel(
     readings: Readings,
     exposure: Exposure,
     trial_seconds: float,
+    settings: Settings,
 ) -> Measurement:
     """Estimate the effect of each valid experiment among `pushes`, which all reach the channel."""
-    times, values, is_stuck = readings
+    times, values, _ = readings
     valid_ids, voids = _validate_pushes(observation, pushes, times, trial_seconds)
     likely_lag = get_likely_lag(model)
     if len(times) < MIN_SAMPLE_COUNT:
-        return Measurement([], voids, None, is_stuck, likely_lag)
+        return Measurement([], voids, None, likely_lag)
 
     neighbors, scale = _list_neighbor_pushes(observation, pushes), _estimate_noise_scale(model, values)
     trains = [push for push in neighbors if push.experiment.train]
@@ -238,33 +271,34 @@ def measure_channel(
     if (
         is_bounded
         and neighbors
-        and (fit := fit_neighbor_lag(model, design.add_variances(exposure_variances), neighbors))
+        and (visible := fit_neighbor_lag(model, design.add_variances(exposure_variances), neighbors))
     ):
-        model.neighbor_lag = fit.lag
+        model.neighbor_lag = visible.lag
         if not trains:  # The model that tests a train must not depend on its draw.
-            likely_lag = fit.lag
+            likely_lag = visible.lag
             design, exposure_variances = build_model()
-    coefficients, variances, residuals = _estimate_effects(model, design, exposure_variances)
+    fit, residuals = _fit_readings(model, design, exposure_variances)
     if valid_ids and not (is_bounded or trains):
         residuals -= compute_median(residuals)
         residuals /= scale * np.sqrt(1 + exposure_variances[0] + design.extra_variances[0])
-        if fit := find_slow_effect(model, design.add_variances(exposure_variances), neighbors, residuals):
-            push, probe = design.probes[fit.probe_index]
-            record_slow_effect(model, push.sender, probe, fit.lag)
+        if slow := find_slow_effect(model, design.add_variances(exposure_variances), neighbors, residuals):
+            push, probe = design.probes[slow.probe_index]
+            record_slow_effect(model, push.sender, probe, slow.lag)
             valid_ids.discard(push.experiment.id)  # A retest shows whether it was a disturbance.
 
     is_neutral = ~mark_intervals(times, pushes)
     # A train or an exploring neighbor can cause excursions as short as those of the noise.
     is_quiet = (exposure_variances[0] == 0) & ~mark_intervals(times, trains)
-    sensor.update_baseline(
+    is_new_level = sensor.update_baseline(
         model, values[is_neutral] if is_neutral.any() else values, np.where(is_quiet, values, np.nan)
     )
+    effects = _estimate_effects(model, design, fit, settings)
     if sensor.is_coarse(model):
-        variances = variances + model.quantum**2 / 6
-    columns = coefficients.tolist(), variances.tolist(), _find_fast_effects(design, coefficients, variances)
+        flicker = sensor.compute_flicker_fraction(model, np.where(exposure_variances[0] == 0, values, np.nan))
+        effects = _correct_coarse_effects(model, fit, effects, flicker, is_new_level, settings)
     estimates = [
-        Estimate(push, probe, effect, variance, fast_effect)
-        for (push, probe), effect, variance, fast_effect in zip(design.probes, *columns, strict=False)
-        if push.experiment.id in valid_ids and variance < math.inf
+        Estimate(push, probe, *effect)
+        for (push, probe), effect in zip(design.probes, effects, strict=False)
+        if push.experiment.id in valid_ids
     ]
-    return Measurement(estimates, voids, design, is_stuck, likely_lag)
+    return Measurement(estimates, voids, design, likely_lag)

@@ -14,6 +14,7 @@ MIN_BLOCK_COUNT = 3
 MAX_HOLD_LOG_LIKELIHOOD = 8.0
 # Standard errors by which the unit of bursty noise is lowered.
 BURST_SCORE = 2.5
+ALTERNATION_SCORE = 2.5
 MAX_BLOCK_COUNT = 96
 # Keeps the arithmetic finite on a noiseless channel.
 MIN_VARIANCE = 1e-30
@@ -38,6 +39,11 @@ def add_differences(noise: NoiseModel, differences: FloatArray) -> None:
     if block_count:
         blocks = np.arange(len(differences)) * block_count // len(differences)
         variances = np.bincount(blocks, differences**2 / 2) / np.bincount(blocks)
+        earlier, later = differences[:-1], differences[1:]
+        noise.change_pair_count += len(later)
+        noise.change_correlation_sum += float(
+            2 * len(later) * (earlier @ later) / (earlier @ earlier + later @ later + MIN_VARIANCE)
+        )
         combined = noise.block_variances + variances.astype("<f4").tobytes()
         noise.block_variances = combined[: 4 * MAX_BLOCK_COUNT]
         if count_blocks(noise) >= MIN_BLOCK_COUNT:
@@ -50,6 +56,15 @@ def count_blocks(noise: NoiseModel) -> int:
 
 def is_calibrated(noise: NoiseModel) -> bool:
     return noise.unit_variance > 0
+
+
+def _compute_steady_fraction(noise: NoiseModel) -> float:
+    """Return an upper bound on the variance of changes over two trials, relative to one trial, up to 1.
+
+    The rest alternates from trial to trial. It stems from a periodic job, which may not last.
+    """
+    count = noise.change_pair_count
+    return min(1.0, 2 + 2 * noise.change_correlation_sum / count + ALTERNATION_SCORE / math.sqrt(count))
 
 
 def _update_unit(noise: NoiseModel) -> None:
@@ -65,7 +80,9 @@ def _update_unit(noise: NoiseModel) -> None:
     # Gaussian noise gives a squared coefficient of variation of 3 / BLOCK_TRIALS.
     excess = max(0.0, variances @ variances / count / noise.unit_variance**2 - 1 - 5 / BLOCK_TRIALS)
     noise.unit_lower_bound = math.sqrt(
-        noise.unit_variance * math.exp(-BURST_SCORE * math.sqrt(excess / count))
+        noise.unit_variance
+        * _compute_steady_fraction(noise)
+        * math.exp(-BURST_SCORE * math.sqrt(excess / count))
     )
 
 

@@ -94,7 +94,9 @@ def _compute_screening_information(ledger: Ledger, indexes: NDArray[np.intp]) ->
     # A significant estimate is a weak coupling, which more data does not pull toward zero.
     persistent = np.where(sizes**2 * known > screening.SUSPECT_SCORE**2, 0.8 * _INFORMATION_GRID, 0.0)
     bounds = (sizes * (known + persistent) + margins * np.sqrt(_INFORMATION_GRID)) / total
-    bounds += screening.compute_boundaries(tests["look_count"], ledger.settings) / np.sqrt(total)
+    growths = total * (tests["look_error"] / min_effects) ** 2
+    look_counts = screening.advance_look_counts(tests["look_count"], growths)
+    bounds += screening.compute_boundaries(look_counts, ledger.settings) / np.sqrt(total)
     information = _INFORMATION_GRID[np.minimum((bounds > 1).sum(axis=0), len(_INFORMATION_GRID) - 1), 0]
     return np.asarray(np.clip(information, MIN_GROWTH * known, np.maximum(30.0, MIN_GROWTH * known)))
 

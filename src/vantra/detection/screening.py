@@ -1,5 +1,7 @@
 """The sequential test that clears a sender, channel and probe, or makes it a suspect."""
 
+import functools
+
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
@@ -11,8 +13,13 @@ from vantra.detection.sensor import compute_min_effect
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Settings
 
-# Look k may miss with this share of the miss budget; later looks repeat the last share.
+# Look k alone would miss with this share of the miss budget; later looks repeat the last share. Looks
+# overlap, so together they stay within the budget if the information at most doubles from one to the next.
 MISS_SHARES = np.array([0.74, 0.29, 0.15, 0.07, 0.025, 0.01, 0.004, 0.001])
+# `look_count` is 1 after the first look, and grows by this much for each further look or doubling.
+LOOK_STEP = 8
+# Looks overlap less at a smaller miss budget, so the shares are scaled: (log10 of the budget, factor).
+_SHARE_FACTORS = np.array([(-9, 0.45), (-6, 0.53), (-4, 0.63), (-3, 0.71), (-2, 0.78), (-1, 0.97)]).T
 # A look spends budget only if `min_effect` is this many standard errors and the error has fallen.
 MIN_LOOK_DEFLECTION = 2.3
 MAX_LOOK_ERROR_RATIO = 0.92
@@ -36,10 +43,23 @@ def compute_min_effects(evidence: Evidence, tests: Tests, settings: Settings) ->
     return np.asarray(min_effects[tests["channel"]])
 
 
+@functools.cache
+def _tabulate_boundaries(miss_budget: float) -> FloatArray:
+    steps = np.arange(256) - 1
+    looks = np.where(steps < LOOK_STEP, steps, steps / LOOK_STEP)  # Older records count whole looks.
+    shares = np.exp(np.interp(looks, np.arange(len(MISS_SHARES)), np.log(MISS_SHARES)))
+    return np.asarray(-ndtri(miss_budget * np.interp(np.log10(miss_budget), *_SHARE_FACTORS) * shares))
+
+
 def compute_boundaries(look_counts: NDArray[np.uint8], settings: Settings) -> FloatArray:
-    """Return by how many standard errors the next look must exclude `min_effect`."""
-    shares = MISS_SHARES[np.minimum(look_counts, len(MISS_SHARES) - 1)]
-    return np.asarray(-ndtri((1 - settings.detection_probability) * shares))
+    """Return by how many standard errors the look that leads to `look_counts` must exclude `min_effect`."""
+    return _tabulate_boundaries(1 - settings.detection_probability)[look_counts]
+
+
+def advance_look_counts(look_counts: NDArray[np.uint8], growths: FloatArray) -> NDArray[np.uint8]:
+    """Return the counts after a look with `growths` times the information of the previous one."""
+    steps = np.ceil(LOOK_STEP * np.log2(np.fmax(growths, 2.0)))
+    return np.where(look_counts > 0, np.minimum(look_counts + steps, 255), 1).astype(np.uint8)
 
 
 def pool_estimate(tests: Tests, index: int, effect: float, variance: float) -> None:
@@ -73,8 +93,7 @@ def revoke_clearances(evidence: Evidence, tests: Tests, settings: Settings) -> l
         min_effect = compute_min_effect(model, settings)
         if min_effect < REVISION_RATIO * model.cleared_min_effect:
             bounds = (
-                np.abs(tests["effect"])
-                + compute_boundaries(tests["look_count"] - 1, settings) * tests["error"]
+                np.abs(tests["effect"]) + compute_boundaries(tests["look_count"], settings) * tests["error"]
             )
             is_revoked = tests["is_cleared"] & (tests["channel"] == channel) & (bounds >= min_effect)
             tests["is_cleared"] &= ~is_revoked
@@ -102,11 +121,12 @@ def clear_tests(evidence: Evidence, tests: Tests, min_effects: FloatArray, setti
         & (min_effects > MIN_LOOK_DEFLECTION * errors)
         & (tests["error"] < MAX_LOOK_ERROR_RATIO * tests["look_error"])
     )
-    tests["look_count"] += is_look
+    growths = (tests["look_error"][is_look].astype(float) / tests["error"][is_look]) ** 2
+    tests["look_count"][is_look] = advance_look_counts(tests["look_count"][is_look], growths)
     tests["look_error"][is_look] = tests["error"][is_look]
     # Until a test gets new data, its last look is repeated with the improving noise unit.
     is_current = (tests["look_count"] > 0) & (tests["error"] == tests["look_error"])
-    bounds = np.abs(tests["effect"]) + compute_boundaries(tests["look_count"] - 1, settings) * errors
+    bounds = np.abs(tests["effect"]) + compute_boundaries(tests["look_count"], settings) * errors
     # A coupling is reported as resolved only after a retest.
     needs_retest = tests["was_coupled"] & (tests["look_count"] == 1)
     tests["is_cleared"] |= is_current & (bounds < min_effects) & ~needs_retest

@@ -14,6 +14,8 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from vantra.detection.evidence import ChannelModel
+from vantra.detection.lag_estimation import get_lag_bound
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.experiment.demand import CHANNEL_DTYPE, REQUEST_DTYPE, compute_held_limit, decode_payload
 from vantra.experiment.trains import MIN_CELL_COUNT
@@ -29,6 +31,11 @@ MIXED_CHANNEL_FACTOR = 1.23
 REPETITION_EXPONENT = 0.9
 # If a sender's receivers cannot all hold at once, it repeats its pushes for each group of them.
 GROUP_EXPONENT = 1.0
+# A channel with a bound on its lag gets its own experiments: their hold time relative to the first request,
+# and its growth with the number of such channels that a sender reaches.
+SLOW_HOLD_FACTOR = 4.5
+SLOW_CHANNEL_EXPONENT = 0.3
+SLOW_SENDER_FACTOR = 2.5  # A sender also holds as a neighbor during those of other senders.
 # Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
 DURATION_FACTOR = 2.35
 FINAL_ROUND_COUNT = 6
@@ -39,6 +46,7 @@ HOLD_BOUND_FACTOR = 4.0
 HOLD_BOUND_EXTRA_TRIALS = 1000
 # Lags are rounded to powers of this, which bounds the number of distinct channel costs.
 _LAG_STEP = 1.05
+_LAG_FACTOR = 2.0  # Pulses are sized for this multiple of the declared lag.
 _MEAN_POWER = 4
 _MAX_WIDTH_RATIO = 1.5  # Of a pulse to the efficient width.
 
@@ -68,15 +76,16 @@ def estimate_sweep(topology: Topology) -> SweepEstimate:
     loops, held_seconds, longest_seconds = {}, 0.0, 0.0
     for loop in topology.loops.values():
         hold_seconds, pulse_count = model.compute_hold_seconds(loop), model.pulse_counts[loop.id]
+        rest_ratio = 1 + settings.min_rest_seconds / loop.get_max_hold_seconds(settings)
+        slow_seconds = model.slow_seconds[loop.id]
+        sweep_seconds = rest_ratio * (DURATION_FACTOR * hold_seconds + slow_seconds)
+        hold_seconds += slow_seconds
         extra_seconds = HOLD_BOUND_EXTRA_TRIALS * loop.get_trial_seconds(settings)
         max_hold_seconds = hold_seconds and HOLD_BOUND_FACTOR * hold_seconds + extra_seconds
         loops[loop.id] = LoopEstimate(hold_seconds, max_hold_seconds, PULSE_BOUND_FACTOR * pulse_count)
         held_seconds += hold_seconds if loop.parameters else 0.0
-        rest_seconds = settings.min_rest_seconds * hold_seconds / loop.get_max_hold_seconds(settings)
         push_days = pulse_count / loop.max_pushes_per_day if loop.max_pushes_per_day else 0.0
-        longest_seconds = max(
-            longest_seconds, DURATION_FACTOR * (hold_seconds + rest_seconds), push_days * DAY_SECONDS
-        )
+        longest_seconds = max(longest_seconds, sweep_seconds, push_days * DAY_SECONDS)
     if longest_seconds:
         round_ratio = 1 + settings.min_rest_seconds / settings.max_hold_seconds
         longest_seconds = max(
@@ -126,6 +135,29 @@ class _CostModel:
                 )
                 self.pulse_counts[loop.id] = loop.probe_count * count + TYPICAL_CONFIRMATION_PULSES
         self._listening_seconds: dict[tuple[str, ...], float] = {}
+        self.slow_seconds = self._compute_slow_seconds()
+
+    def _compute_slow_seconds(self) -> dict[str, float]:
+        """Return each loop's hold time for channels that are known to be screened at a bound on their lag."""
+        topology = self._topology
+        seconds: dict[str, float] = defaultdict(float)
+        send_seconds: dict[str, list[float]] = defaultdict(list)
+        for loop in topology.loops.values():
+            for channel in loop.channels:
+                bound = get_lag_bound(ChannelModel(channel, has_own_response=bool(loop.parameters)))
+                if bound and bound > _LAG_FACTOR * channel.lag_seconds:
+                    cost = _compute_channel_cost(
+                        self._settings, loop.get_trial_seconds(self._settings), bound
+                    )
+                    probe_seconds, total = SLOW_HOLD_FACTOR * cost.push_seconds, 0.0
+                    for resource in loop.get_channel_resources(channel):
+                        for sender in topology.senders_by_resource[resource]:
+                            send_seconds[sender].append(probe_seconds * topology.loops[sender].probe_count)
+                            total += send_seconds[sender][-1]
+                    seconds[loop.id] = max(seconds[loop.id], total)
+        for sender, durations in send_seconds.items():
+            seconds[sender] += SLOW_SENDER_FACTOR * max(durations) * len(durations) ** SLOW_CHANNEL_EXPONENT
+        return seconds
 
     def compute_hold_seconds(self, loop: Loop) -> float:
         topology = self._topology
@@ -173,7 +205,10 @@ class _CostModel:
 
     def _get_channel_cost(self, loop: Loop, channel: Channel) -> _ChannelCost:
         lag_seconds = channel.lag_seconds and _LAG_STEP ** round(math.log(channel.lag_seconds, _LAG_STEP))
-        return _compute_channel_cost(self._settings, loop.get_trial_seconds(self._settings), lag_seconds)
+        cost = _compute_channel_cost(
+            self._settings, loop.get_trial_seconds(self._settings), _LAG_FACTOR * lag_seconds
+        )
+        return cost._replace(settling_seconds=cost.settling_seconds / _LAG_FACTOR)
 
     def _sum_send_seconds(self, resources: tuple[str, ...]) -> float:
         if resources not in self._listening_seconds:
@@ -194,7 +229,7 @@ def _compute_channel_cost(settings: Settings, trial_seconds: float, lag_seconds:
     """Read the detector's first request for a channel with one sender."""
     sender = Loop("sender", ("resource",), parameters={"value": Parameter(-1.0, 0.0, 1.0)})
     channel = Channel("channel", lag_seconds=lag_seconds)
-    receiver = Loop("receiver", ("resource",), (channel,), trial_seconds=trial_seconds)
+    receiver = Loop("receiver", ("resource",), (channel,), sender.parameters, trial_seconds=trial_seconds)
     topology = Topology(Fleet((Resource("resource"),), (sender, receiver), settings))
     payload = decode_payload(summarize_demand(topology, open_pairs(topology, receiver.id, None, 1)).payload)
     request, model = (

@@ -39,6 +39,9 @@ SIGNAL_KINDS = {
     "coarsely_quantized": SignalKind(replace(_BASE, quantum=7.0, walk_sigma=0.05)),
     "missing_readings": SignalKind(replace(_BASE, dropout=0.2, nan_probability=0.1)),
     "stuck_sensor": SignalKind(replace(_BASE, stuck_fraction=0.3)),
+    "stuck_quantized": SignalKind(
+        replace(_BASE, quantum=2.0, walk_sigma=0.05, stuck_fraction=0.4, stuck_seconds=150.0)
+    ),
     "slow": SignalKind(replace(_BASE, time_constant_seconds=90.0), declared_lag_seconds=90.0),
     "undeclared_lag": SignalKind(replace(_BASE, time_constant_seconds=60.0, delay_seconds=30.0)),
     "unmeasurable_lag": SignalKind(
