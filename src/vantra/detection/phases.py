@@ -61,7 +61,6 @@ def _compute_edges(lease: Lease, experiment: Experiment) -> tuple[FloatArray, Fl
 def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Push], dict[str, VoidReason]]:
     """Return all pushes that can affect the hold, and why the incomplete experiments are void."""
     loops = context.round_index.topology.loops
-    trial_seconds = loops[observation.loop].get_trial_seconds(context.round_index.topology.settings)
     leases = {lease.experiment_id: lease for lease in context.leases}
     pushes: list[Push] = []
     voids: dict[str, VoidReason] = {}
@@ -78,10 +77,8 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
                 hold = lease.sender_hold or (start, start)
                 push = CompletedPush(sender, resources, start, end, experiment, lease.token, hold, *edges)
                 pushes.append(push)
-                if not _is_within(push, *hold, trial_seconds) and sender != observation.loop:
-                    planned = context.round_index.holds[sender]
-                    if _is_within(push, planned.start, planned.end, trial_seconds):
-                        voids[experiment.id] = VoidReason.MISSING_PHASE
+                if sender != observation.loop and _has_sender_left(push, observation, context.round_index):
+                    voids[experiment.id] = VoidReason.MISSING_PHASE
             continue
         if lease is None:
             pushes.append(Push(sender, resources, experiment.start, math.inf))
@@ -98,6 +95,16 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
 def _is_within(push: Push, hold_start: float, hold_end: float, trial_seconds: float) -> bool:
     margin = MIN_PHASE_TRIALS * trial_seconds
     return hold_start <= push.start - margin and push.end + margin <= hold_end
+
+
+def _has_sender_left(push: CompletedPush, observation: Observation, index: RoundIndex) -> bool:
+    """Return whether the push would be covered if its sender had held as planned."""
+    trial_seconds = index.topology.loops[observation.loop].get_trial_seconds(index.topology.settings)
+    if _is_within(push, *push.sender_hold, trial_seconds):
+        return False
+    planned = index.holds[push.sender]
+    start, end = max(planned.start, observation.start), min(planned.end, observation.end)
+    return _is_within(push, start, end, trial_seconds)
 
 
 def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bool:
