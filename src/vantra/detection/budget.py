@@ -14,10 +14,15 @@ TRANSFERRED_SHARE = 0.9
 # Bound on one debit from the pool, as a multiple of `false_alarm_rate` and absolutely.
 MAX_RATE_MULTIPLE = 40
 MAX_POOL_DEBIT = 0.05
+# With more pairs, the pool and that bound grow in proportion, up to `MAX_BOUND_SCALE` times.
+BOUND_PAIR_COUNT = 70
+MAX_BOUND_SCALE = 7.0
 
 
 def _compute_pool_debit(evidence: Evidence, false_alarm_rate: float) -> float:
-    return min(POOL_SHARE * evidence.false_alarm_pool, MAX_RATE_MULTIPLE * false_alarm_rate, MAX_POOL_DEBIT)
+    scale = min(max(len(evidence.pairs) / BOUND_PAIR_COUNT, 1.0), MAX_BOUND_SCALE)
+    bound = scale * min(MAX_RATE_MULTIPLE * false_alarm_rate, MAX_POOL_DEBIT)
+    return min(POOL_SHARE * evidence.false_alarm_pool, bound)
 
 
 def compute_next_level(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> float:

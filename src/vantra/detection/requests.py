@@ -45,6 +45,9 @@ TRAIN_LAG_FACTOR = 1.0
 MIN_TAIL_SCHEDULES = 5
 # A confirmation waits until at most this many senders on its channel are still being screened.
 MAX_OPEN_NEIGHBORS = 1
+# Each pair beyond this count raises that limit by a fraction, because the last retests come very late.
+CROWDED_PAIR_COUNT = 100
+MAX_OPEN_FRACTION = 0.1
 # Candidate values of (min_effect / standard error) squared for one more experiment.
 _INFORMATION_GRID = np.geomspace(2.0, 100.0, 60)[:, None]
 TYPICAL_INFORMATION = 20.0  # At which a test is cleared.
@@ -133,7 +136,8 @@ def build_payload(ledger: Ledger) -> bytes:
     screened = np.flatnonzero(is_screened_pair[tests["sender"]] & ~tests["is_cleared"])
     neighbors = ledger.list_neighbors()
     open_counts = np.bincount(neighbors["channel"], is_screened_pair[neighbors["sender"]], len(models))
-    confirmed = [i for i in suspects.values() if open_counts[tests["channel"][i]] <= MAX_OPEN_NEIGHBORS]
+    max_open_count = max(MAX_OPEN_NEIGHBORS, MAX_OPEN_FRACTION * (len(ledger.is_open) - CROWDED_PAIR_COUNT))
+    confirmed = [i for i in suspects.values() if open_counts[tests["channel"][i]] <= max_open_count]
 
     selected = tests[np.concatenate([screened, np.array(confirmed, np.intp)])]
     requests = np.zeros(len(selected), demand.REQUEST_DTYPE)

@@ -3,39 +3,67 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.planning.round_arrays import IntArray
+from vantra.planning.round_arrays import IntArray, reduce_groups
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
+from vantra.planning.round_jobs import CELL_TIME_CONSTANTS, compute_lock_loads
 
 # A sender is in its first pass while more than this fraction of its requests have no evidence.
 FIRST_PASS_FRACTION = 0.7
-# A sender's trains wait until it has at most this many retests, whose suspects could share them.
+# A sender's trains wait for its retests, whose suspects could share them, until at most this many
+# are left, or this many per neighbor.
 MAX_OPEN_RETESTS = 4
+MAX_OPEN_RETEST_FRACTION = 0.02
+# They wait further while more senders than this keep one of its locks busy with screening.
+MAX_SCREENING_SENDERS = 30
 # A sender's jobs are split by resource unless this many times its receivers may hold at once.
 SPLIT_RATIO = 2.0
 
 _PROBE_KEY_COUNT = 64
 
 
-def group_requests(fleet: FleetArrays, demand: RoundDemand) -> tuple[Requests, IntArray]:
+def select_due_requests(fleet: FleetArrays, requests: Requests) -> Requests:
+    """Leave out the requests that will share a train with more requests if they wait."""
+    loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
+    limits = np.maximum(MAX_OPEN_RETESTS, MAX_OPEN_RETEST_FRACTION * np.diff(fleet.senders.offsets))
+    has_many_retests = np.bincount(requests.senders, is_screening, loop_count) > limits
+    sender_counts = compute_lock_loads(fleet, np.arange(loop_count), has_many_retests.astype(np.int64))
+    can_confirm = sender_counts <= MAX_SCREENING_SENDERS
+    return requests.select_rows(
+        np.where(has_many_retests[requests.senders], is_screening, can_confirm[requests.senders])
+    )
+
+
+def group_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> tuple[Requests, IntArray]:
     """Return the requests to serve and the job index of each. Jobs are ordered by sender."""
-    requests, loop_count = demand.requests, len(fleet.loop_ids)
-    is_screening = requests.cell_counts == 0
-    can_confirm = np.bincount(requests.senders, is_screening, loop_count) <= MAX_OPEN_RETESTS
-    requests = requests.select_rows(is_screening | can_confirm[requests.senders])
     is_train = requests.cell_counts > 0
     senders = requests.senders
     # A first pass has the same receivers for every probe, so two probes share one lease.
     is_first_pass = np.bincount(senders, requests.is_first) > FIRST_PASS_FRACTION * np.bincount(senders)
     variants = np.where(is_first_pass[senders] & ~is_train, requests.probes // 2, requests.probes)
     keys = (senders * _PROBE_KEY_COUNT + variants) * 2 + is_train
-    if fleet.held_limit < loop_count:
+    keys += _find_train_retests(demand, requests) & ~is_first_pass[senders]
+    if fleet.held_limit < len(fleet.loop_ids):
         is_split = SPLIT_RATIO * np.diff(fleet.senders.offsets)[requests.senders] > fleet.held_limit
         resources = fleet.channel_resources.values[fleet.channel_resources.offsets[requests.channels]]
         keys = keys * len(fleet.lock_indexes) + resources * is_split
         is_served = _limit_participants(fleet.held_limit, demand, requests, keys)
         requests, keys = requests.select_rows(is_served), keys[is_served]
     return requests, np.unique(keys, return_inverse=True)[1]
+
+
+def _find_train_retests(demand: RoundDemand, requests: Requests) -> NDArray[np.bool_]:
+    """Mark the retests that a train of the same probe serves too, because its cells are wide enough."""
+    rows = np.flatnonzero(~requests.is_first)
+    groups = np.unique(
+        requests.senders[rows] * _PROBE_KEY_COUNT + requests.probes[rows], return_inverse=True
+    )[1]
+    is_train, lags = requests.cell_counts[rows] > 0, demand.lag_cells[requests.channels[rows]]
+    widths = np.maximum(CELL_TIME_CONSTANTS * lags[is_train], 0.5)
+    widths = reduce_groups(np.maximum, groups[is_train], widths, np.full(len(rows), -np.inf))
+    marks = np.zeros(len(requests.senders), bool)
+    marks[rows] = ~is_train & (lags <= widths[groups])
+    return marks
 
 
 def _limit_participants(

@@ -9,7 +9,7 @@ from vantra.planning.round_arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_experiments import assign_experiment_ids, build_experiments, shift_round
 from vantra.planning.round_fleet import FleetArrays
-from vantra.planning.round_groups import group_requests
+from vantra.planning.round_groups import group_requests, select_due_requests
 from vantra.planning.round_jobs import shape_jobs
 from vantra.planning.round_problem import build_problem
 from vantra.planning.round_request import LoopConstraint, RoundRequest
@@ -29,9 +29,19 @@ class RoundPlanner:
 
     def plan_round(self, request: RoundRequest) -> RoundPlan | None:
         """Return the next round, or None if the constraints allow no experiment."""
+        demand = RoundDemand(self._fleet, request)
+        due_requests = select_due_requests(self._fleet, demand.requests)
+        plan = self._plan_requests(request, demand, due_requests)
+        if plan is None and due_requests is not demand.requests:
+            # The other requests would wait for work that is not feasible.
+            return self._plan_requests(request, demand, demand.requests)
+        return plan
+
+    def _plan_requests(
+        self, request: RoundRequest, demand: RoundDemand, requests: Requests
+    ) -> RoundPlan | None:
         fleet, rng = self._fleet, np.random.default_rng(request.seed)
-        demand = RoundDemand(fleet, request)
-        requests, request_jobs = group_requests(fleet, demand)
+        requests, request_jobs = group_requests(fleet, demand, requests)
         if not len(request_jobs):
             return None
         jobs = shape_jobs(fleet, demand, requests, request_jobs)

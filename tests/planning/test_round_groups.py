@@ -1,0 +1,42 @@
+"""Requests wait for, and share, the trains of their sender."""
+
+import numpy as np
+import pytest
+
+from vantra.fleet.model import Settings
+from vantra.fleet.topology import Topology
+from vantra.planning.round_demand import Requests, RoundDemand
+from vantra.planning.round_fleet import FleetArrays
+from vantra.planning.round_groups import MAX_SCREENING_SENDERS, group_requests, select_due_requests
+from vantra.planning.round_request import RoundRequest
+from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
+
+FLEET = FleetArrays(Topology(build_uniform_scenario(SignalKind(), Settings(), 60, 0, 0, 0).fleet))
+
+
+def build_requests(rows):
+    """Each row is (sender, receiver, probe, cell count). Every loop has one channel."""
+    senders, receivers, probes, cell_counts = np.array(rows).T
+    is_first = np.zeros(len(rows), bool)
+    return Requests(receivers, senders, receivers, probes, is_first, cell_counts, np.full(len(rows), 8.0))
+
+
+@pytest.mark.parametrize(
+    ("screening_senders", "is_due"),
+    [([], True), ([0], False), ([1], True), (range(1, MAX_SCREENING_SENDERS + 2), False)],
+    ids=["none", "own_sender", "other_sender", "busy_lock"],
+)
+def test_train_waits_for_many_retests(screening_senders, is_due):
+    retests = [(sender, receiver, 0, 0) for sender in screening_senders for receiver in range(50, 60)]
+    due_requests = select_due_requests(FLEET, build_requests([(0, 49, 0, 8), *retests]))
+    assert (due_requests.cell_counts == 0).sum() == len(retests)
+    assert due_requests.cell_counts.any() == is_due
+
+
+def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
+    demand = RoundDemand(FLEET, RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands={}))
+    demand.lag_cells[4] = 5.0
+    requests = build_requests([(0, 1, 0, 8), (0, 2, 0, 0), (0, 3, 1, 0), (0, 4, 0, 0)])
+    train, same_probe, other_probe, slower = group_requests(FLEET, demand, requests)[1]
+    assert train == same_probe
+    assert len({train, other_probe, slower}) == 3
