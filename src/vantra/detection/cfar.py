@@ -18,15 +18,16 @@ from vantra.detection.design import Design
 from vantra.detection.phases import CompletedPush
 from vantra.detection.regression import NOISE_SHAPES, SHAPE_UNIT_VARIANCES, whiten_series
 from vantra.experiment.lag import FloatArray, Lag
-from vantra.experiment.trains import draw_schedules
+from vantra.experiment.trains import count_schedules, draw_schedules, list_schedules
 
 # Schedules expected above the threshold; fewer would make the threshold itself noisy.
 TAIL_SCHEDULE_COUNT = 16
 MIN_SCHEDULE_COUNT = 200
+MAX_ENUMERATED_COUNT = 1000
 MAX_SCHEDULE_COUNT = 40_000
 # A train spends the share of its level that equals its estimated power, up to this bound.
 MAX_SPENT_SHARE = 0.85
-MAX_CARRIED_LEVEL = 0.45
+MAX_CARRIED_LEVEL = 0.6
 # The best schedule is taken to leave at least this fraction of the squared readings unexplained.
 MIN_RESIDUAL_FRACTION = 0.02
 
@@ -106,6 +107,17 @@ def _compute_probabilities(log_likelihoods: FloatArray) -> FloatArray:
     return np.asarray(likelihoods / likelihoods.sum())
 
 
+def _list_alternatives(
+    schedule: NDArray[np.bool_], level: float, rng: np.random.Generator
+) -> NDArray[np.bool_]:
+    """Return `schedule`, followed by all other schedules or by a random sample of schedules."""
+    if count_schedules(len(schedule)) <= MAX_ENUMERATED_COUNT:
+        schedules = list_schedules(len(schedule))
+        return np.vstack([schedule, schedules[(schedules != schedule).any(axis=1)]])
+    count = min(max(math.ceil(TAIL_SCHEDULE_COUNT / level), MIN_SCHEDULE_COUNT), MAX_SCHEDULE_COUNT)
+    return np.vstack([schedule, draw_schedules(len(schedule), count - 1, rng)])
+
+
 def evaluate_edges(
     schedule: NDArray[np.bool_], steps: Steps, effect: float, level: float, rng: np.random.Generator
 ) -> EdgeResult:
@@ -114,9 +126,8 @@ def evaluate_edges(
     If `steps` and `effect` are independent of `schedule`, the probability of a detection plus the mean
     of `next_level` is at most `level`. So is the probability of a detection by any of the later trains.
     """
-    count = min(max(math.ceil(TAIL_SCHEDULE_COUNT / level), MIN_SCHEDULE_COUNT), MAX_SCHEDULE_COUNT)
-    schedules = draw_schedules(len(schedule), count, rng)
-    schedules[0] = schedule
+    schedules = _list_alternatives(schedule, level, rng)
+    count = len(schedules)
     rises, falls, errors = compute_edges(schedules, steps)
     sign = math.copysign(1.0, effect)
     statistics = np.minimum(sign * rises, -sign * falls) / errors

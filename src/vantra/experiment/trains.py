@@ -3,6 +3,8 @@
 A train has an even number of equal cells. A uniformly random half of them are pushed.
 """
 
+import functools
+import itertools
 import math
 
 import numpy as np
@@ -15,6 +17,13 @@ MIN_CELL_COUNT = 4
 
 def count_schedules(cell_count: int) -> int:
     return math.comb(cell_count, cell_count // 2)
+
+
+@functools.cache
+def list_schedules(cell_count: int) -> NDArray[np.bool_]:
+    """Return every schedule once. The result is shared, and must not be modified."""
+    rows = np.array(list(itertools.product((False, True), repeat=cell_count)))
+    return np.asarray(rows[rows.sum(axis=1) == cell_count // 2])
 
 
 def draw_schedules(cell_count: int, schedule_count: int, rng: np.random.Generator) -> NDArray[np.bool_]:
