@@ -4,7 +4,12 @@ import numpy as np
 import pytest
 from scipy.special import ndtr
 
-from vantra.detection.screening import LOOK_STEP, MAX_LOOK_ERROR_RATIO, advance_look_counts, compute_boundaries
+from vantra.detection.screening import (
+    LOOK_STEP,
+    MAX_LOOK_ERROR_RATIO,
+    advance_look_counts,
+    compute_boundaries,
+)
 from vantra.fleet.model import Settings
 
 # A score is the number of standard errors by which the estimate is below the true effect, `min_effect`.
@@ -16,12 +21,18 @@ GROWTHS = np.append(MAX_LOOK_ERROR_RATIO**-2, 2 ** (np.arange(2, 4 * LOOK_STEP) 
 
 def compute_worst_miss_probability(settings):
     """Return the probability of any clearance if each look has the growth that makes it most likely."""
-    transitions = [np.diff(ndtr((SCORE_EDGES - SCORES[:, None] / x**0.5) / (1 - 1 / x) ** 0.5)) for x in GROWTHS]
+    transitions = [
+        np.diff(ndtr((SCORE_EDGES - SCORES[:, None] / x**0.5) / (1 - 1 / x) ** 0.5)) for x in GROWTHS
+    ]
     counts = np.arange(256, dtype=np.uint8)
-    probabilities = ((SCORE_EDGES[1:] - compute_boundaries(counts, settings)[:, None]) / SCORE_STEP).clip(0, 1)
+    probabilities = ((SCORE_EDGES[1:] - compute_boundaries(counts, settings)[:, None]) / SCORE_STEP).clip(
+        0, 1
+    )
     for count in counts[-2:0:-1]:
         next_counts = advance_look_counts(count, GROWTHS)
-        later = np.max([x @ probabilities[index] for x, index in zip(transitions, next_counts, strict=True)], axis=0)
+        later = np.max(
+            [x @ probabilities[index] for x, index in zip(transitions, next_counts, strict=True)], axis=0
+        )
         probabilities[count] += (1 - probabilities[count]) * later
     return np.diff(ndtr(SCORE_EDGES)) @ probabilities[1]
 

@@ -161,8 +161,8 @@ def test_plans_respect_limits_and_constraints(scenario, constraints, blocked_res
         request = replace(
             request, demands={x: summarize_demand(topology, s) for x, s in sweep.states.items()}
         )
-        for expects_voids in (False, True):
-            request = replace(request, expects_voids=expects_voids)
+        for void_fraction in (0.0, 0.4, 1.0):
+            request = replace(request, void_fraction=void_fraction)
             if constrained_plan := RoundPlanner(topology).plan_round(request):
                 check_fleet_limits(topology, constrained_plan)
                 check_constraints(topology, constrained_plan, request)

@@ -170,7 +170,7 @@ class ComponentRunner:
             constraints=constraints.loops,
             blocked_resources=constraints.blocked_resources,
             hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
-            expects_voids=self.effort.expects_voids,
+            void_fraction=self.effort.void_fraction,
             seed=self.rng.getrandbits(63),
         )
         while plan := await self.services.run_blocking(self.component.planner.plan_round, request):

@@ -36,7 +36,7 @@ class RoundDemand:
 
     def __init__(self, fleet: FleetArrays, request: RoundRequest) -> None:
         self._fleet = fleet
-        self.expects_voids = request.expects_voids
+        self.void_fraction = request.void_fraction
         self._read_constraints(request)
         self._read_payloads(request)
         self.lag_cells, self.pulse_cells, settling_cells = (

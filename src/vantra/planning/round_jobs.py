@@ -24,12 +24,16 @@ MAX_TRAIN_CELLS = 64
 MAX_PULSES_PER_PROBE = 6
 
 # A fault voids a whole experiment. While that is frequent, a job repeats a part of about this length.
+MAX_PLAIN_VOID_FRACTION = 0.25
 PART_CELLS = 12
+# If fewer than this fraction of the parts complete, their pulses narrow in proportion, down to a floor.
+MIN_COMPLETED_FRACTION = 0.35
+MIN_WIDTH_RATIO = 0.25
 # Where its locks would be idle, a job grows to this many times its length, and to at least this length.
 REDUNDANCY = 3.0
 MIN_REDUNDANT_CELLS = 60
 # The jobs of a lock grow only until they last this long together.
-MAX_REDUNDANT_LOAD_CELLS = 240
+MAX_REDUNDANT_LOAD_CELLS = 150
 
 
 class Jobs(NamedTuple):
@@ -64,6 +68,7 @@ class _Limits(NamedTuple):
     ramp_cells: IntArray
     phase_cells: IntArray  # Least duration of a push or neutral phase.
     total_cells: IntArray  # Available after the lead.
+    width_cells: IntArray
     pulse_counts: IntArray
 
 
@@ -82,8 +87,9 @@ def _compute_limits(
     is_feasible = totals >= phases[jobs] * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
     sender_totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
     totals = reduce_groups(np.minimum, jobs[is_feasible], totals[is_feasible], sender_totals)
+    totals -= trials - 1
     return _Limits(
-        trials - 1, fleet.ramp_cells[senders], phases, totals - trials + 1, demand.pulse_limits[senders]
+        trials - 1, fleet.ramp_cells[senders], phases, totals, totals // 2, demand.pulse_limits[senders]
     )
 
 
@@ -100,7 +106,7 @@ def _shape_screening(
     )
     repeats = round_up(push_cells / max_widths).clip(1, MAX_PULSES_PER_PROBE)
     widths = round_nearest(push_cells / repeats) + limits.ramp_cells
-    widths = np.maximum(np.minimum(widths, limits.total_cells // 2), limits.phase_cells)
+    widths = np.maximum(np.minimum(widths, limits.width_cells), limits.phase_cells)
     gap_fractions = np.where(repeats > 1, REPEATED_GAP_FRACTION / probe_counts, GAP_FRACTION)
     gaps = np.maximum(round_nearest(gap_fractions * widths), limits.phase_cells)
     pulse_counts = np.minimum(repeats * probe_counts, limits.pulse_counts)
@@ -119,15 +125,15 @@ def _shape_trains(
 ) -> tuple[IntArray, ...]:
     """Return the fields of `Jobs` from `width_cells` on, as if every job confirmed."""
     zeros, gaps = np.zeros(len(min_cell_counts)), limits.phase_cells
-    durations = reduce_groups(np.maximum, jobs, requests.cells, zeros)
+    # A train pushes half of the time, and a screening request counts push time.
+    durations = reduce_groups(np.maximum, jobs, requests.cells * (1 + (requests.cell_counts == 0)), zeros)
     lags = reduce_groups(np.maximum, jobs, demand.lag_cells[requests.channels], zeros)
     preferred = np.maximum(CELL_TIME_CONSTANTS * lags, durations / MAX_TRAIN_CELLS)
     widths = (
         round_nearest(np.minimum(preferred, durations / np.maximum(min_cell_counts, 1))) + limits.ramp_cells
     )
-    widths = np.maximum(
-        np.minimum(widths, limits.total_cells // (2 * MIN_CELL_COUNT + 2)), limits.phase_cells
-    )
+    max_widths = np.minimum(limits.width_cells, limits.total_cells // (2 * MIN_CELL_COUNT + 2))
+    widths = np.maximum(np.minimum(widths, max_widths), limits.phase_cells)
     counts = np.maximum(2 * round_up(durations / (widths - limits.ramp_cells) / 2), min_cell_counts)
     counts = np.minimum(
         counts, 2 * np.minimum(limits.pulse_counts, (limits.total_cells - gaps) // widths // 2)
@@ -171,11 +177,13 @@ def shape_jobs(fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs
         return Jobs._make((senders, probe_masks, limits.lead_cells, *shapes, zeros + 1))
 
     undivided = shape_within(limits)
-    if not demand.expects_voids:
+    if demand.void_fraction <= MAX_PLAIN_VOID_FRACTION:
         return undivided
     min_pulse_counts = np.where(min_cell_counts > 0, MIN_CELL_COUNT // 2, probe_counts)
-    pulse_counts = np.maximum(PART_CELLS // (2 * undivided.width_cells), min_pulse_counts)
-    parts = shape_within(limits._replace(pulse_counts=np.minimum(pulse_counts, limits.pulse_counts)))
+    width_ratio = np.clip((1 - demand.void_fraction) / MIN_COMPLETED_FRACTION, MIN_WIDTH_RATIO, 1.0)
+    widths = round_up(width_ratio * undivided.width_cells)
+    pulse_counts = np.minimum(np.maximum(PART_CELLS // (2 * widths), min_pulse_counts), limits.pulse_counts)
+    parts = shape_within(limits._replace(width_cells=widths, pulse_counts=pulse_counts))
     loads = compute_lock_loads(fleet, senders, undivided.lengths)
     cells = undivided.lengths * np.maximum(MAX_REDUNDANT_LOAD_CELLS / loads, 1.0)
     cells = np.minimum(cells, np.maximum(REDUNDANCY * undivided.lengths, MIN_REDUNDANT_CELLS))

@@ -14,7 +14,7 @@ from vantra.planning.round_arrays import (
 )
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
-from vantra.planning.round_jobs import Jobs
+from vantra.planning.round_jobs import MAX_PLAIN_VOID_FRACTION, Jobs
 from vantra.planning.round_participants import Participants, list_participants
 from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
@@ -33,6 +33,8 @@ PADDING_CELLS = 1.9
 SPARSE_ROUND_FRACTION = 0.03
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
+# While faults are frequent: a crashed loop leaves its locks idle for the rest of the round.
+FAULTY_ROUND_CELLS = 200
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
 FIRST_COLLISION_COST = 2.5
 COLLISION_COST = 6.0
@@ -91,7 +93,8 @@ def _compute_start_ranges(
     job_indexes, loops, befores, afters = participants
     earliest_starts = reduce_groups(np.maximum, job_indexes, befores, np.zeros_like(jobs.lengths))
     job_afters = reduce_groups(np.maximum, job_indexes, afters, np.zeros_like(jobs.lengths))
-    horizon = max(min(demand.cap_cells[loops].max(), MAX_ROUND_CELLS), (earliest_starts + job_afters).max())
+    max_cells = FAULTY_ROUND_CELLS if demand.void_fraction > MAX_PLAIN_VOID_FRACTION else MAX_ROUND_CELLS
+    horizon = max(min(demand.cap_cells[loops].max(), max_cells), (earliest_starts + job_afters).max())
     horizon = int(min(horizon, demand.window_cells))
     is_sparse = (jobs.probe_counts > 1).mean() <= SPARSE_ROUND_FRACTION
     if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):

@@ -26,5 +26,5 @@ class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
     constraints: Mapping[str, LoopConstraint] = msgspec.field(default_factory=dict)
     blocked_resources: frozenset[str] = frozenset()
     hold_slack_seconds: float = 0.0  # Kept free below each cap, for scheduling delays.
-    expects_voids: bool = False  # Recent rounds lost most of their experiments.
+    void_fraction: float = 0.0  # Of the experiments of recent rounds, lost to faults.
     seed: int = 0

@@ -58,7 +58,6 @@ FAULT_REASONS = (
     VoidReason.CANCELLED,  # Of a round that is counted, so it became futile.
 )
 VOID_FRACTION_WEIGHT = 0.2
-MAX_PLAIN_VOID_FRACTION = 0.25
 
 _PERMANENT_REASONS = frozenset(
     {
@@ -85,10 +84,6 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     round_count: float = 0.0
     stalled_seconds: float = 0.0
     void_fraction: float = 0.0  # Moving average, over all rounds, of the experiments lost to faults.
-
-    @property
-    def expects_voids(self) -> bool:
-        return self.void_fraction > MAX_PLAIN_VOID_FRACTION
 
     def reset_counts(self, open_count: int) -> "ComponentEffort":
         return ComponentEffort(open_count, void_fraction=self.void_fraction)

@@ -1,0 +1,41 @@
+"""A round is futile exactly when no remaining experiment has all of its loops."""
+
+import pytest
+
+from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
+from vantra.fleet.topology import Topology
+from vantra.planning.round_futility import is_round_futile
+from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan, TrainDesign
+
+
+def build_index():
+    """Loop a screens from 100 to 160. Then b confirms a train of c, for which d must hold."""
+    parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
+    loops = tuple(Loop(name, ("water",), (Channel("load"),), parameters) for name in "abcd")
+    experiments = (
+        Experiment("1-0", "a", (Pulse(100, 160, 0),)),
+        Experiment("1-1", "c", (Pulse(600, 660, 0),), train=TrainDesign(600, 30, 4, 0)),
+    )
+    holds = (*(Hold(name, 0, 900) for name in "acd"), Hold("b", 0, 900, ("1-1",), ("c", "d")))
+    return RoundIndex(
+        Topology(Fleet((Resource("water"),), loops)), RoundPlan(1, 1, 0, 900, holds, experiments)
+    )
+
+
+@pytest.mark.parametrize(
+    ("remaining_loops", "now", "expected"),
+    [
+        pytest.param("abcd", 0, False, id="all_hold"),
+        pytest.param("ad", 50, False, id="screening_has_a_receiver"),
+        pytest.param("a", 50, True, id="sender_is_alone"),
+        pytest.param("d", 170, False, id="closing_reference_is_running"),
+        pytest.param("bcd", 400, False, id="train_has_all_loops"),
+        pytest.param("abd", 400, True, id="sender_left"),
+        pytest.param("acd", 400, True, id="receiver_left"),
+        pytest.param("abc", 400, True, id="required_loop_left"),
+        pytest.param("b", 850, False, id="no_experiment_remains"),
+    ],
+)
+def test_futility(remaining_loops, now, expected):
+    assert is_round_futile(build_index(), set(remaining_loops), now) is expected
