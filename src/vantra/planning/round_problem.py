@@ -87,7 +87,7 @@ def _compute_lock_lengths(
 
 
 def _compute_start_ranges(
-    fleet: FleetArrays, demand: RoundDemand, jobs: Jobs, participants: Participants
+    fleet: FleetArrays, demand: RoundDemand, jobs: Jobs, participants: Participants, is_sparse: bool
 ) -> tuple[IntArray, IntArray, int]:
     """Return each job's earliest and latest start, and the round's duration."""
     job_indexes, loops, befores, afters = participants
@@ -96,7 +96,6 @@ def _compute_start_ranges(
     max_cells = FAULTY_ROUND_CELLS if demand.void_fraction > MAX_PLAIN_VOID_FRACTION else MAX_ROUND_CELLS
     horizon = max(min(demand.cap_cells[loops].max(), max_cells), (earliest_starts + job_afters).max())
     horizon = int(min(horizon, demand.window_cells))
-    is_sparse = (jobs.probe_counts > 1).mean() <= SPARSE_ROUND_FRACTION
     if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):
         waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
         earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, earliest_starts)
@@ -117,17 +116,21 @@ def build_problem(
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
     lock_lengths = _compute_lock_lengths(fleet, demand, requests, request_jobs, jobs, lock_keys)
-    loads = np.bincount(locks, lock_lengths * (costs > 0)[lock_jobs], lock_count)
+    lock_member_counts = np.bincount(fleet.locks.values)
+    member_counts = reduce_groups(np.maximum, lock_jobs, lock_member_counts[locks], np.zeros(job_count))
+    # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.
+    is_uncrowded = member_counts <= CROWDED_MEMBER_COUNT
+    loads = np.bincount(locks, lock_lengths * ((costs > 0) & is_uncrowded)[lock_jobs], lock_count)
     job_loads = reduce_groups(np.maximum, lock_jobs, loads[locks], np.zeros(job_count))
-    urgencies = (
-        URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * (job_loads / loads.max()) ** 3
-    )
+    load_ratios = np.where(is_uncrowded, job_loads / max(loads.max(), 1.0), 1.0)
+    urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
     urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_URGENCY_RATIO, 1.0)
-    member_counts = reduce_groups(
-        np.maximum, lock_jobs, np.bincount(fleet.locks.values)[locks], np.zeros(job_count)
-    )
     urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)
-    earliest_starts, latest_starts, horizon = _compute_start_ranges(fleet, demand, jobs, participants)
+    probe_counts = jobs.probe_counts[is_uncrowded | ~is_uncrowded.any()]
+    is_sparse = (probe_counts > 1).mean() <= SPARSE_ROUND_FRACTION
+    earliest_starts, latest_starts, horizon = _compute_start_ranges(
+        fleet, demand, jobs, participants, is_sparse
+    )
     if not (earliest_starts <= latest_starts)[costs > 0].any():
         return None
     quiet_resources, collision_costs = _list_quiet_resources(
