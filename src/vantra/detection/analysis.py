@@ -291,6 +291,8 @@ class _HoldAnalyzer:
         edges = cfar.evaluate_edges(schedule, steps, attempt.sign * abs(effect), attempt.level, rng)
         if edges.is_detection:
             budget.refund_attempt(evidence, attempt)
+            if len(attempt.tokens) > 1:  # The last train's own p-value ignores the earlier trains.
+                edges = edges._replace(p_value=attempt.initial_level)
             self.decisions.add_verdict(index, attempt.tokens, edges)
             self.traces.append(_build_trace(ledger.loop.id, model.configuration.id, push, design))
         elif edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level:
