@@ -14,7 +14,7 @@ per pair, and must flag both edges of a push.
 | Guard cells | The same chapter | Readings that may lie on either side of an edge are dropped. | Fixed guard cells for lag: fitting the lag keeps those readings. |
 | Sign and rank detectors | Hansen and Olsen 1971; Lim and Kassam 1978 (abstracts) | A test can be conditional on the data and so free of the distribution. | They need exchangeable readings, which drift breaks. We randomize the schedule instead. |
 | Alert and confirm | No source was found | A cheap first look, then fresh data for the few suspects. | |
-| E-values | Ramdas, Grünwald, Vovk and Shafer 2023 | A train that is too short to decide multiplies the level of the next one. | Using them for every train: a plain test has more power at one look. |
+| E-values | Ramdas, Grünwald, Vovk and Shafer 2023 | A train that does not decide sets the level of the next one. | Deciding by their product alone: a verdict needs both edges above a threshold. |
 
 ## Options
 
@@ -28,7 +28,25 @@ receiver can test each at up to 40 times the configured rate. The measured rate 
 because screening passes few uncoupled pairs. The bound does not rely on that.
 
 Each failure lowers a suspect's next level, so couplings just below `min_effect` could fail 8 times and stay undecided
-(2 of 7,000 fault schedules). After two failures, trains are now pooled through their e-values.
+(2 of 7,000 fault schedules). Pooling trains by rank-based e-values after two failures fixed that.
+
+## Carrying the level
+
+A failed train still threw its evidence away, and halved the next level. Each train now spends only the share of its
+level that equals its estimated power, at most 0.85. The rest is divided among the schedules that would not be
+detections, by their likelihood. This is a conditional error function, so the attempt as a whole keeps its level.
+
+| ideal execution, six 400-loop fleets whose largest resources have 42 to 67 members | loop-hours | sweep hours | train trials per sender on that resource |
+| --- | --- | --- | --- |
+| Independent trains | 1,753 | 27.0 | 31 |
+| Carried level, Gaussian likelihood at the variance of the readings | 1,749 | 25.5 | 26 |
+| **Carried level, likelihood with the variance integrated out** | 1,745 | 24.5 | 27 |
+
+The second row had a defect. A strong coupling is most of that variance, so its power was estimated as low, and
+at small levels it always needed two trains.
+
+Short trains have few schedules, and 200 random draws of 6 schedules made the rank itself noisy. Up to 1,000
+schedules are enumerated. We did not measure that change alone.
 
 ## Wrong verdicts found on the way
 

@@ -65,4 +65,4 @@ sender. No option solved that:
 | Also shorten the holds to 2,100 s | 120, 216, 345, 426, 508; one run stopped | |
 
 The fleets of the last column differ between rows. Neither variant was clearly better, so neither was
-kept. A train whose pulses have separate tokens, and whose test tolerates lost pulses, is untried.
+kept. What solved it is in [sweep-tail.md](sweep-tail.md).
