@@ -42,9 +42,4 @@ work if its batch spans a trial, in which all held agents read. Batches therefor
 when they are full. The price is three more processes, and verdicts that arrive about 20 s later in
 plant time than they would on a server.
 
-## What remains
-
-The profile is flat: the plant's reads take 20% of the main process, agents 28%, observation handling
-17% and the store's encoding and compression 8%. The same read that takes 7 µs alone takes about 30 µs
-among 400 interleaved agents, which points to cache misses. Generating noise in blocks would need reads
-on an exact grid, which the demo's agents do not keep, so it was not built.
+[simulation-speed.md](simulation-speed.md) has the later work on the run time.
