@@ -46,13 +46,15 @@ def run_fleet(kind: SignalKind, rate: float, loop_count: int, is_null: bool, see
     )
     sweep = (NullConfirmationSweep if is_null else IdealSweep)(scenario, seed)
     verdicts = sweep.run_rounds()
-    coupled = set() if is_null else {(c.sender, c.receiver) for c in scenario.plant.couplings}
+    pairs = [] if is_null else [(c.sender, c.receiver) for c in scenario.plant.couplings]
     pair_count = loop_count * (loop_count - 1)
+    # A strong coupling counts only if it is missed, so that it cannot hide weak misses.
+    coupled, weak_count = set(pairs), min(round(fraction * pair_count), len(pairs))
     return Counter(
         loops=loop_count,
         uncoupled=pair_count - len(coupled),
         false=sum(verdict.coupled for pair, verdict in verdicts.items() if pair not in coupled),
-        coupled=len(coupled),
+        coupled=weak_count,
         cleared=sum(not verdicts[pair].coupled for pair in coupled & verdicts.keys()),
         undecided_coupled=len(coupled - verdicts.keys()),
         undecided=pair_count - len(verdicts),

@@ -14,7 +14,7 @@ DAY = 24 * HOUR
 
 def build_loop(loop_id, resource="feed", **fields):
     defaults = {
-        "channels": (Channel("draw", goal="minimize", max_lag_seconds=0),),
+        "channels": (Channel("draw", goal="minimize"),),
         "parameters": {"cap": Parameter(0.0, 1.0, 2.0)},
     }
     return Loop(loop_id, (resource,), **(defaults | fields))

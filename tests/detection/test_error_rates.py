@@ -83,6 +83,9 @@ def test_effect_that_a_quantizer_hides_is_not_cleared(own_gain):
         ),
         pytest.param(SignalKind(ChannelModel(1), declared_lag_seconds=30), 50, id="strong_fast"),
         pytest.param(
+            SIGNAL_KINDS["slow"]._replace(coupling_time_constant_seconds=0), 30, id="faster_neighbor"
+        ),
+        pytest.param(
             SignalKind(declared_lag_seconds=60, coupling_time_constant_seconds=60), 2, id="declared_neighbor"
         ),
         pytest.param(
@@ -91,7 +94,7 @@ def test_effect_that_a_quantizer_hides_is_not_cleared(own_gain):
     ],
 )
 def test_lag_that_the_own_loop_does_not_show_causes_no_misses(kind, effect):
-    scenario = build_uniform_scenario(kind, Settings(), 8, 0.25, effect, 0)
+    scenario = build_uniform_scenario(kind, Settings(), 12, 0.25, effect, 0)
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 

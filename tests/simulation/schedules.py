@@ -12,8 +12,12 @@ def create_loop(loop_id, **fields):
     return Loop(
         loop_id,
         ("water",),
-        **{"channels": (Channel("temp", max_lag_seconds=0),), "parameters": PARAMETERS} | fields,
+        **{"channels": (Channel("temp"),), "parameters": PARAMETERS} | fields,
     )
+
+
+def create_loops(loop_ids, max_lag_seconds):
+    return [create_loop(x, channels=(Channel("temp", max_lag_seconds=max_lag_seconds),)) for x in loop_ids]
 
 
 def create_coupling(sender, receiver, gain, shape="linear", **fields):

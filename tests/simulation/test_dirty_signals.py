@@ -6,8 +6,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.simulation.schedules import create_coupling, create_loop, create_scenario
-from vantra.fleet.model import Channel
+from tests.simulation.schedules import create_coupling, create_loops, create_scenario
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.scenario import ChannelModel, Disturbance, ReactiveTuner
 from vantra.simulation.scoring import score_run
@@ -51,9 +50,7 @@ def test_generated_fleet_is_mapped_without_violation(options):
 
 @pytest.mark.parametrize("fields", CHANNEL_MODELS.values(), ids=CHANNEL_MODELS)
 def test_coupling_is_found_on_a_dirty_channel(fields):
-    channel = Channel("temp", max_lag_seconds=None if "own_gain" in fields else 0)
-    loops = [create_loop(name, channels=(channel,)) for name in "abc"]
-    scenario = create_scenario(loops, model=ChannelModel(sigma=1.0, **fields))
+    scenario = create_scenario(model=ChannelModel(sigma=1.0, **fields))
     spikes = np.random.default_rng(0).lognormal(sigma=2, size=4000)
     score, couplings = simulate_sweep(
         dataclasses.replace(scenario, traces={"spikes": list(spikes / spikes.std())})
@@ -62,10 +59,14 @@ def test_coupling_is_found_on_a_dirty_channel(fields):
 
 
 @pytest.mark.parametrize("kind", ["periodic", "burst", "step"])
-def test_disturbance_is_not_reported_as_a_coupling(kind):
+@pytest.mark.parametrize("max_lag_seconds", [0, None])
+def test_disturbance_is_not_reported_as_a_coupling(kind, max_lag_seconds):
+    scenario = create_scenario(create_loops("abc", max_lag_seconds))
     disturbance = Disturbance("water", kind, interval_seconds=120, amplitude=5, duration_seconds=60)
-    score, couplings = simulate_sweep(replace_plant(create_scenario(), disturbances=(disturbance,)))
-    assert (score.violations, couplings) == ([], [("a", "b")])
+    score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)))
+    # Frequent steps hide an effect with an unknown lag, so no pair can be cleared.
+    expected = ["pairs_without_verdict"] if (kind, max_lag_seconds) == ("step", None) else []
+    assert (score.violations, couplings) == (expected, [("a", "b")])
 
 
 def test_reactive_tuner_does_not_relay_a_coupling():

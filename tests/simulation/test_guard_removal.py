@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.simulation.schedules import (
     create_coupling,
     create_loop,
+    create_loops,
     create_scenario,
     get_final_map,
     list_failed_checks,
@@ -99,6 +100,7 @@ def test_without_verdict_ordering_a_delayed_write_replaces_newer_verdicts(monkey
 
     def run_with_delayed_write(seed, has_compares, scenario=None):
         """Each receiver's first write is delivered again after its later writes, for a few hours."""
+        scenario = scenario or create_scenario(create_loops("abc", max_lag_seconds=0))
         first_writes, due_writes = {}, []
 
         async def commit_with_duplicate(store, compares, operations):

@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.schedules import (
     create_coupling,
     create_loop,
+    create_loops,
     create_scenario,
     get_final_map,
     list_failed_checks,
@@ -80,7 +81,12 @@ def test_no_verdict_cites_a_sender_that_left_its_closing_neutral_phase(
 ):
     loops = [
         create_loop("a", channels=()),
-        create_loop("b", parameters={}, trial_seconds=receiver_trial_seconds),
+        create_loop(
+            "b",
+            parameters={},
+            channels=(Channel("temp", max_lag_seconds=0),),
+            trial_seconds=receiver_trial_seconds,
+        ),
     ]
     scenario = create_scenario(loops, [], min_effect=20)
     token, time = find_first_cited_grant(run_faults(scenario=scenario))
@@ -136,11 +142,13 @@ def test_sensor_quantized_above_its_noise_neither_flags_nor_clears_everything():
     assert list_couplings(result) == [("a", "b")]
 
 
-def test_short_reference_windows_keep_the_false_alarm_rate():
-    loops = [create_loop(f"loop-{index}") for index in range(10)]
+@pytest.mark.parametrize("max_lag_seconds", [0, None])
+def test_short_reference_windows_keep_the_false_alarm_rate(max_lag_seconds):
+    loops = create_loops([f"loop-{index}" for index in range(10)], max_lag_seconds)
     scenario = create_scenario(loops, [], ChannelModel(1.0, tail_df=3), max_hold_seconds=300)
     result = run_faults(scenario=scenario)
-    assert result.violations == []
+    # The cap is too short to rule out an effect with an unknown lag.
+    assert list_failed_checks(result) == ([] if max_lag_seconds == 0 else ["pairs_without_verdict"])
     assert not exceeds_rate(result.score.false_detections, result.score.uncoupled_pairs, 0.001)
 
 

@@ -8,20 +8,14 @@ import zlib
 import msgspec
 import numpy as np
 
-from vantra.detection import budget, cfar, noise, phases, screening, sensor
+from vantra.detection import budget, cfar, noise, phases, quantization, screening, sensor
 from vantra.detection.decisions import Decisions
 from vantra.detection.design import Design
 from vantra.detection.evidence import NoiseModel, encode_evidence
 from vantra.detection.exposure import Exposure, assess_exposure
-from vantra.detection.lag_estimation import (
-    discard_own_lag,
-    get_coupling_lag,
-    get_lag_bound,
-    is_lag_final,
-    is_lag_longer,
-    is_lag_provisional,
-)
+from vantra.detection.lag_estimation import discard_own_lag, is_lag_final
 from vantra.detection.lag_fit import score_lags
+from vantra.detection.lag_model import get_coupling_lag, get_lag_bound, is_lag_longer, is_lag_provisional
 from vantra.detection.ledger import Ledger
 from vantra.detection.measurement import (
     Estimate,
@@ -190,14 +184,18 @@ class _HoldAnalyzer:
         measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
         # A quantized sensor's stuck runs are recognized only once its noise is known.
         if previous and sensor.find_stuck_readings(model, readings.values).any():
-            model.neighbor_lag, model.slow_effect_counts = previous.neighbor_lag, previous.slow_effect_counts
+            model.neighbor_lag, model.lag_mismatch_counts = (
+                previous.neighbor_lag,
+                previous.lag_mismatch_counts,
+            )
             readings = select_readings(model, self.observation, pushes, trial_seconds)
             model.noise, model.quantizer = previous.noise, previous.quantizer
             measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
         if readings.is_stuck:
             self.empty_reason = UndecidedReason.STUCK_SENSOR
         lag = get_coupling_lag(model)
-        if get_lag_bound(model) and noise.count_blocks(model.noise) == noise.MAX_BLOCK_COUNT:
+        is_bound_assumed = get_lag_bound(model) and not model.observed_lag_bound
+        if is_bound_assumed and noise.count_blocks(model.noise) == noise.MAX_BLOCK_COUNT:
             model.is_bound_infeasible = estimate_hold_count(self.ledger, model) > MAX_BOUNDED_HOLD_COUNT
         model.min_lag_seconds = min(model.min_lag_seconds, lag.effective_seconds)
         model.max_lag_seconds = max(model.max_lag_seconds, lag.effective_seconds)
@@ -208,7 +206,7 @@ class _HoldAnalyzer:
         measurement = self._measure_channel(channel, pushes, readings)
         # At some levels, a coarse sensor's estimates never add up to a decision.
         max_error = math.inf
-        if sensor.is_coarse(model):
+        if quantization.is_coarse(model):
             max_error = MAX_COARSE_ERROR * sensor.compute_min_effect(model, ledger.settings)
         for push, reason in measurement.voids:
             sender = ledger.sender_indexes.get(push.sender)

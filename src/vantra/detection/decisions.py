@@ -7,7 +7,7 @@ import numpy as np
 from vantra.detection import screening
 from vantra.detection.budget import transfer_unused_budget
 from vantra.detection.cfar import EdgeResult
-from vantra.detection.lag_estimation import compute_settling_seconds, is_lag_provisional
+from vantra.detection.lag_model import compute_settling_seconds, is_lag_provisional
 from vantra.detection.ledger import Ledger
 from vantra.experiment.demand import compute_held_limit
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict

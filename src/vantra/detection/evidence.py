@@ -70,10 +70,12 @@ class ChannelModel(msgspec.Struct, array_like=True):
     is_lag_verified: bool = False  # An own pulse has shown that `measured_lag` is the loop's.
     neighbor_lag: Lag | None = None  # Fitted to a neighbor's effect, if the coupling lag is only a bound.
     is_bound_infeasible: bool = False  # Drift or the hold cap hides an effect at the bound on the lag.
-    # Holds in which a push's effect was slower than the own lag, by "sender/probe".
-    slow_effect_counts: dict[str, int] = {}
+    # Holds in which a push's effect did not have the own lag, by "sender/probe".
+    lag_mismatch_counts: dict[str, int] = {}
     is_continuous: bool = False  # Some hold's readings lay on no lattice.
     quantizer: QuantizerCounts = msgspec.field(default_factory=QuantizerCounts)
+    observed_lag_bound: float | None = None  # Set once such a mismatch has repeated.
+    lacks_quiet_hold: bool = False  # `max_held_fraction` kept the neighbors from holding all at once.
 
     def invalidate_evidence(self) -> None:
         """Have the channel's tests restarted, as after an increase of its lag."""

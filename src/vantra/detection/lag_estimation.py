@@ -19,28 +19,20 @@ from vantra.detection.lag_fit import (
     evaluate_lag,
     search_lag,
 )
+from vantra.detection.lag_model import (
+    DEFAULT_MAX_LAG_SECONDS,
+    PLAUSIBLE_LAG_RATIO,
+    get_lag_bound,
+    get_own_lag,
+)
 from vantra.experiment.lag import FloatArray, Lag
 
 MIN_SAMPLE_COUNT = 8
-# At `INITIAL_LAG_ERROR`; a lag that is known better needs fewer.
-SETTLING_TIME_CONSTANTS = 3.5
-NEIGHBOR_SETTLING_FACTOR = 2.0
 FINAL_LAG_ERROR = 0.005
 MIN_LAG_ERROR = 0.001
 MAX_LAG_ERROR = 0.5
 DECLARED_LAG_ERROR = 0.4
-# A lag that differs from the expected one by more than this factor needs an own pulse.
-PLAUSIBLE_LAG_RATIO = 3.0
-# Safety factors on the declared lag: until it is measured, and if it cannot be.
-PROVISIONAL_LAG_FACTOR = 1.25
-UNMEASURABLE_LAG_FACTOR = 2.0
-# Least lag assumed for a channel that its own loop does not move.
-DEFAULT_MAX_LAG_SECONDS = 120.0
-# A response at this fraction of a bound correlates well with one at any lag below the bound.
-LIKELY_LAG_FRACTION = 0.45
-# Holds in which one push must show an effect slower than the own lag, until that lag is distrusted.
-SLOW_EFFECT_REPETITIONS = 4
-OUTDATED_LAG_FACTOR = 1.2
+MAX_ERROR_RATIO = 3.0
 # Fit quality that proves an own response with an unexpected lag, and one after a pulse that showed none.
 UNEXPECTED_QUALITY = 2 * MIN_QUALITY
 STRONG_QUALITY = 4 * MIN_QUALITY
@@ -48,75 +40,6 @@ ABSENT_QUALITY = MIN_QUALITY / 2
 # A hold with more than this many squared noise units cannot show that a response is absent.
 QUIET_VARIANCE = 2.0
 _NO_PULSES = np.empty((0, 2))
-
-
-def get_own_lag(model: ChannelModel) -> Lag:
-    """Return the lag of the channel's response to its own loop."""
-    return model.measured_lag or Lag(model.configuration.lag_seconds)
-
-
-def get_lag_bound(model: ChannelModel) -> float | None:
-    """Return the bound on the neighbors' lags that screening assumes, or None if it assumes one lag."""
-    declared, bound = model.configuration.lag_seconds, model.configuration.max_lag_seconds
-    default_bound = max(UNMEASURABLE_LAG_FACTOR * declared, DEFAULT_MAX_LAG_SECONDS)
-    if model.is_bound_infeasible:
-        return None
-    own_seconds = model.measured_lag.time_constant + model.measured_lag.delay if model.measured_lag else 0.0
-    if model.slow_effect_counts and max(model.slow_effect_counts.values()) >= SLOW_EFFECT_REPETITIONS:
-        return max(default_bound, bound or 0.0, PLAUSIBLE_LAG_RATIO * own_seconds)
-    if model.measured_lag is None:
-        return default_bound if bound is None and not model.has_own_response else bound
-    if bound is not None:
-        return bound if bound > own_seconds else None
-    # A declared lag this far above the own one describes another path.
-    return declared if model.is_lag_verified and declared > PLAUSIBLE_LAG_RATIO * own_seconds else None
-
-
-def is_lag_provisional(model: ChannelModel) -> bool:
-    """Return whether the lag is neither measured nor bounded, so that it supports no uncoupled verdict."""
-    is_bounded = not model.has_own_response or model.configuration.max_lag_seconds is not None
-    return model.is_bound_infeasible or not (model.is_lag_verified or is_bounded)
-
-
-def get_coupling_lag(model: ChannelModel) -> Lag:
-    """Return the lag assumed for neighbors. The effect of a faster neighbor is not understated."""
-    if (bound := get_lag_bound(model)) is not None:
-        return Lag(bound)
-    declared, lag = model.configuration.lag_seconds, model.measured_lag
-    if lag is None:
-        return Lag(PROVISIONAL_LAG_FACTOR * declared)
-    return Lag(max((1 + model.lag_error) * lag.time_constant, declared / 2 - lag.delay), lag.delay)
-
-
-def get_likely_lag(model: ChannelModel) -> Lag:
-    """Return the best estimate of a coupled neighbor's lag, which may be far below the assumed one."""
-    if bound := get_lag_bound(model):
-        return model.neighbor_lag or Lag(LIKELY_LAG_FRACTION * bound)
-    return get_coupling_lag(model)
-
-
-def list_coupling_lags(model: ChannelModel) -> list[Lag]:
-    """Return the assumed lag, and the others under which the estimate of an effect must be unbiased."""
-    if bound := get_lag_bound(model):
-        return list(dict.fromkeys((Lag(bound), Lag(0.0), model.neighbor_lag or Lag(0.0))))
-    return [get_coupling_lag(model)]
-
-
-def is_lag_longer(seconds: float, other_seconds: float, trial_seconds: float) -> bool:
-    """Return whether two lags differ so much that evidence for one misstates effects under the other."""
-    return seconds > OUTDATED_LAG_FACTOR * other_seconds + trial_seconds / 2
-
-
-def compute_settling_seconds(model: ChannelModel) -> float:
-    """Return the wait after which the rest of the loop's own transient can be fitted instead."""
-    lag = get_own_lag(model)
-    correction = math.log(model.lag_error / INITIAL_LAG_ERROR) / 2
-    time_constants = max(1.0, SETTLING_TIME_CONSTANTS + correction)
-    # The exploration of a slow neighbor must decay too.
-    return max(
-        lag.delay + time_constants * lag.time_constant,
-        NEIGHBOR_SETTLING_FACTOR * (get_lag_bound(model) or 0.0),
-    )
 
 
 def is_lag_final(model: ChannelModel) -> bool:
@@ -129,6 +52,11 @@ def _get_prior(model: ChannelModel) -> tuple[float, float]:
     return 1.0, math.inf
 
 
+def _is_negligible(model: ChannelModel, error: float) -> bool:
+    """Return whether a fit with `error` is too disturbed to revise this sweep's measurement of the lag."""
+    return model.is_delay_known and error > max(MAX_ERROR_RATIO * model.lag_error, 1 / STRONG_QUALITY)
+
+
 def _set_lag(model: ChannelModel, lag: Lag, error: float) -> None:
     """`lag` was fitted with the prior, and `error` is that of the hold alone."""
     time_constant, prior_error = _get_prior(model)
@@ -137,7 +65,8 @@ def _set_lag(model: ChannelModel, lag: Lag, error: float) -> None:
         and (math.log(lag.time_constant / time_constant) / prior_error) ** 2 < 2 * MAX_PRIOR_PENALTY
     ):
         error = (max(error, MIN_LAG_ERROR) ** -2 + prior_error**-2) ** -0.5
-    model.is_bound_infeasible &= model.measured_lag is not None
+    if model.measured_lag is None:
+        model.is_bound_infeasible, model.observed_lag_bound = False, None
     model.measured_lag, model.lag_error = lag, min(max(error, MIN_LAG_ERROR), MAX_LAG_ERROR)
 
 
@@ -166,7 +95,7 @@ def learn_from_settling(
     lag, quality, _ = search_lag(times, values, _NO_PULSES, time_constants, delays, _get_prior(model))
     if quality > MIN_QUALITY and time_constants[0] <= lag.time_constant <= min(time_constants[-1], times[-1]):
         error = compute_lag_error(times, values, _NO_PULSES, lag)
-        if error < MAX_LAG_ERROR:
+        if error < MAX_LAG_ERROR and not _is_negligible(model, error):
             _set_lag(
                 model,
                 Lag(lag.time_constant, known.delay if model.is_delay_known else max(lag.delay, known.delay)),
@@ -229,6 +158,13 @@ class OwnPulses(NamedTuple):
                 return True
         return False
 
+    def has_dominant_neighbors(self, lag: Lag) -> bool:
+        """Return whether the neighbors' effects exceed all other residuals, and so distort the fit."""
+        gain = (
+            evaluate_lag(self.times, self.values, self.pulses, lag).score - self.evaluate_jointly(lag).score
+        )
+        return gain > len(self.times) / 2
+
     def compute_joint_quality(self, lag: Lag) -> float:
         """Return the quality that the own pulses add to a fit of the neighbors' pulses."""
         gain = (
@@ -290,9 +226,9 @@ def _fit_own_response(model: ChannelModel, hold: OwnPulses, trial_seconds: float
     if hold.evaluate_jointly(fit.lag).score < hold.evaluate_jointly(known).score - MAX_PRIOR_PENALTY:
         return known, 0.0
     quality = hold.compute_joint_quality(known)  # Strong neighbors may have masked it.
-    return known, 0.0 if quality > MIN_QUALITY and _is_explained_by_neighbors(
-        hold, known, trial_seconds
-    ) else quality
+    if quality > MIN_QUALITY and _is_explained_by_neighbors(hold, known, trial_seconds):
+        return known, 0.0
+    return known, quality
 
 
 def _record_missing_response(
@@ -304,11 +240,9 @@ def _record_missing_response(
         quality < ABSENT_QUALITY
         and changes @ changes < QUIET_VARIANCE * 2 * len(changes) * model.noise.unit_variance
     )
-    if not model.is_lag_verified:
-        is_doubtful = True
-    else:
-        is_doubtful = not model.is_delay_known or model.lag_error > 1 / STRONG_QUALITY
-        is_doubtful &= _is_unexpected(get_own_lag(model), Lag(model.configuration.lag_seconds), trial_seconds)
+    is_uncertain = not model.is_delay_known or model.lag_error > 1 / STRONG_QUALITY
+    is_unexpected = _is_unexpected(get_own_lag(model), Lag(model.configuration.lag_seconds), trial_seconds)
+    is_doubtful = not model.is_lag_verified or (is_uncertain and is_unexpected)
     if (is_absent and is_doubtful) or model.lag_error >= MAX_LAG_ERROR:
         discard_own_lag(model)
 
@@ -331,6 +265,11 @@ def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float
         _record_missing_response(model, hold, quality, trial_seconds)
         return
     model.has_own_response = model.is_lag_verified = True
+    if 3 * lag.time_constant > trial_seconds and hold.has_dominant_neighbors(lag):
+        pulses = np.concatenate([pulses, hold.neighbor_pulses])
+        lag = _search_pulse_lag(
+            times, values, pulses, lag.delay + trial_seconds, trial_seconds, _get_prior(model)
+        )[-1].lag
     error = (
         compute_lag_error(times, values, pulses, lag) if 8 * lag.time_constant > trial_seconds else math.inf
     )
@@ -340,6 +279,8 @@ def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float
         if model.measured_lag is None:
             limit = max(2 * float(times[-1]), known.time_constant)
             _set_lag(model, Lag(min(lag.time_constant, limit), lag.delay), max(error, MAX_LAG_ERROR))
+        return
+    elif _is_negligible(model, error):
         return
     else:
         _set_lag(model, lag, error)

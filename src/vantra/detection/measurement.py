@@ -6,7 +6,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.ndimage import median_filter
 
-from vantra.detection import noise, phases, sensor
+from vantra.detection import noise, phases, quantization, sensor
 from vantra.detection.design import (
     Design,
     build_design,
@@ -16,19 +16,16 @@ from vantra.detection.design import (
 )
 from vantra.detection.evidence import ChannelModel
 from vantra.detection.exposure import Exposure
-from vantra.detection.lag_estimation import (
-    OwnPulses,
-    get_lag_bound,
-    get_likely_lag,
-    get_own_lag,
-    is_lag_final,
-    learn_from_pulses,
-    learn_from_settling,
-    list_coupling_lags,
+from vantra.detection.lag_estimation import OwnPulses, is_lag_final, learn_from_pulses, learn_from_settling
+from vantra.detection.lag_model import get_lag_bound, get_likely_lag, get_own_lag, list_coupling_lags
+from vantra.detection.neighbor_lag import (
+    discount_lag_mismatches,
+    find_lag_mismatch,
+    fit_neighbor_lag,
+    record_lag_mismatch,
 )
-from vantra.detection.neighbor_lag import find_slow_effect, fit_neighbor_lag, record_slow_effect
 from vantra.detection.phases import CompletedPush, Push
-from vantra.detection.regression import SHAPE_UNIT_VARIANCES, Fit
+from vantra.detection.regression import FREE_VARIANCE, SHAPE_UNIT_VARIANCES, Fit
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Settings
 from vantra.protocol.records import Observation, VoidReason
@@ -37,7 +34,9 @@ MIN_SAMPLE_COUNT = 3
 # Residual degrees of freedom below which a hold cannot estimate its own variance.
 MIN_UNCALIBRATED_FREEDOM = 8
 OUTLIER_SCORE = 3.0
-FAST_EFFECT_SCORE = 4.2
+STRONG_EFFECT = 25.0  # In noise units.
+FAST_EFFECT_SCORE = 4.2  # Just above the score of a suspect.
+MAX_MEDIAN_RATIO = 1.3
 # Rounding errors of the fit stay below this fraction of the readings.
 MIN_RELATIVE_NOISE = 1e-9
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
@@ -86,7 +85,7 @@ def select_readings(
     is_usable = (np.abs(values) < MAX_READING) & (times > observation.start) & (times <= observation.end)
     times = np.maximum.accumulate(times)
     is_usable[1:] &= times[1:] > times[:-1]
-    sensor.update_quantum(model, values[is_usable])
+    quantization.update_quantum(model, values[is_usable])
     sensor.update_repeat_rate(model, values[is_usable])
     is_stuck = sensor.find_stuck_readings(model, values[is_usable])
     if model.quantum and is_usable.any():
@@ -100,7 +99,7 @@ def select_readings(
 
     completed = [push for push in pushes if isinstance(push, CompletedPush)]
     own = [push for push in completed if push.sender == observation.loop]
-    neighbors = [push for push in completed if push.sender != observation.loop]
+    neighbors = _list_neighbor_pushes(observation, pushes)
     errors = np.array(observation.time_errors)
     if not is_lag_final(model) and not any(push.sender == observation.loop for push in incomplete):
         selection = is_usable & ~find_ambiguous_readings(times, errors, own, get_own_lag(model))
@@ -138,21 +137,33 @@ def _find_disturbances(residuals: FloatArray) -> FloatArray | None:
     return np.where(squares > OUTLIER_SCORE**2, squares / 2, 0.0)
 
 
-def _fit_readings(model: ChannelModel, design: Design, added_variances: FloatArray) -> tuple[Fit, FloatArray]:
+def _compute_residuals(model: ChannelModel, design: Design, fit: Fit) -> FloatArray:
+    return design.values - noise.compute_shape_weights(model.noise) @ fit.coefficients @ design.regressors
+
+
+def _fit_readings(
+    model: ChannelModel, design: Design, added_variances: FloatArray, noise_scale: float
+) -> tuple[Fit, FloatArray]:
     """Fit the readings, update the noise model from the unexposed ones, and fit again without outliers.
 
     Returns the last fit and the residuals of the first.
     """
     fit = design.add_variances(added_variances).fit_values()
-    residuals = (
-        design.values - noise.compute_shape_weights(model.noise) @ fit.coefficients @ design.regressors
-    )
+    residuals = _compute_residuals(model, design, fit)
     is_quiet = (added_variances[0] == 0) & (design.extra_variances[0] < 0.1)
     is_consecutive = (
         is_quiet[1:] & is_quiet[:-1] & (design.times[1:] - design.times[:-1] < 1.5 * design.trial_seconds)
     )
+    if get_own_lag(model).time_constant:  # A small error of the lag shows where a strong effect changes.
+        count = len(design.probes)
+        responses = fit.coefficients[0, :count] @ design.regressors[:count]
+        is_consecutive &= np.abs(responses[1:] - responses[:-1]) < 2 * OUTLIER_SCORE * noise_scale
     floor = MIN_RELATIVE_NOISE * np.abs(design.values).max()
     differences = (residuals[1:] - residuals[:-1])[is_consecutive]
+    if added_variances.any() and np.abs(differences).max(initial=0.0) > 2 * OUTLIER_SCORE * noise_scale:
+        # An unscreened neighbor can be strong enough to distort the fit of the unexposed readings.
+        quiet_fit = design.add_variances(np.where(added_variances > 0, FREE_VARIANCE, 0.0)).fit_values()
+        differences = np.diff(_compute_residuals(model, design, quiet_fit))[is_consecutive]
     noise.add_differences(model.noise, np.copysign(np.hypot(differences, floor), differences))
     disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
     if disturbances is not None:
@@ -229,9 +240,9 @@ def _correct_coarse_effects(
     variances = noise.compute_shape_weights(model.noise) / SHAPE_UNIT_VARIANCES @ fit.variances
     corrected = []
     for (effect, variance), relative_variance in zip(effects, variances.tolist(), strict=False):
-        estimate = effect, variance + sensor.NEW_LEVEL_VARIANCE * model.quantum**2
+        estimate = effect, variance + quantization.NEW_LEVEL_VARIANCE * model.quantum**2
         if noise.is_calibrated(model.noise):
-            other = sensor.correct_coarse_estimate(
+            other = quantization.correct_coarse_estimate(
                 model.quantum, min_effect, flicker, effect, relative_variance
             )
             estimate = estimate if is_new_level and estimate[1] < other[1] else other
@@ -258,6 +269,9 @@ def measure_channel(
     neighbors, scale = _list_neighbor_pushes(observation, pushes), _estimate_noise_scale(model, values)
     trains = [push for push in neighbors if push.experiment.train]
     starts = [observation.start, *(push.end for push in _list_unmodelled_pushes(observation, pushes))]
+    # The exploration of a strong neighbor leaves a transient too.
+    quiet_starts = exposure.holds[exposure.effects > STRONG_EFFECT * scale, 0] + get_own_lag(model).delay
+    starts += quiet_starts[(quiet_starts > times[0]) & (quiet_starts < times[-1])].tolist()
 
     def build_model() -> tuple[Design, FloatArray]:
         lags, own_lag = list_coupling_lags(model), get_own_lag(model)
@@ -277,24 +291,33 @@ def measure_channel(
         if not trains:  # The model that tests a train must not depend on its draw.
             likely_lag = visible.lag
             design, exposure_variances = build_model()
-    fit, residuals = _fit_readings(model, design, exposure_variances)
+    fit, residuals = _fit_readings(model, design, exposure_variances, scale)
+    if settings.max_held_fraction < 1 and not noise.is_calibrated(model.noise):
+        model.lacks_quiet_hold |= bool(exposure_variances[0].all())
     if valid_ids and not (is_bounded or trains):
+        # A mismatch inflates the noise unit, but not the median change, which is close to it otherwise.
+        robust_scale = MAX_MEDIAN_RATIO * compute_median(np.abs(values[1:] - values[:-1])) or scale
         residuals -= compute_median(residuals)
-        residuals /= scale * np.sqrt(1 + exposure_variances[0] + design.extra_variances[0])
-        if slow := find_slow_effect(model, design.add_variances(exposure_variances), neighbors, residuals):
-            push, probe = design.probes[slow.probe_index]
-            record_slow_effect(model, push.sender, probe, slow.lag)
+        residuals /= min(scale, robust_scale) * np.sqrt(1 + exposure_variances[0] + design.extra_variances[0])
+        mismatch = find_lag_mismatch(model, design.add_variances(exposure_variances), neighbors, residuals)
+        if mismatch:
+            push, probe = design.probes[mismatch.probe_index]
+            record_lag_mismatch(model, push.sender, probe, mismatch.lag)
             valid_ids.discard(push.experiment.id)  # A retest shows whether it was a disturbance.
+        elif model.lag_mismatch_counts:
+            discount_lag_mismatches(model, design.probes)
 
     is_neutral = ~mark_intervals(times, pushes)
     # A train or an exploring neighbor can cause excursions as short as those of the noise.
     is_quiet = (exposure_variances[0] == 0) & ~mark_intervals(times, trains)
-    is_new_level = sensor.update_baseline(
+    is_new_level = quantization.update_baseline(
         model, values[is_neutral] if is_neutral.any() else values, np.where(is_quiet, values, np.nan)
     )
     effects = _estimate_effects(model, design, fit, settings)
-    if sensor.is_coarse(model):
-        flicker = sensor.compute_flicker_fraction(model, np.where(exposure_variances[0] == 0, values, np.nan))
+    if quantization.is_coarse(model):
+        flicker = quantization.compute_flicker_fraction(
+            model, np.where(exposure_variances[0] == 0, values, np.nan)
+        )
         effects = _correct_coarse_effects(model, fit, effects, flicker, is_new_level, settings)
     estimates = [
         Estimate(push, probe, *effect)

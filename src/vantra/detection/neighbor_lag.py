@@ -2,20 +2,22 @@
 
 import itertools
 import math
+from collections import Counter
 from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
+from scipy.ndimage import median_filter
 
 from vantra.detection.design import Design, build_responses
 from vantra.detection.evidence import ChannelModel, NoiseModel
-from vantra.detection.lag_estimation import (
+from vantra.detection.lag_estimation import round_to_delay
+from vantra.detection.lag_model import (
     DEFAULT_MAX_LAG_SECONDS,
-    SLOW_EFFECT_REPETITIONS,
+    PLAUSIBLE_LAG_RATIO,
     get_lag_bound,
     get_likely_lag,
     is_lag_longer,
-    round_to_delay,
 )
 from vantra.detection.noise import MIN_VARIANCE, add_fit, compute_shape_weights
 from vantra.detection.phases import CompletedPush
@@ -29,10 +31,12 @@ MIN_EFFECT_SCORE = 5.0
 DELAY_PENALTY = 0.7
 MAX_BOUND_RATIO = 1.2  # A longer lag would let a level shift pass for a response.
 REFINEMENT_COUNT = 5
-# A slow effect leaves residuals whose mean over this many trials varies by this many noise units.
-SMOOTHING_TRIALS = 3
-MIN_RESIDUAL_RANGE = 4.5
-SLOW_LAG_RATIO = 2.0
+# A mismatch changes the running median of the residuals by this many noise units within a few trials.
+MIN_RESIDUAL_CHANGE = 4.0
+MEDIAN_TRIALS = 3
+CHANGE_TRIALS = 4
+MISMATCH_RATIO = 2.0
+MISMATCH_REPETITIONS = 4
 
 
 class NeighborFit(NamedTuple):
@@ -98,25 +102,40 @@ def fit_neighbor_lag(
     return NeighborFit(lag, int(scores[best].argmax()))
 
 
-def find_slow_effect(
+def _is_much_longer(seconds: float, other_seconds: float, trial_seconds: float) -> bool:
+    return is_lag_longer(seconds / MISMATCH_RATIO, other_seconds, trial_seconds)
+
+
+def find_lag_mismatch(
     model: ChannelModel, design: Design, pushes: Sequence[CompletedPush], residuals: FloatArray
 ) -> NeighborFit | None:
-    """Return an effect that is slower than the loop's own lag. `residuals` are in noise units."""
-    sums = residuals.cumsum()
-    sums = sums[SMOOTHING_TRIALS:] - sums[:-SMOOTHING_TRIALS]
-    if not len(sums) or sums.max() - sums.min() < MIN_RESIDUAL_RANGE * SMOOTHING_TRIALS:
+    """Return an effect that is much slower or faster than the loop's own. `residuals` are in noise units."""
+    own_seconds, trial_seconds = get_likely_lag(model).effective_seconds, design.trial_seconds
+    if np.ptp(residuals) < MIN_RESIDUAL_CHANGE:
         return None
-    own_seconds = get_likely_lag(model).effective_seconds
+    levels = median_filter(residuals, MEDIAN_TRIALS, mode="mirror")
+    change = np.abs(levels[CHANGE_TRIALS:] - levels[:-CHANGE_TRIALS]).max(initial=0.0)
+    if change < MIN_RESIDUAL_CHANGE or not (fit := fit_neighbor_lag(model, design, pushes)):
+        return None
+    shorter, longer = sorted((own_seconds, fit.lag.effective_seconds))
+    return fit if _is_much_longer(longer, shorter, trial_seconds) else None
 
-    def is_slow(seconds: float) -> bool:
-        return is_lag_longer(seconds / SLOW_LAG_RATIO, own_seconds, design.trial_seconds)
 
-    fit = fit_neighbor_lag(model, design, pushes) if is_slow(DEFAULT_MAX_LAG_SECONDS) else None
-    return fit if fit and is_slow(fit.lag.effective_seconds) else None
+def record_lag_mismatch(model: ChannelModel, sender: str, probe: int, lag: Lag) -> None:
+    """Count the mismatch. One that repeats is no disturbance, and screening restarts with a bound."""
+    key, own_lag = f"{sender}/{probe}", get_likely_lag(model)
+    model.lag_mismatch_counts[key] = model.lag_mismatch_counts.get(key, 0) + 1
+    if model.lag_mismatch_counts[key] >= MISMATCH_REPETITIONS and model.observed_lag_bound is None:
+        bound = own_lag.time_constant + own_lag.delay
+        if lag.effective_seconds > own_lag.effective_seconds:
+            bound = max(PLAUSIBLE_LAG_RATIO * bound, DEFAULT_MAX_LAG_SECONDS)
+        model.neighbor_lag, model.observed_lag_bound, model.is_bound_infeasible = lag, bound, False
+        model.invalidate_evidence()
 
 
-def record_slow_effect(model: ChannelModel, sender: str, probe: int, lag: Lag) -> None:
-    key = f"{sender}/{probe}"
-    model.slow_effect_counts[key] = model.slow_effect_counts.get(key, 0) + 1
-    if model.slow_effect_counts[key] >= SLOW_EFFECT_REPETITIONS:
-        model.neighbor_lag, model.is_bound_infeasible = lag, False
+def discount_lag_mismatches(model: ChannelModel, probes: Sequence[tuple[CompletedPush, int]]) -> None:
+    """Cancel one mismatch of each of `probes`, which showed none in this hold."""
+    counts = Counter(model.lag_mismatch_counts) - Counter(
+        {f"{push.sender}/{probe}" for push, probe in probes}
+    )
+    model.lag_mismatch_counts = dict(counts)

@@ -14,7 +14,8 @@ MIN_BLOCK_COUNT = 3
 MAX_HOLD_LOG_LIKELIHOOD = 8.0
 # Standard errors by which the unit of bursty noise is lowered.
 BURST_SCORE = 2.5
-ALTERNATION_SCORE = 2.5
+ALTERNATION_SCORE = 2.5  # The same for the alternating part, times its standard deviation per pair.
+MAX_MEDIAN_RATIO = 1.5  # Of the mean block variance to the median, without bursts.
 MAX_BLOCK_COUNT = 96
 # Keeps the arithmetic finite on a noiseless channel.
 MIN_VARIANCE = 1e-30
@@ -52,6 +53,14 @@ def add_differences(noise: NoiseModel, differences: FloatArray) -> None:
 
 def count_blocks(noise: NoiseModel) -> int:
     return len(noise.block_variances) // 4
+
+
+def compute_typical_variance(noise: NoiseModel) -> float:
+    """Return the squared noise unit between bursts."""
+    if not is_calibrated(noise):
+        return 0.0
+    variances = np.sort(np.frombuffer(noise.block_variances, "<f4"))
+    return min(noise.unit_variance, MAX_MEDIAN_RATIO * float(variances[len(variances) // 2]))
 
 
 def is_calibrated(noise: NoiseModel) -> bool:

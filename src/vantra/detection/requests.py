@@ -11,7 +11,7 @@ from scipy.special import ndtri
 from vantra.detection import noise, screening
 from vantra.detection.budget import compute_next_level
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_estimation import (
+from vantra.detection.lag_model import (
     compute_settling_seconds,
     get_coupling_lag,
     get_lag_bound,

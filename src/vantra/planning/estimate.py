@@ -15,7 +15,7 @@ import msgspec
 import numpy as np
 
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_estimation import get_lag_bound
+from vantra.detection.lag_model import get_lag_bound
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.experiment.demand import CHANNEL_DTYPE, REQUEST_DTYPE, compute_held_limit, decode_payload
 from vantra.experiment.trains import MIN_CELL_COUNT

@@ -22,6 +22,10 @@ class SignalKind(NamedTuple):
     trace: Sequence[float] = ()
     max_lag_seconds: float | None = None
     coupling_time_constant_seconds: float | None = None
+    trial_periods: tuple[float | None, ...] = (None,)  # The loops take them in turn.
+    max_hold_seconds: float | None = None
+    max_held_fraction: float = 1.0
+    strong_fraction: float = 0.0  # Further pairs that are coupled at 10 to 500 noise units.
 
 
 SIGNAL_KINDS = {
@@ -47,22 +51,42 @@ SIGNAL_KINDS = {
     "unmeasurable_lag": SignalKind(
         replace(_BASE, own_gain=0.0, time_constant_seconds=100.0, delay_seconds=20.0)
     ),
+    "mixed_trial_periods": SignalKind(trial_periods=(5.0, 10.0, 15.0, 20.0, 30.0)),
+    "tight_hold_cap": SignalKind(max_hold_seconds=400.0),
+    "held_fraction": SignalKind(max_held_fraction=0.4),
+    "strong_neighbors": SignalKind(strong_fraction=0.3),
 }
 
 
 def build_uniform_scenario(
     kind: SignalKind, settings: Settings, loop_count: int, coupled_fraction: float, effect: float, seed: int
 ) -> Scenario:
-    """Each coupling is `effect` noise units under one of the two probes, and 0 under the other."""
+    """Each coupling is `effect` noise units under one of the two probes, and 0 under the other.
+
+    The strong couplings of `kind` follow them.
+    """
     rng = random.Random(seed)
     channels = (Channel("load", lag_seconds=kind.declared_lag_seconds, max_lag_seconds=kind.max_lag_seconds),)
     parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
-    loops = tuple(Loop(f"loop-{index}", ("shared",), channels, parameters) for index in range(loop_count))
+    loops = tuple(
+        Loop(
+            f"loop-{index}",
+            ("shared",),
+            channels,
+            parameters,
+            trial_seconds=trial_seconds,
+            max_hold_seconds=kind.max_hold_seconds,
+        )
+        for index, trial_seconds in zip(range(loop_count), itertools.cycle(kind.trial_periods))
+    )
     model = replace(kind.model, trace="trace" if kind.trace else None)
-    gain = effect * compute_noise_unit(model, kind.disturbances, settings.trial_seconds)
-    pairs = list(itertools.permutations(loops, 2))
-    couplings = tuple(
-        Coupling(
+
+    def draw_coupling(pair: tuple[Loop, Loop], noise_units: float) -> Coupling:
+        sender, receiver = pair
+        gain = noise_units * compute_noise_unit(
+            model, kind.disturbances, receiver.get_trial_seconds(settings)
+        )
+        return Coupling(
             sender.id,
             "setpoint",
             "shared",
@@ -73,8 +97,12 @@ def build_uniform_scenario(
             side=rng.choice(_SIDES),
             time_constant_seconds=kind.coupling_time_constant_seconds,
         )
-        for sender, receiver in rng.sample(pairs, round(coupled_fraction * len(pairs)))
-    )
+
+    pairs = list(itertools.permutations(loops, 2))
+    effects = [effect] * round(coupled_fraction * len(pairs))
+    strong_count = round(kind.strong_fraction * (len(pairs) - len(effects)))
+    effects += [10 * 50 ** rng.random() for _ in range(strong_count)]
+    couplings = tuple(map(draw_coupling, rng.sample(pairs, len(effects)), effects))
     models = {loop.id: {"load": replace(model, offset=model.offset * rng.uniform(1, 2))} for loop in loops}
-    plant = PlantModel(models, couplings, kind.disturbances)
-    return Scenario(Fleet((Resource("shared"),), loops, settings), plant, {"trace": kind.trace})
+    fleet = Fleet((Resource("shared"),), loops, replace(settings, max_held_fraction=kind.max_held_fraction))
+    return Scenario(fleet, PlantModel(models, couplings, kind.disturbances), {"trace": kind.trace})
