@@ -8,10 +8,10 @@ Extrapolated by a factor of 25 from [40,000 loops](scale.md), in real time. Noth
 | Worker memory | 0.7 GB a worker and 0.25 GB for its analysis process. Each holds the whole fleet, round and coupling index | Over 15 GB for each worker | Route agents by partition, so that a worker holds only its own |
 | Planner | 11 s and 0.8 to 2.2 GB a round | 5 minutes and 20 to 55 GB | One planner per partition, with shared resources given to each in turn |
 | Fleet changes | One 21 MB document, 14 s to apply | 530 MB; the limits are 64 MiB and 100,000 loops | Changes by loop |
-| Pings | 20,000 a second | 500,000 a second, at least 20 cores | Frequent pings only during holds |
+| Keepalives | 21,000 a second, 0.7 cores | 525,000 a second, 18 cores | Frequent keepalives only during holds |
 | Presence and heartbeats | Each of 20 workers watches all the others | 500 workers, so 625 times the events | Only a partition's planner watches them |
-| Failover | 10,000 handshakes in 10 s on 3 nodes | The same per node, but only with 125 nodes | Coordinator nodes apart from the etcd members, as with an existing etcd today |
-| Export | 1.1 GB in 27 s | 27 GB in 11 minutes, beyond the 90 s of retained revisions | Export by partition, from archives |
+| Failover | 10,000 handshakes in 6 s on 3 nodes | The same per node, but only with 125 nodes | Coordinator nodes apart from the etcd members, as with an existing etcd today |
+| Export | 1.1 GB in 20 s | 27 GB in 8 minutes, beyond the 90 s of retained revisions | Export by partition, from archives |
 
 Lease transactions would still fit one etcd cluster: about 600 a second during a round. Detection takes 5,600
 core-seconds a round, and is already sharded by receiver.

@@ -37,6 +37,7 @@ On one machine (`--loops 6000 --workers 6`, 1,000 observations, alternating, loa
 
 A save now waits for its batch, and each worker needs memory for a second copy of the fleet. Both versions had
 single stalls of 170 to 340 ms, whose cause we did not find. The two changes were not measured separately.
+[etcd-latency.md](etcd-latency.md) has the later change to batches of 6.
 
 ## Reading leases
 

@@ -33,5 +33,11 @@ Wrong guesses:
 | Coupled verdicts, and each pair's status with its sender's name | about 1.1 GB |
 | Coupled verdicts, and one byte per pair in the order of the fleet version (chosen) | 456 MB, measured |
 
-An archive is one value, so the first read of an old map loads all of it. Sharding it would not make one
-pair's history fast, because each map also needs its own fleet version.
+| Layout of an archive | One pair, not cached | Whole map | Longest block while loading | Longest block while archiving | 52 maps |
+| --- | --- | --- | --- | --- | --- |
+| One value | 0.7 s | 0.7 s | about 0.2 s | 0.45 s | 456 MB |
+| A shard per 1,000 loops (chosen) | 42 ms | 1.0 s | 0.07 s | 0.05 s | 461 MB |
+
+The rows are single runs of `benchmarks/map_storage.py` on a shared machine, not alternated. An archive of the first
+layout is read as one shard. A map of an earlier fleet version still loads that whole version, so the history of a
+fleet that changes every week gains less.
