@@ -48,6 +48,10 @@ at small levels it always needed two trains.
 Short trains have few schedules, and 200 random draws of 6 schedules made the rank itself noisy. Up to 1,000
 schedules are enumerated. We did not measure that change alone.
 
+An independent experiment confirmed the level in 20 cases of 4,000 attempts, and found one gap. A voided train was
+retried at no cost. If noise bursts cause the voids, through a veto or a guardrail, the surviving trains have their
+bursts in neutral cells, and unlimited retries reached 3.7 times the level. Such a void now spends the attempt (0.09 times).
+
 ## Wrong verdicts found on the way
 
 - An unscreened, coupled neighbor that could not push kept exploring. It inflated the noise unit, and with it

@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from vantra.detection.analysis import analyze_hold
+from vantra.detection.evidence import decode_evidence
 from vantra.fleet.model import Settings
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.simulation.ideal_sweep import IdealSweep
@@ -133,3 +134,21 @@ def test_repeated_or_outdated_observation_changes_nothing(hold):
     counted_state = analyze_hold(hold.state, hold.observation, hold.context).state
     for state in (counted_state, replace(hold.state, sweep_id=2)):
         assert analyze_hold(state, hold.observation, hold.context).state is state
+
+
+@pytest.mark.parametrize(
+    ("reason", "is_spent"),
+    [(VoidReason.OWNER_VETO, True), (VoidReason.GUARDRAIL_STALE, True), (VoidReason.LEASE_EXPIRED, False)],
+)
+def test_train_voided_because_of_readings_spends_its_level(reason, is_spent):
+    hold = find_decisive_hold(True)
+    leases = [
+        replace(x, state=LeaseState.VOIDED, void_reason=reason) if x in hold.leases else x
+        for x in hold.context.leases
+    ]
+    analysis = analyze_hold(hold.state, hold.observation, replace(hold.context, leases=leases))
+    before, after = (
+        next(pair for pair in decode_evidence(state.evidence)[0].pairs if pair.sender == hold.verdict.sender)
+        for state in (hold.state, analysis.state)
+    )
+    assert (after.false_alarm_budget < before.false_alarm_budget) == is_spent

@@ -30,7 +30,7 @@ from vantra.detection.regression import fit_regression
 from vantra.detection.requests import estimate_hold_count
 from vantra.experiment.lag import Lag
 from vantra.experiment.trains import recover_schedule
-from vantra.protocol.records import Observation, VoidReason
+from vantra.protocol.records import LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import TrainDesign
 from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, UndecidedReason, Verdict
 
@@ -39,6 +39,15 @@ __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 
 # An attempt fails when its level falls to this fraction of the initial one.
 MIN_LEVEL_FRACTION = 0.3
+# These voids can depend on the channel's noise, so the trains that escape them are not a random sample.
+READING_DEPENDENT_REASONS = frozenset(
+    {
+        VoidReason.GUARDRAIL,
+        VoidReason.GUARDRAIL_STALE,
+        VoidReason.GUARDRAIL_PREEXISTING,
+        VoidReason.OWNER_VETO,
+    }
+)
 # Holds per test above which screening at the bound on the lag is not attempted.
 MAX_BOUNDED_HOLD_COUNT = 8
 # Relative to `min_effect`: an experiment with a larger error on a coarse sensor counts as empty.
@@ -75,12 +84,28 @@ class _HoldAnalyzer:
         pending = np.flatnonzero(~ledger.tests["is_cleared"])
         keys = ledger.tests[["sender", "channel", "probe"]][pending].tolist()
         self.test_indexes = dict(zip(keys, pending.tolist(), strict=True))
+        self.aborted_senders = self._list_aborted_senders()
         self.empty_senders: set[int] = set()
         self.measured_senders: set[int] = set()
         self.empty_reason = UndecidedReason.MISSING_READINGS
 
+    def _list_aborted_senders(self) -> list[int]:
+        """Return the suspects with a train that was granted, and then voided because of readings."""
+        senders = {
+            self.ledger.sender_indexes.get(lease.sender)
+            for lease in self.context.leases
+            if lease.void_reason in READING_DEPENDENT_REASONS
+            and lease.state is not LeaseState.CANCELLED
+            and lease.experiment_id in self.hold.confirmations
+        }
+        return [sender for sender in self.suspects if sender in senders]
+
     def analyze_channels(self) -> None:
         ledger = self.ledger
+        for sender in self.aborted_senders:
+            budget.forfeit_attempt(
+                ledger.evidence, ledger.evidence.pairs[sender], ledger.settings.false_alarm_rate
+            )
         for push in self.pushes:
             is_planned = self.hold.start < push.start and push.end < self.hold.end - ledger.trial_seconds / 2
             is_covered = phases.is_covered(push, self.observation, ledger.trial_seconds)
@@ -269,6 +294,8 @@ class _HoldAnalyzer:
         ledger, evidence = self.ledger, self.ledger.evidence
         sender, channel, probe = ledger.tests[index].item()[:3]
         pair, model = evidence.pairs[sender], evidence.channels[channel]
+        if sender in self.aborted_senders:
+            return
         if not self._are_required_loops_held(channel, push, train):
             self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
             return

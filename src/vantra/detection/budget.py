@@ -33,15 +33,27 @@ def compute_next_level(evidence: Evidence, pair: PairEvidence, false_alarm_rate:
     return debit / (1 + debit)
 
 
+def _debit_budget(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> float:
+    """Debit the pair and the pool for one attempt, and return the pool's part."""
+    pool_debit = _compute_pool_debit(evidence, false_alarm_rate)
+    evidence.false_alarm_pool -= pool_debit
+    pair.false_alarm_budget *= 1 - PAIR_SHARE
+    return pool_debit
+
+
 def start_attempt(
     evidence: Evidence, pair: PairEvidence, channel: int, probe: int, sign: float, false_alarm_rate: float
 ) -> Attempt:
     """Debit the budget. The debit is saved in the same transaction as the test's result."""
     level = compute_next_level(evidence, pair, false_alarm_rate)
-    pool_debit = _compute_pool_debit(evidence, false_alarm_rate)
-    evidence.false_alarm_pool -= pool_debit
-    pair.false_alarm_budget *= 1 - PAIR_SHARE
-    return Attempt(channel, probe, sign, level, level, pool_debit)
+    return Attempt(channel, probe, sign, level, level, _debit_budget(evidence, pair, false_alarm_rate))
+
+
+def forfeit_attempt(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> None:
+    """Spend the level of a train that is not tested."""
+    if pair.attempt is None:
+        _debit_budget(evidence, pair, false_alarm_rate)
+    pair.attempt = None
 
 
 def refund_attempt(evidence: Evidence, attempt: Attempt) -> None:
