@@ -6,10 +6,11 @@ from array import array
 from collections import defaultdict
 from collections.abc import Iterable, Sequence
 
-from verification.records import AgentEvent, Message, Observation
+from verification.records import AgentEvent, Experiment, Message, Observation
 
 LEASE_MESSAGES = frozenset({"AcquireLease", "RenewLease", "LeaseGranted", "RevokeLease", "ReleaseLease"})
-CHECKED_MESSAGES = LEASE_MESSAGES | {"Welcome", "SubmitObservation", "ObservationProcessed", "StopState"}
+ROUND_MESSAGES = {"Assignment", "CancelRound", "HoldProgress", "SubmitObservation", "ObservationProcessed"}
+CHECKED_MESSAGES = LEASE_MESSAGES | ROUND_MESSAGES | {"Welcome", "StopState"}
 
 
 @dataclasses.dataclass(slots=True)
@@ -27,6 +28,7 @@ class Lease:
 
 @dataclasses.dataclass(slots=True)
 class Submission:
+    service_start: float
     service_end: float
     reading_times: dict[str, Sequence[float]]  # By channel: the service times of its usable readings.
     acknowledged_at: float = math.inf
@@ -47,6 +49,12 @@ class AgentLog:
         self.submissions: defaultdict[str, dict[int, Submission]] = defaultdict(dict)  # By loop and round id.
         self.disconnections: defaultdict[str, list[Disconnection]] = defaultdict(list)
         self.stop_receipts: defaultdict[str, dict[str, float]] = defaultdict(dict)  # By stop id and loop.
+        self.experiments: dict[str, Experiment] = {}
+        self.experiment_rounds: dict[str, int] = {}
+        self.confirmations: set[tuple[str, str]] = set()  # The receiver and the experiment id.
+        self.progress_reports: dict[tuple[str, str], tuple[float, float]] = {}  # By loop and experiment id.
+        self.cancellations: dict[tuple[str, int], float] = {}  # The first receipt, by loop and round id.
+        self._latest_rounds: dict[str, int] = {}
         self._connected_loops: set[str] = set()
         endpoints: dict[str, str | None] = {}
         for event in events:
@@ -75,6 +83,20 @@ class AgentLog:
         elif message.type == "StopState":
             for stop_id in message.stop_ids:
                 self.stop_receipts[stop_id].setdefault(loop, time)
+        elif message.type == "HoldProgress" and message.experiment_id:
+            self.progress_reports.setdefault((loop, message.experiment_id), (message.start, message.end))
+        elif message.type == "Assignment" and message.round_id is not None:
+            self._add_assignment(loop, message.round_id, message)
+        elif message.type == "CancelRound" and message.round_id == self._latest_rounds.get(loop):
+            self.cancellations.setdefault((loop, self._latest_rounds[loop]), time)
+
+    def _add_assignment(self, loop: str, round_id: int, message: Message) -> None:
+        if message.hold:
+            self._latest_rounds[loop] = max(round_id, self._latest_rounds.get(loop, 0))
+            self.confirmations.update((loop, x) for x in message.hold.confirmations)
+        for experiment in message.experiments:
+            self.experiments[experiment.id] = experiment
+            self.experiment_rounds[experiment.id] = round_id
 
 
 def _update_lease(lease: Lease, time: float, message: Message) -> None:
@@ -94,6 +116,7 @@ def _update_lease(lease: Lease, time: float, message: Message) -> None:
 
 def _summarize_observation(observation: Observation) -> Submission:
     return Submission(
+        observation.start,
         observation.end,
         {
             channel: array("d", (t for t, x in zip(observation.times, values, strict=True) if x is not None))

@@ -30,9 +30,25 @@ class Observation(msgspec.Struct):
     """Its times are service time."""
 
     round_id: int
+    start: float
     end: float
     times: list[float]
     readings: dict[str, list[float | None]]
+
+
+class Hold(msgspec.Struct, array_like=True):
+    loop: str
+    start: float
+    end: float
+    confirmations: list[str] = []  # Experiment ids.
+
+
+class Experiment(msgspec.Struct, array_like=True):
+    id: str
+    sender: str
+    pulses: list[tuple[float, float, int]]  # Start, end and probe.
+    amplitude: float = 1
+    train: tuple[float, float, int, int] | None = None  # Start, cell duration, cell count and probe.
 
 
 class Message(msgspec.Struct, omit_defaults=True):
@@ -47,6 +63,10 @@ class Message(msgspec.Struct, omit_defaults=True):
     round_id: int | None = None
     observation: Observation | None = None
     stop_ids: list[str] = []
+    hold: Hold | None = None
+    experiments: list[Experiment] = []
+    start: float = 0  # With `end`, the service times of a `HoldProgress`.
+    end: float = 0
 
 
 class AgentEvent(msgspec.Struct, omit_defaults=True):

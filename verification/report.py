@@ -24,12 +24,15 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P4 snapshots": reads.check_snapshots,
     "P4 minority refusal": reads.check_minority_refusal,
     "P5 phases": evidence.check_phases,
+    "P5 sender reports": evidence.check_sender_reports,
     "P5 channels": evidence.check_channels,
     "P5 verdict fields": evidence.check_verdict_fields,
+    "P6 confirmations": evidence.check_confirmations,
     "P6 false alarms": evidence.check_false_alarms,
     "P7 hold caps": holds.check_hold_caps,
     "P7 rests": holds.check_rests,
     "token order": leases.check_token_order,
+    "cancellations": holds.check_cancellations,
     "emergency stops": holds.check_stops,
     "HTTP statuses": availability.check_statuses,
 }
@@ -76,6 +79,7 @@ def _count_events(history: History) -> dict[str, int]:
         "pushes": len(history.plant.pushes),
         "holds": sum(map(len, history.plant.holds.values())),
         "stop_receipts": sum(map(len, history.agents.stop_receipts.values())),
+        "cancellation_receipts": len(history.agents.cancellations),
         "verdict_versions": len(history.verdicts),
         "final_verdicts": len(history.final_verdicts),
     }

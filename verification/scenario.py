@@ -37,6 +37,7 @@ class Loop(msgspec.Struct):
     channels: list[Channel] = []
     trial_seconds: float | None = None
     max_hold_seconds: float | None = None
+    min_dwell_seconds: float = 0
 
     @property
     def channel_resources(self) -> dict[str, list[str]]:

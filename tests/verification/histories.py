@@ -12,6 +12,8 @@ from verification.plant_log import PlantLog
 from verification.records import (
     Actuation,
     AgentEvent,
+    Experiment,
+    Hold,
     Message,
     Observation,
     Recording,
@@ -23,6 +25,7 @@ from verification.scenario import Channel, Loop, Parameter, Scenario, Settings
 
 COUPLED = Verdict("a", "c", True, "load", 2, -2, 1, 2, token=10, tokens=(10,), version=2, decided_at=1600)
 UNCOUPLED = Verdict("b", "c", False, "load", 0, 0, 1, 0, token=20, tokens=(20,), version=2, decided_at=1600)
+SENT_MESSAGES = {"AcquireLease", "RenewLease", "ReleaseLease", "HoldProgress", "SubmitObservation"}
 
 
 class HistoryBuilder:
@@ -38,8 +41,13 @@ class HistoryBuilder:
             self.add_hold(loop, 1000, 1600)
         self.add_experiment("a", 10, 1100, 1160)
         self.add_experiment("b", 20, 1300, 1360)
+        self.train = Experiment("1-1090", "a", [(1100, 1160, 0)], train=(1070, 30, 4, 0))
+        self.add_message(
+            900, "a", "Assignment", round_id=1, hold=Hold("a", 1000, 1600), experiments=[self.train]
+        )
+        self.add_message(900, "c", "Assignment", round_id=1, hold=Hold("c", 1000, 1600, [self.train.id]))
         times = list(range(1015, 1600, 15))
-        self.observation = Observation(1, 1600, times, {"load": [1.0] * len(times)})
+        self.observation = Observation(1, 1000, 1600, times, {"load": [1.0] * len(times)})
         self.add_message(1600, "c", "SubmitObservation", observation=self.observation)
         self.add_message(1610, "c", "ObservationProcessed", round_id=1)
         self.add_pair_read(1500, None, revision=1)
@@ -64,9 +72,12 @@ class HistoryBuilder:
     def add_experiment(self, loop, token, start, end):
         self.add_push(loop, token, start, end)
         self.add_lease(loop, token, start - 10, end + 1, [(start - 0.1, start + 0.1, end - 0.1, end + 0.1)])
+        self.add_message(
+            end + 15, loop, "HoldProgress", experiment_id=f"1-{start - 10}", start=1000, end=end + 15
+        )
 
     def add_message(self, time, loop, message_type, **fields):
-        is_sent = message_type in ("AcquireLease", "RenewLease", "ReleaseLease", "SubmitObservation")
+        is_sent = message_type in SENT_MESSAGES
         message = Message(message_type, **fields)
         self.events.append(AgentEvent(time, loop, "sent" if is_sent else "received", message))
 

@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.verification.histories import COUPLED, UNCOUPLED, HistoryBuilder
-from verification.records import Actuation, AgentEvent, Injection, Scan
+from verification.records import Actuation, AgentEvent, Injection, Observation, Scan
 
 CASES = []
 
@@ -156,7 +156,7 @@ def change_content_of_version(history):
 @expect_failures("P4 version order")
 def decrease_token_in_later_version(history):
     history.add_experiment("a", 30, 1420, 1480)
-    history.add_pair_read(1602, replace(COUPLED, version=1, token=30, tokens=(30,)))
+    history.add_pair_read(1602, replace(COUPLED, coupled=False, version=1, token=30, tokens=(30,)))
 
 
 @expect_failures("P4 snapshots")
@@ -189,6 +189,22 @@ def apply_shorter_pulse_than_reported(history):
     history.find_actuation("a", 1160).time = 1130
 
 
+@expect_failures("P5 sender reports")
+def report_short_closing_phase(history):
+    history.find_event("a", "HoldProgress").message.end = 1168
+
+
+@expect_failures("P5 sender reports")
+def omit_sender_report(history):
+    history.events.remove(history.find_event("a", "HoldProgress"))
+
+
+@expect_failures()
+def report_sender_hold_in_observation(history):
+    history.events.remove(history.find_event("a", "HoldProgress"))
+    history.add_message(1600, "a", "SubmitObservation", observation=Observation(1, 1000, 1600, [], {}))
+
+
 @expect_failures("P5 channels")
 def drop_readings_of_push_phase(history):
     history.observation.readings["load"] = [
@@ -209,6 +225,21 @@ def contaminate_mixed_channel(history):
 @expect_failures("P5 verdict fields")
 def report_coupling_from_one_edge(history):
     history.change_coupled_verdict(fall=-0.5)
+
+
+@expect_failures("P6 confirmations")
+def select_confirmation_after_the_draw(history):
+    history.find_event("c", "Assignment").message.hold.confirmations.clear()
+
+
+@expect_failures("P6 confirmations")
+def confirm_by_screening_pulse(history):
+    history.train.train = None
+
+
+@expect_failures("P6 confirmations")
+def confirm_by_unbalanced_train(history):
+    history.train.train = (1070, 30, 6, 0)
 
 
 @expect_failures("P6 false alarms")
@@ -236,6 +267,26 @@ def exceed_hold_cap_while_paused(history):
 @expect_failures("P7 rests")
 def shorten_rest(history):
     history.add_hold("a", 2499, 2600)
+
+
+@expect_failures()
+def obey_cancellation(history):
+    history.add_message(1580, "a", "CancelRound", round_id=1)
+
+
+@expect_failures()
+def cancel_earlier_round(history):
+    history.add_message(1050, "a", "CancelRound", round_id=0)
+
+
+@expect_failures("cancellations")
+def stay_held_after_cancellation(history):
+    history.add_message(1500, "a", "CancelRound", round_id=1)
+
+
+@expect_failures("cancellations")
+def request_lease_after_cancellation(history):
+    history.add_message(950, "a", "CancelRound", round_id=1)
 
 
 @expect_failures()

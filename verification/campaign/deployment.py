@@ -20,7 +20,6 @@ from verification.campaign.network import Network, get_address, mount_memory_dis
 PORTS_PER_NODE = 4
 DISK_MIB = 2048
 LOG_POLL_SECONDS = 0.2
-MEMBER_EXIT_MESSAGE = b"the etcd member exited"
 TUNER_PROCESS_COUNT = 4
 VANTRA = [sys.executable, "-m", "vantra"]
 
@@ -52,7 +51,6 @@ class Deployment:
             for node in self.nodes
         ]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
-        self._log_offsets: dict[str, int] = {}  # Where each process's latest run starts.
         self.environment = os.environ | {
             "VANTRA_ENDPOINTS": ",".join(f"{'https' if network else 'http'}://{x}" for x in self._addresses),
             "VANTRA_CREDENTIAL_FILE": str(self.directory / "cluster/client/operator.credential"),
@@ -76,17 +74,12 @@ class Deployment:
         self.start_nodes(self.nodes)
 
     async def wait_until_ready(self) -> None:
-        await self.wait_for_log_message(b"Listening")
+        for node in self.nodes:
+            while b"Listening" not in (self.directory / f"node-{node}.log").read_bytes():
+                await asyncio.sleep(LOG_POLL_SECONDS)
         while True:
             with suppress(subprocess.CalledProcessError):
                 return await self.run_command("status")
-
-    async def wait_for_log_message(self, message: bytes) -> None:
-        """Wait until every node has logged `message` since its latest start and its member's latest exit."""
-        for name in (f"node-{node}" for node in self.nodes):
-            path, offset = self.directory / f"{name}.log", self._log_offsets[name]
-            while message not in path.read_bytes()[offset:].rpartition(MEMBER_EXIT_MESSAGE)[2]:
-                await asyncio.sleep(LOG_POLL_SECONDS)
 
     def get_disk(self, node: int) -> Path:
         return self.directory / f"disk-{node}"
@@ -126,7 +119,6 @@ class Deployment:
             (self.directory / f"{name}.output").open("ab") as output,
             (self.directory / f"{name}.log").open("ab") as log,
         ):
-            self._log_offsets[name] = log.tell()
             self._processes[name] = subprocess.Popen(
                 command, env=self.environment, stdin=subprocess.PIPE, stdout=output, stderr=log
             )

@@ -14,7 +14,6 @@ from verification.scenario import Scenario
 
 POLL_SECONDS = 0.05
 WAIT_TIMEOUT_SECONDS = 300
-VOTING_MESSAGE = b"up to date and voting"  # docs/operations.md tells operators to wait for it.
 
 logger = logging.getLogger(__name__)
 
@@ -97,6 +96,5 @@ class Injector:
 
     async def _wait_for_nodes(self) -> None:
         async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
-            await self.deployment.wait_for_log_message(VOTING_MESSAGE)
             while await self.client.list_ready_nodes() != self.deployment.nodes:
                 await asyncio.sleep(POLL_SECONDS)

@@ -11,10 +11,12 @@ from scipy.special import bdtrc
 from verification.agent_log import Lease
 from verification.history import History
 from verification.plant_log import Push, is_covered
-from verification.records import Verdict
+from verification.records import Experiment, Verdict
 
 # A count of false detections breaks P6 if its probability at the configured rate is below this.
 SIGNIFICANCE = 0.005
+# Trials of the receiver that a sender's report must cover on both sides of its pulses.
+REPORTED_PHASE_TRIALS = 0.55
 
 
 def check_cited_tokens(history: History) -> Iterator[str]:
@@ -71,6 +73,42 @@ def check_phases(history: History) -> Iterator[str]:
             shortest, longest = earliest_fall - latest_rise, latest_fall - earliest_rise
             if not shortest - history.clock_error <= push.end - push.start <= longest + history.clock_error:
                 yield f"{name}, but {push} was reported to last {shortest} to {longest} s"
+
+
+def check_sender_reports(history: History) -> Iterator[str]:
+    """The sender of each cited experiment reported a hold that covers both neutral phases."""
+    agents = history.agents
+    for (sender, receiver), token in {(x.pair, token) for x in history.verdicts for token in x.tokens}:
+        if not (pulses := _list_reported_pulses(history, sender, token)):
+            continue  # `check_phases` reports it.
+        margin = REPORTED_PHASE_TRIALS * history.scenario.get_trial_seconds(receiver)
+        start, end = pulses[0][0] - margin, pulses[-1][-1] + margin
+        reports = [(x.service_start, x.service_end) for x in agents.submissions[sender].values()]
+        experiment_id = agents.leases_by_token[sender, token].experiment_id
+        if progress := agents.progress_reports.get((sender, experiment_id)):
+            reports.append(progress)
+        if not any(report[0] <= start and end <= report[1] for report in reports):
+            yield f"{sender} -> {receiver} cites token {token}, but no reported hold covers {start} to {end}"
+
+
+def check_confirmations(history: History) -> Iterator[str]:
+    """A coupling cites only balanced trains that its receiver was assigned to test."""
+    agents = history.agents
+    for verdict in history.verdicts:
+        for token in verdict.tokens if verdict.coupled else ():
+            if not (lease := agents.leases_by_token.get((verdict.sender, token))):
+                continue  # `check_cited_tokens` reports it.
+            if (verdict.receiver, lease.experiment_id) not in agents.confirmations:
+                yield f"token {token} was not assigned as a confirmation in {verdict}"
+            elif not _is_balanced_train(agents.experiments.get(lease.experiment_id)):
+                yield f"token {token} is not a train with half of its cells pushed in {verdict}"
+
+
+def _is_balanced_train(experiment: Experiment | None) -> bool:
+    if experiment is None or experiment.train is None:
+        return False
+    _, cell_seconds, cell_count, _ = experiment.train
+    return round(2 * sum(end - start for start, end, _ in experiment.pulses) / cell_seconds) == cell_count
 
 
 def _list_reported_pulses(

@@ -8,6 +8,7 @@ from collections.abc import Iterator
 from verification.history import History
 from verification.plant_log import Interval
 from verification.records import Request
+from verification.scenario import Scenario
 
 # Trials for a loop to restore its parameters after its process resumes, or after it receives a stop.
 RESTORE_TRIALS = 2
@@ -21,16 +22,25 @@ def _collect_outages(history: History) -> defaultdict[str, list[Interval]]:
     return outages
 
 
+def _postpone_deadline(deadline: float, outages: list[Interval], trial_seconds: float) -> float:
+    for outage in outages:
+        if outage.start <= deadline:
+            deadline = max(deadline, outage.end + RESTORE_TRIALS * trial_seconds)
+    return deadline
+
+
+def _compute_restore_seconds(scenario: Scenario, loop: str) -> float:
+    step_seconds = max(scenario.get_trial_seconds(loop), scenario.settings.trial_seconds)
+    return RESTORE_TRIALS * (step_seconds + scenario.loops[loop].ramp_seconds)
+
+
 def check_hold_caps(history: History) -> Iterator[str]:
     """A hold ends by its cap. Only a stop of the loop's own process postpones that."""
     scenario, outages = history.scenario, _collect_outages(history)
     for loop, holds in history.plant.holds.items():
         cap = scenario.loops[loop].max_hold_seconds or scenario.settings.max_hold_seconds
         for hold in holds:
-            deadline = hold.start + cap
-            for outage in outages[loop]:
-                if outage.start <= deadline:
-                    deadline = max(deadline, outage.end + RESTORE_TRIALS * scenario.get_trial_seconds(loop))
+            deadline = _postpone_deadline(hold.start + cap, outages[loop], scenario.get_trial_seconds(loop))
             if min(hold.end, history.recording.export_start) > deadline:
                 yield f"{loop} was held for {hold}; its cap is {cap} s"
 
@@ -46,6 +56,25 @@ def check_rests(history: History) -> Iterator[str]:
             )
             if hold.start - previous.end < scenario.settings.min_rest_seconds and not is_startup:
                 yield f"{loop} rested only from {previous.end} to {hold.start}"
+
+
+def check_cancellations(history: History) -> Iterator[str]:
+    """A loop that has received the cancellation of its round ends its hold, and requests no further lease."""
+    scenario, agents, outages = history.scenario, history.agents, _collect_outages(history)
+    for (loop, round_id), received_at in agents.cancellations.items():
+        deadline = (
+            received_at + scenario.loops[loop].min_dwell_seconds + _compute_restore_seconds(scenario, loop)
+        )
+        deadline = _postpone_deadline(deadline, outages[loop], scenario.get_trial_seconds(loop))
+        hold = _find_hold(history, loop, deadline, history.recording.export_start)
+        if hold and hold.start <= received_at:
+            yield f"{loop} was held for {hold}, but its round {round_id} was cancelled at {received_at}"
+    for (loop, experiment_id), lease in agents.leases.items():
+        received_at = agents.cancellations.get(
+            (loop, agents.experiment_rounds.get(experiment_id, 0)), math.inf
+        )
+        if lease.acquire_times and lease.acquire_times[0] > received_at + history.clock_error:
+            yield f"{loop} requested experiment {experiment_id} after its cancellation at {received_at}"
 
 
 def check_stops(history: History) -> Iterator[str]:
@@ -97,10 +126,8 @@ def _check_stop_reports(
 
 
 def _check_stop_reaction(history: History, stop_id: str, released_at: float) -> Iterator[str]:
-    scenario = history.scenario
     for loop, received_at in history.agents.stop_receipts[stop_id].items():
-        step_seconds = max(scenario.get_trial_seconds(loop), scenario.settings.trial_seconds)
-        deadline = received_at + RESTORE_TRIALS * (step_seconds + scenario.loops[loop].ramp_seconds)
+        deadline = received_at + _compute_restore_seconds(history.scenario, loop)
         if hold := _find_hold(history, loop, deadline, released_at):
             yield f"{loop} received it at {received_at}, but was held for {hold}"
 
