@@ -25,6 +25,21 @@ from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
 
 COUPLED_FRACTION = 0.03
+_BASE = SignalKind().model
+# Signals that break an assumption of the detector. They run only with --limits.
+LIMIT_KINDS = {
+    "lag_above_bound": SignalKind(replace(_BASE, own_gain=0.0, time_constant_seconds=180.0)),
+    "drift_and_unknown_lag": SignalKind(replace(_BASE, own_gain=0.0, walk_sigma=1.0)),
+    "slower_neighbor": SignalKind(
+        replace(_BASE, time_constant_seconds=30.0),
+        declared_lag_seconds=30.0,
+        coupling_time_constant_seconds=60.0,
+    ),
+    "undithered": SignalKind(replace(_BASE, quantum=20.0, walk_sigma=0.05)),
+    "strong_lagged_neighbors": SignalKind(
+        replace(_BASE, time_constant_seconds=30.0), declared_lag_seconds=30.0, strong_fraction=0.3
+    ),
+}
 COLUMNS = (
     "uncoupled",
     "false",
@@ -94,10 +109,11 @@ def main() -> int:
     parser.add_argument("--traces", type=Path, help="A directory of *.dat files; each becomes a kind.")
     parser.add_argument("--loops", type=int, default=30, help="Loops per fleet.")
     parser.add_argument("--null-confirmations", action="store_true")
+    parser.add_argument("--limits", action="store_true", help="Run the signals that break an assumption.")
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments = parser.parse_args()
-    kinds = {name: SIGNAL_KINDS[name] for name in arguments.kinds}
+    kinds = dict(LIMIT_KINDS) if arguments.limits else {name: SIGNAL_KINDS[name] for name in arguments.kinds}
     for path in sorted(arguments.traces.glob("*.dat")) if arguments.traces else ():
         kinds[path.stem] = SignalKind(trace=load_trace(path))
     fleet_pair_count = arguments.loops * (arguments.loops - 1) * (1 - COUPLED_FRACTION)
