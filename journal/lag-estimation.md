@@ -16,8 +16,7 @@ couplings. The first estimator kept the fit with the best signal-to-residual rat
 Each hold yields a time constant with a standard error from the fit's derivatives. The earlier estimate is the
 prior of the next, so holds are pooled until the error is 0.5%. A lag far from the expected one needs an own pulse.
 When the lag grows by more than 20% plus half a trial, the channel's evidence is discarded and its pairs reopen.
-Without an own response, twice the declared lag is assumed. If that is 0, nothing protects the channel: all 54
-couplings behind an undeclared, unmeasurable lag of 60 s were cleared.
+Channels without an own response are in [lag-bound.md](lag-bound.md).
 
 Sweeps without faults or agents (`IdealSweep`), as held loop-hours per fleet:
 

@@ -27,8 +27,36 @@ so a standard error of 0.6 to 1.3 points. `v` is the assumed variance of the noi
 | **Sender holds through the references, `v` = 2.5** | **1,953** | **4.9%** | **8.3%** |
 
 Holding the sender removes the bias for every shape of coupling, and costs less than modelling it. Widening `v`
-buys more than smaller shares: it acts on late looks, where the error of the noise unit dominates. The shares still
-sum to more than 1 and rely on the overlap of looks, so the bound is measured, not proven.
+buys more than smaller shares: it acts on late looks, where the error of the noise unit dominates.
+
+## Deriving the bound
+
+The shares sum to 1.29 and rely on the overlap of looks. For normal estimates, backward induction over the score
+gives the miss probability when every retest has the worst possible size. It is 1.48 times the budget: a retest
+with much more information is almost independent of the earlier look.
+
+| option | worst miss probability / budget | held loop-hours |
+| --- | --- | --- |
+| Shares that sum to 1 | not computed | +6.1% (3 runs) |
+| A look skips one share for each further doubling of the information, rounded up | 0.99 over 16 looks | +3.2% (6 runs) |
+| **The same in eighths of a doubling, with the shares scaled by 0.97** | at most 1 over 31 looks | +1.6% (12 runs) |
+
+Smaller budgets overlap less: at 0.01 the second option gave 1.17, so the scale depends on the budget.
+`tests/detection/test_miss_budget.py` repeats the computation. The error of the noise unit is still covered by a
+measured allowance.
+
+## Errors of the noise unit
+
+Every remaining excess came from an overestimated noise unit, which enlarges `min_effect`.
+
+| signal | cause | change | missed |
+| --- | --- | --- | --- |
+| `rds_cpu_utilization_cc0c53` | A quarter of the trace is 2.7 times as noisy, partly from a term that alternates between trials. | The lower bound leaves out a significant alternating part. | 12.4% to 4.8% |
+| 30% of pairs at 10 to 500 units | An unscreened neighbour distorted the fit, and its edges entered the quiet readings' residuals. | Such a hold is fitted again without the exposed readings. | 26% to 5.9% |
+| The same, with a lag of 30 s | Strong neighbours also distorted the own lag. | Joint fit; their transients are modelled. | 42% to 19% cleared; still above the bound |
+| `max_held_fraction` 0.4 | Weak neighbours never all hold. | The unit is lowered by a tenth, for 13% more hold time. | 10.8% to 5.8% |
+
+Treating senders with an imprecise estimate as unscreened changed neither case with strong neighbours.
 
 ## Sensors
 
@@ -38,3 +66,12 @@ sum to more than 1 and rely on the overlap of looks, so the bound is measured, n
   value, which separates the two.
 - A quantized sensor that is stuck 40% of the time, in spells of 10 trials, missed 59%. Deriving the length of a
   stuck run from the noise brought that to 14%, still above the bound: a short stuck run looks like chance.
+- With 20 loops that sensor missed 29%. Lowering `min_effect` by the fraction of dropped readings left 11%, because
+  pairs were cleared before the first long run. A repeat rate above what the noise allows now restarts screening
+  with shorter runs: 2.3%, at 13 held hours per loop instead of 8.7.
+- At a quantum of 7 times the noise, an effect of `min_effect` always changes how often the reading flickers, but may
+  move its mean by only a fifth of a quantum. Dividing the estimate by the gain that the flicker proves brought misses
+  from 17.5% to 2.0%, at the same cost. 62% of pairs stay undecided: constant readings do not show how large the noise
+  is, so they cannot rule out an invisible effect.
+- At 20 times the noise, 14% were cleared, partly because a sensor that had shown only a few distant values was taken
+  for a noiseless one. The quantum is now their common divisor. None is cleared, and 29% stay undecided.
