@@ -8,7 +8,8 @@ machines, and their processors differ by up to a factor of 2.
 
 ## Rooflines
 
-A full round has 40,000 holds and about 8,500 experiments. At speed 40 its holds and rest take 66 s.
+A full round has 40,000 holds and about 8,500 experiments. At speed 40 its holds and rest take 66 s. The last column
+precedes the changes in [etcd-latency.md](etcd-latency.md).
 
 | stage | work per round | roofline | measured |
 | --- | --- | --- | --- |
@@ -35,17 +36,38 @@ A round takes 93 s, because detection, planning and delivery exceed the 22 s of 
 We expected lease traffic to be the limit, and planned for speed 60. Leases peaked at 380 a second. Speed 60 failed in the
 simulated tuners instead ([live-plant.md](live-plant.md)).
 
+## Two complete sweeps
+
+Both ran at speed 40, on different machines and seeds. The planner and the detector also changed between them.
+
+| | voids | p99 of grant / save / read, ms | export | memory | held hours per loop | plant hours |
+| --- | --- | --- | --- | --- | --- | --- |
+| `4735ac3`, before pacing | 1.95% | 1,000 / 500 / 261 | 36 s | 7.5 GB | 5.2 | 51.7 |
+| `a41ed44`, after the [work on latency](etcd-latency.md) | 0.015% | 50 / 100 / 59 | 14 s | 7.6 GB | 4.5 | 45.7 |
+
+## Reconnection
+
+After a second node fails, 10,000 agents reconnect to three nodes, whose workers are then limited by CPU time.
+
+| version | last agent served after the first kill | after the second |
+| --- | --- | --- |
+| 5 workers a node, during a round | 6.0 s | 10.03 s |
+| 4 workers, no round | 5.8 s | 8.8 s |
+| The same, hedging after 6 to 12 s instead of 3 to 6 s (rejected) | 7.3 s | 10.6 s |
+| 4 workers and a planner process, no round | 5.7 s | 12.5 s |
+| P-256 key exchange and delayed presence updates (chosen), during a round | 2.9 s | 5.8 s |
+
+Only the last two rows ran on the same machines. We expected the planner process to help, and it did not. In a profile
+of that run, TLS handshakes took 46% of a worker's time, and other workers' presence updates 12%.
+
+These machines' OpenSSL configuration prefers P-384: 3.9 ms per handshake at the server, against 0.7 ms with P-256.
+The certificates are P-256 already, so the API port now selects that curve. This overrides the system's preference,
+and costs a client that prefers another group one round trip. From OpenSSL 3.5 on it would also disable post-quantum
+key exchange, so there the system's choice stays.
+
 ## What was not solved
 
-**The latency targets.** A linearizable read takes three round trips of about 4 ms, and waits for etcd's Raft loop, which
-also runs 2 to 3.5 ms fsyncs. With 850 reads a second, a bare etcd `get` had a median of 14 to 28 ms and a p99 of 41 to 64
-ms. That leaves nothing of a 50 ms budget. Reads under time-based leases would avoid the round trips, but P4 would then
-depend on clocks. Not tried: a separate etcd cluster for leases, and etcd on its own machines.
+**Reads** miss their target by 9 ms at speed 40, and by 0.6 ms in the first rounds at speed 20.
 
-**Handshake cost.** These machines' OpenSSL configuration prefers P-384: 3.9 ms per handshake at the server, against
-0.7 ms with P-256 or X25519. That is about half the cost of a reconnection. The product keeps following the system's policy.
-With 4 workers a node and no round in progress, agents were without a session for up to 5.8 s after one kill and 8.8 s after a
-second. Hedging after 6 to 12 s instead of 3 to 6 s gave 7.3 and 10.6 s on other machines, so the delay stayed.
-
-**The tail.** After round 30, 99% of the pairs were decided, and the open count then fell by only a fifth per round.
-The slowest of 6,000 resources sets the sweep's duration.
+**The tail.** After round 26, 99% of the pairs were decided, and 30 rounds followed. The last ones held about four loops
+and confirmed three or four couplings each. The slowest of 6,000 resources sets the sweep's duration.
