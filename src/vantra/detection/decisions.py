@@ -13,6 +13,8 @@ from vantra.experiment.demand import compute_held_limit
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
 
 MAX_EXPERIMENT_COUNT = 60
+# Under a lag that is only bounded, each experiment yields less evidence.
+MAX_BOUNDED_LAG_EXPERIMENT_COUNT = 120
 MAX_EMPTY_COUNT = 10
 MAX_FAILURE_COUNT = 8
 
@@ -111,7 +113,7 @@ class Decisions:
             pair = ledger.evidence.pairs[sender]
             if pair.empty_count >= MAX_EMPTY_COUNT:
                 self.abandon_pair(sender, empty_reason)
-            elif sender in exhausted or pair.experiment_count >= MAX_EXPERIMENT_COUNT:
+            elif sender in exhausted or self._has_reached_experiment_limit(sender):
                 self.abandon_pair(sender, self._explain_exhaustion(sender))
         held_limit = compute_held_limit(ledger.topology)
         if held_limit <= len(ledger.is_open):
@@ -124,6 +126,15 @@ class Decisions:
             for sender, index in suspects.items():
                 if required_counts[tests["channel"][index]] + 2 > held_limit:
                     self.abandon_pair(sender, UndecidedReason.HELD_FRACTION)
+
+    def _has_reached_experiment_limit(self, sender: int) -> bool:
+        evidence, tests = self._ledger.evidence, self._ledger.tests
+        count = evidence.pairs[sender].experiment_count
+        if count < MAX_EXPERIMENT_COUNT:
+            return False
+        channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
+        is_measured = all(evidence.channels[channel].is_lag_verified for channel in channels)
+        return is_measured or count >= MAX_BOUNDED_LAG_EXPERIMENT_COUNT
 
     def _explain_exhaustion(self, sender: int) -> UndecidedReason:
         ledger, tests = self._ledger, self._ledger.tests
