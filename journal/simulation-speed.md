@@ -75,6 +75,20 @@ inlining took 2.6 times as long, since each call then copies the descriptors of 
 The last attempt showed that `compile_planner` had never compiled the annealing kernel, because its
 problem scheduled no job. A new server therefore compiled for 4 to 8 s in its first round. That is fixed.
 
+## Result
+
+Wall time for 400 loops. Each row alternated the two commits on an otherwise idle virtual machine.
+
+| host | new commit | fleets | `f23a507` | new |
+| --- | --- | --- | --- | --- |
+| Reserved CPU | `4a09f8b` | Seed 1 | 68.2, 68.9, 69.7 s | 42.9, 46.7, 47.4 s |
+| Reserved CPU, 2 cores | `4c2dff4` | Seed 1 | 67.6, 73.6, 76.7 s | 54.4, 62.4, 62.5 s |
+| Shared CPU | `bd9bff6` | Three new | 89.9, 90.0, 93.3 s | 58.7, 60.1, 64.0 s |
+| Shared CPU, first run | `bd9bff6` | One new | 125.1 s | 78.0 s |
+
+With enough cores, a run takes two thirds of the old time on either host. That meets the minute on the
+faster host, and misses it by up to 7% on the slower one. There, 4,000 loops took 560 and 572 s.
+
 ## What remains
 
 No function of the main process but the planner's search takes more than 4%. The detector's profile is as
