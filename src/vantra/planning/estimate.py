@@ -26,11 +26,17 @@ from vantra.planning.sweep_ledger import DAY_SECONDS, compute_takeover_seconds
 # Held time per second of first-pass pulses and gaps: references, retests, confirmations and idle time.
 HOLD_FACTOR = 1.6
 # A channel with several resources forbids more pushes from overlapping, which adds idle time.
-MIXED_CHANNEL_FACTOR = 1.23
+# That factor is the loop's neighbor count over this one, up to a bound.
+MIXED_SENDER_COUNT = 36
+MAX_MIXED_FACTOR = 1.65
+# With more neighbors than this, a loop also holds as a noisy neighbor during most of their retests.
+CROWDED_SENDER_COUNT = 200
+CROWDED_EXPONENT = 0.42
 # Drift makes repeated pulses less informative than the first request assumes.
 REPETITION_EXPONENT = 0.9
-# If a sender's receivers cannot all hold at once, it repeats its pushes for each group of them.
-GROUP_EXPONENT = 1.0
+# If a sender's receivers cannot all hold at once, it repeats its pushes for each group of them. From half
+# of that limit on, simultaneous experiments cannot share their holds, which costs up to this factor.
+UNSHARED_HOLD_FACTOR = 1.5
 # A channel with a bound on its lag gets its own experiments: their hold time relative to the first request,
 # and its growth with the number of such channels that a sender reaches.
 SLOW_HOLD_FACTOR = 4.5
@@ -165,11 +171,14 @@ class _CostModel:
             return 0.0
         seconds = self._send_seconds[loop.id]
         for resources in map(loop.get_channel_resources, loop.channels):
-            factor = MIXED_CHANNEL_FACTOR if len(resources) > 1 else 1.0
+            factor = len(topology.list_senders(loop.id)) / MIXED_SENDER_COUNT if len(resources) > 1 else 1.0
+            factor = min(max(factor, 1.0), MAX_MIXED_FACTOR)
             seconds = max(seconds, factor * self._sum_send_seconds(resources))
+        sender_count = sum(len(topology.senders_by_resource[resource]) for resource in loop.resources)
+        seconds *= max(1.0, sender_count / CROWDED_SENDER_COUNT) ** CROWDED_EXPONENT
         if topology.settings.max_held_fraction < 1:
             group_count = len(topology.list_senders(loop.id)) / compute_held_limit(topology)
-            seconds *= max(1.0, group_count) ** GROUP_EXPONENT
+            seconds *= max(1.0, group_count, min(2 * group_count, UNSHARED_HOLD_FACTOR))
         hold_cap = loop.get_max_hold_seconds(self._settings)
         overhead_seconds = self._settling_seconds[loop.id] + 2 * compute_takeover_seconds(
             loop, self._settings
