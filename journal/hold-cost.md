@@ -120,5 +120,22 @@ retests, and needs about 90 trials even without idle time. A week gives each of 
 randomized train that both screens and confirms would need about 41 trials, plus about 25 for the pairs it leaves, plus
 the sender's other resources. It would not fit either, so it was not built.
 
-We measured 510 h, not the 300 that this predicts. Late rounds have few jobs, because each needs most of the coupled
-loops and those are resting. Longer first looks did not help: 4,517 pairs were still open after 392 rounds.
+We first measured 510 h, not the 300 that this predicts, and blamed resting loops. That was wrong: the rounds were full.
+Each receiver released its suspects when its own screening ended, so a sender needed about 6.6 trains instead of 2.
+
+| 500 loops on one resource, ideal execution | sweep hours | trials per sender: first look, retests, trains |
+| --- | --- | --- |
+| Trains wait while the lock is busy with screening; a large pool allows levels up to 0.22 | 304 | 10, 54, 34 |
+| **Trains start at 2% of the retests left, and serve those too** | 260 | 10, 33, 39 |
+| The same at 7% | 253, with 3.5% more hold time | 10, 29, 46 |
+| At 4.5%, with shorter trains and suspects from 3.6 standard errors | 250, with 2.5 times the false detections | 10, 27, 47 |
+| Looks twice as long | stopped: 24,000 pairs open at 116 h, against about 10,000 | |
+
+Longer looks fail because pulses follow each other with one neutral trial between them, so the baseline limits the
+estimate. The remaining variants only move time between retests and trains. A sender needs 83 trials, and a week
+gives about 56. We estimate 200 h for the single train described above, which is still too long.
+
+On ordinary fleets, trains that serve retests change nothing: 1,775 against 1,783 loop-hours over six fleets.
+
+The crowded lock also delayed the loops that it does not reach, to 29.4 h. Their urgency was scaled by its load, and
+their rounds waited for all rests while its first pass lasted. With both computed without crowded locks they take 22.2 h.
