@@ -107,6 +107,8 @@ class PlantSafetyChecker:
             if end - start < dwell_seconds and not self._has_write_fault(loop, start, end):
                 yield Violation("min_dwell_seconds", f"{loop.id} is neutral at {(start, end)}")
         changes = [w for w in self._history.writes if w.loop == loop.id and w.actuation != w.previous_values]
+        # A delayed step of the ramp back may land after the neutral write. The agent did not push again.
+        late_step_times = {w.time for w in changes if w.is_delayed and loop.compute_ramp_seconds()}
         for write, next_write in pairwise(changes):
             start, end = write.time, next_write.time
             grant = self._history.grants.get((loop.id, write.actuation.token or 0))
@@ -116,8 +118,11 @@ class PlantSafetyChecker:
             targets = [
                 loop.compute_push_values(p.probe_index, experiment.amplitude) for p in experiment.pulses
             ]
-            is_last_pulse = all(
-                p[0] <= start for p in self._promises.pulses[loop.id, write.actuation.token or 0]
+            pulses = self._promises.pulses[loop.id, write.actuation.token or 0]
+            is_last_pulse = all(time <= start or time in late_step_times for time, _ in pulses)
+            is_last_pulse &= not any(
+                w.time > start and w.actuation.token == write.actuation.token and w.actuation in targets
+                for w in changes
             )
             is_urgent = any(grant.void_reasons.get(reason, math.inf) <= end for reason in _URGENT_REASONS)
             if (
