@@ -21,6 +21,17 @@ Batches of new seeds, each on the code of its time:
 | 2,000 | 5 |
 | about 9,000 (seeds from 0 again, stopped early) | 9 |
 | 10,000 (the same seeds) | 2 |
+| 3,000 (from 20,000), f27f519 | 2 |
+| 10,000 (from 0, with new plant noise), 69d1e1a | 4 |
+| 700 (from 50,000), with several guardrails per loop and more trial periods | 0 |
+| 10,000 (from 0), c6e92fb | 0 |
+| over 5,700 (from 30,000, stopped early), ee335d5 | 1 |
+| over 5,100 (from 0, stopped early), bd9bff6 | 3 |
+| 10,000 (from 0), d173bf3 | 2, of which 1 in the check |
+
+Seeds 94 and 5123 ran out of experiments on a channel whose lag is only bounded, so that limit is now 120 instead
+of 60. Seeds 9840 and 35736 still leave pairs undecided as `unknown_lag`. Both have a receiver with 5 s trials, for
+which the detector judges screening under the lag bound infeasible. Why it does is not established.
 
 ## Defects that they found
 
@@ -41,7 +52,9 @@ Batches of new seeds, each on the code of its time:
 
 Some failures were errors in the checks: they counted a delayed write or one ramp step as a hold,
 ignored the error injected into a clock, or applied the dwell time to urgent returns. A review of those
-corrections found two that had become too weak, and both were replaced.
+corrections found two that had become too weak, and both were replaced. Later, in seed 2565, a delayed ramp step
+counted as a new pulse, so the dwell check did not excuse the emergency stop that had ended the push. The first
+correction would also have excused a real pulse; a second review narrowed it.
 
 ## The end of a sweep under constant faults
 
