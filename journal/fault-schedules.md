@@ -22,7 +22,7 @@ Batches of new seeds, each on the code of its time:
 | about 9,000 (seeds from 0 again, stopped early) | 9 |
 | 10,000 (the same seeds) | 2 |
 | 3,000 (from 20,000), f27f519 | 2 |
-| 10,000 (from 0, with new plant noise), 69d1e1a | 4 |
+| 10,000 (from 0, with new plant noise), 00007e1 | 4 |
 | 700 (from 50,000), with several guardrails per loop and more trial periods | 0 |
 | 10,000 (from 0), c6e92fb | 0 |
 | over 5,700 (from 30,000, stopped early), ee335d5 | 1 |
