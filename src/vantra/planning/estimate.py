@@ -175,7 +175,7 @@ class _CostModel:
             factor = min(max(factor, 1.0), MAX_MIXED_FACTOR)
             seconds = max(seconds, factor * self._sum_send_seconds(resources))
         sender_count = sum(len(topology.senders_by_resource[resource]) for resource in loop.resources)
-        seconds *= max(1.0, sender_count / CROWDED_SENDER_COUNT) ** CROWDED_EXPONENT
+        seconds *= math.pow(max(1.0, sender_count / CROWDED_SENDER_COUNT), CROWDED_EXPONENT)
         if topology.settings.max_held_fraction < 1:
             group_count = len(topology.list_senders(loop.id)) / compute_held_limit(topology)
             seconds *= max(1.0, group_count, min(2 * group_count, UNSHARED_HOLD_FACTOR))
