@@ -135,7 +135,8 @@ Longer looks fail because pulses follow each other with one neutral trial betwee
 estimate. The remaining variants only move time between retests and trains. A sender needs 83 trials, and a week
 gives about 56. We estimate 200 h for the single train described above, which is still too long.
 
-On ordinary fleets, trains that serve retests change nothing: 1,775 against 1,783 loop-hours over six fleets.
+On ordinary fleets, trains that serve retests change nothing: 1,783 against 1,775 loop-hours over six fleets, and 2,748
+against 2,750 at a held fraction of 0.2.
 
 The crowded lock also delayed the loops that it does not reach, to 29.4 h. Their urgency was scaled by its load, and
 their rounds waited for all rests while its first pass lasted. With both computed without crowded locks they take 22.2 h.

@@ -20,7 +20,10 @@ a harsh plant and a crowded resource.
 | Experiments sized for their slowest channel | 15 | 0.84 to 3.31; mixed trial periods 2.30, harsh 3.31 |
 | Sized for a power mean of their channels, as the planner does | The same | 0.55 to 1.47 |
 | With factors for mixed channels, repeated pulses and held fractions | 16 new | 0.47 to 1.33 |
-| The same, refitted for the final planner | 16 new | 0.76 to 1.18 |
+| The same, refitted for a later planner | 16 new | 0.76 to 1.18 |
+| The same, after changes to the detector | 12, mostly of 400 loops | 0.60 to 1.02, and 0.32 with 30% of the pairs coupled |
+| A constant mixed factor of 1.42; factors for crowded resources and loose held fractions | 4 new | 0.88 to 1.37 |
+| The mixed factor grows with the number of neighbors | 5 new, of 20 to 200 loops | 0.74 to 1.06 |
 
 The two lowest ratios of the third row were regressions of the planner at `min_effect` 1 and a held fraction
 of 0.2, which the comparison exposed.
