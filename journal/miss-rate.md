@@ -58,6 +58,23 @@ Every remaining excess came from an overestimated noise unit, which enlarges `mi
 
 Treating senders with an imprecise estimate as unscreened changed neither case with strong neighbours.
 
+### Strong neighbours on a lagged channel: two changes that are not adopted yet
+
+The misses come from an inflated noise unit, 2 to 5 times the true one, and from errors that are understated beside a
+strong pulse. Over 20 fleets of `strong_lagged_neighbors`, with 380 couplings of `min_effect`:
+
+| change in `detection/measurement.py` | couplings cleared | of them strong | on channels with an inflated unit |
+| --- | --- | --- | --- |
+| None | 83 | 10 | 55 |
+| A: the second fit adds the variance of (k x time constant x slope of the fitted responses), with k the larger of 0.03 and twice `lag_error` | 69 | 1 | 23 |
+| A, and B: readings within 6 own time constants after an unscreened or suspect neighbour starts to hold do not count toward the unit | 50 | 0 | 7 |
+| A with k at least 0.06, and B | 50 | 0 | 11 |
+| A with k at least 0.12, and B | 39 | 0 | 8 |
+
+B alone gave 36 against 41, on 8 of the fleets. With k at 0.06, three ordinary fleets cost 1,778 loop-hours against 1,777.
+The best row is still at 10%, on the seeds that chose it. Both changes affect every lagged channel, and have not been
+through the error-rate benchmark, the fault schedules or the history check.
+
 ## Sensors
 
 - A suspect that waited for its confirmation was charged for every other experiment that it heard. On a coarse
