@@ -41,6 +41,8 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 | Separate machines, 33aff1c, after fixes 1 to 4 | 24 | 5.8 | 8.4 | 8.4 | 1 |
 | One machine at load average 55, 33aff1c, without the two double failures below | 28 | 2.6 | 3.7 | 8.0 | 12 |
 | Separate machines, 9ab55b1, after fix 5 | 24 | 3.4 | 3.3 | 4.2 | 0 (1 before the checker's last change, below) |
+| Separate machines, 086fac8, with a planner process; abandoned in mid-sweep for a detector fix | 16 | 4.95 | 2.7 | 4.94 | 0 |
+| Separate machines, 690481d | 24 | 4.89 | 3.2 | 5.02 | 1 (finding 6, open) |
 
 1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
    320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
@@ -60,6 +62,38 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
    traffic capture. The supervisor now resets the streams of a member that lags behind a quorum, which makes the
    leader drop its queue. At 800 Mbit/s, over 38 pauses each, the longest catch-up fell from 6.1 s (2 bursts) to 3.3 s
    (7 bursts). The reset bounds a burst; it does not prevent one.
+6. **A starting node accepts agents that it cannot serve. Not fixed.** The schedule cuts a node's power 12 s after the
+   previous one restarts. That was enough at 9ab55b1 with 2 workers. At 690481d with 3 workers and a planner, on other
+   machines, the member voted after 4 s, the workers started after 7 to 9 s and listened after 11.5 to 15 s. The next
+   power loss took the leader, and the starting node answered 503 for 4.8 s more, probably until a new leader gave it the
+   service time. The third node served reads again after about 1 s. Agents that chose it had a session within 2.5 s; those
+   that chose the starting node waited there for 2.7 to 3.4 s. The check and the schedule were left unchanged. A worker that is
+   not ready could close a session once it has sent the stops.
+
+In that run service time also jumped by 200 hours when all coordinators restarted: above speed 1, the outage is the
+difference of two wall clocks times the speed, and the last leader's was 2 hours behind. No check depends on it.
+
+No loop's round was cancelled in those two runs. That check was exercised on one machine: a complete 12-loop sweep with 18
+crashes and pauses of tuners had 23 cancellation receipts and no violation. An attempt before it was lost, because a paused
+tuner process was killed by SIGHUP when the shell that had started the campaign exited.
+
+## The level that a confirmation carries
+
+The drawn schedule and its alternatives are exchangeable, and their detections plus next levels sum to at most the level
+times their count. So an attempt detects with at most its initial level, however many trains it has, if voids do not
+select trains. Measured on uncoupled channels, as detections over the sum of the initial levels:
+
+| Experiment | Ratio |
+| --- | --- |
+| `evaluate_edges` at level 0.04, 5 kinds of noise, 4 and 12 cells, 4,000 attempts each (standard error 0.08) | 0.58 to 1.04 |
+| The same with 47% to 87% of the trains voided, long leases more often | 0.61 to 1.22 |
+| The two highest of those, with 30,000 attempts (standard error 0.03) | 0.96 and **1.09** |
+| Planner and detector on trains that never reach the plant, with and without such voids, 10 cases | 0.19 to 0.97 |
+| A burst of noise during the lease voids the train, which is retried at no cost | **3.7** |
+| The same if the void ends the attempt, as it does since 7b94ab1 | 0.09 |
+
+The 1.09 (periodic noise, 4 cells, 79% voided) is a real excess: a lease spans only the first to the last pulse, so faults favor
+compact schedules. The levels of whole sweeps summed to at most 0.87 of the budget, which covers it in these cases.
 
 ## Review of changed fault tests
 
@@ -81,13 +115,18 @@ version before it.
 | 555022e | Scheduled starts are timed by the wall clock. | As strict: still within 5 s. |
 | 0082c43 | A ramp step of under a quarter trial at neutral is not a hold. Any active stop exempts the dwell time. | The first is as strict in effect. The second is a little wider than the rule, since the stop may be on other resources. |
 | 78093af | The export's read-ahead test has a larger map. | As strict: the map still exceeds the read-ahead, which grew, and the assertions are the same. |
-| 7e3a815 | An effect below one quantum of an undithered sensor may stay undecided. | Weaker: it no longer has to be found. Wrongly cleared pairs are still bounded by the miss rate. |
+| 7e3a815 | An effect below one quantum of an undithered sensor may stay undecided. | Weaker: it no longer has to be found. Wrongly cleared pairs are still bounded by the miss rate. Reverted in 175c33d. |
+| cc29d8b | An interrupted closing phase must not be reported as held; before, the agent had to complete it. | As strict: the receiver now rejects that experiment, which new tests check at the plant. |
+| 7bfc500 | Every seed yields other noise, from the same distributions. | As strict. The test that it made fail was kept, and the planner fixed in ae34fc5. |
+| 38af8df | The shared test fleets declared `max_lag_seconds=0`, and one lag test went from 12 to 8 loops. | Weaker: four tests failed on the old fleets. The defaults and the 12 loops are restored. |
+| 4ce0cf8 | Those four keep the declaration. Two also run without it, and accept undecided pairs. | Weaker in completion: a 300 s cap or frequent level shifts now leave pairs with an unmeasurable lag undecided, and one sweep takes 27.6 h against the test's 24. None gives a wrong verdict. |
+| 07a333b | A delayed ramp step after a stop is not a later pulse, unless a target follows. | As strict. |
 
 The history checker changed three times after a failure. Healthy workers began to shed sessions, and it had counted those
 from the failure of another node. It now counts them from their own disconnection. None of the traced failures
 above came from that. And the campaign filled a second node's disk while the first was still a learner, which is a
 failure of two nodes: 12 s and then 32 s without reads. It now waits until the member votes (42d9f76, reviewed
-independently as equally strict). `/readyz` does not show that a node's member is a learner; only its log does.
+independently as equally strict). `/readyz` now shows that, and the campaign relies on it alone.
 
 Last, at 9ab55b1 it reported 6.7 s for 9 agents of a node with a full disk. That node had acknowledged a write every
 0.5 s throughout, and shed those sessions when a round started; the traced ones were without a session for at most 0.41 s.
