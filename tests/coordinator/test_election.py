@@ -7,6 +7,7 @@ import pytest
 
 from tests.coordinator.scripted_cluster import SkewedClock, run_on_cluster
 from vantra.coordinator.election import CoordinatorRole
+from vantra.coordinator.wall_clock_vote import MAX_UNCONFIRMED_OUTAGE_SECONDS, WallClockVote
 from vantra.protocol.messages import CancelRound, LeaseDenied
 from vantra.store.interface import Put
 
@@ -107,6 +108,38 @@ async def test_one_wrong_wall_clock_does_not_set_a_new_timeline(cluster):
     await asyncio.sleep(10)
     assert cluster.list_leaders() == [0]
     assert abs(cluster.get_clock().get_time() - cluster.get_unix_time()) < 1
+
+
+def start_workers(cluster, node_name, indices, wall_clock_error=0.0):
+    for index in indices:
+        vote = WallClockVote(node_name, has_peers=True)
+        cluster.start_node(index, wall_clock_error=wall_clock_error, wall_clock_vote=vote)
+
+
+@pytest.mark.parametrize("second_node_delay", [0, 30])
+@run_on_cluster
+async def test_workers_of_one_node_do_not_outvote_another_node(cluster, second_node_delay):
+    await cluster.start_fleet()
+    await cluster.crash_nodes()
+    await asyncio.sleep(3600)
+    start_workers(cluster, "ahead", range(4), wall_clock_error=86_400)
+    await asyncio.sleep(second_node_delay)
+    start_workers(cluster, "correct", [4])
+    await asyncio.sleep(10)
+    assert all(node.is_ready for node in cluster.nodes.values())
+    assert abs(cluster.get_clock().get_time() - cluster.get_unix_time()) < 1
+
+
+@pytest.mark.parametrize(("wall_clock_error", "start_seconds"), [(0, 5), (86_400, 70)])
+@run_on_cluster
+async def test_node_that_stays_alone_starts_with_a_bounded_jump(cluster, wall_clock_error, start_seconds):
+    await cluster.start_fleet()
+    await cluster.crash_nodes()
+    start_workers(cluster, "alone", range(2), wall_clock_error)
+    await asyncio.sleep(start_seconds)
+    assert all(node.is_ready for node in cluster.nodes.values())
+    jump_seconds = cluster.get_clock().get_time() - cluster.get_unix_time()
+    assert -1 < jump_seconds < 1 + min(wall_clock_error, MAX_UNCONFIRMED_OUTAGE_SECONDS)
 
 
 @run_on_cluster

@@ -5,6 +5,7 @@ signing key out of the process list. It exits on SIGTERM, SIGINT or the end of s
 """
 
 import asyncio
+import fcntl
 import gc
 import logging
 import os
@@ -14,8 +15,8 @@ import signal
 import ssl
 import sys
 import time
-from collections.abc import AsyncIterator
-from contextlib import AsyncExitStack, asynccontextmanager, suppress
+from collections.abc import AsyncIterator, Callable
+from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
 from pathlib import Path
 
 import msgspec
@@ -38,6 +39,7 @@ from vantra.coordinator.analysis_process import AnalysisProcess, Priority
 from vantra.coordinator.election import CoordinatorRole
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.stop_storage import DirectoryStopStorage
+from vantra.coordinator.wall_clock_vote import WallClockVote
 from vantra.detection.analysis import compile_detector
 from vantra.planning.round_planner import compile_planner
 from vantra.store.etcd import EtcdStore
@@ -113,6 +115,7 @@ def _create_services(settings: ServerSettings, store: Store, probe_member: Membe
         stop_storage=DirectoryStopStorage(state_directory / "stops"),
         clock_domain=_read_clock_domain(settings),
         role=settings.role,
+        wall_clock_vote=WallClockVote(settings.node_name, has_peers=bool(settings.peer_urls)),
     )
     node_credential = issue_credential(settings.signing_key, Role.NODE, settings.node_name)
     return Services(
@@ -156,6 +159,17 @@ async def _run_worker(settings: ServerSettings) -> None:
         await store.close()
 
 
+def _load_kernels(compile_kernels: Callable[[], None], state_directory: Path) -> None:
+    """Run `compile_kernels` in one worker at a time, so that the others find numba's disk cache filled."""
+    with ExitStack() as resources:
+        with suppress(OSError):  # A full disk must not prevent the start.
+            lock_file = resources.enter_context(
+                (state_directory / f"{compile_kernels.__name__}.lock").open("a")
+            )
+            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        compile_kernels()
+
+
 def _tune_process() -> None:
     threadpool_limits(1)
     sys.setswitchinterval(THREAD_SWITCH_SECONDS)
@@ -174,9 +188,9 @@ def main() -> None:
     configure_logging(settings.log_level, worker=settings.worker_id)
     # Compilation holds the GIL, so it would delay leases if it ran while the worker serves.
     if settings.role is not CoordinatorRole.PLANNER:
-        compile_detector()
+        _load_kernels(compile_detector, Path(settings.state_directory))
     if settings.role is not CoordinatorRole.SERVER:
-        compile_planner()
+        _load_kernels(compile_planner, Path(settings.state_directory))
     _tune_process()
     event_loop = uvloop.new_event_loop()
     exit_code = 0

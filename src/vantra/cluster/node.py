@@ -9,7 +9,7 @@ from collections.abc import Collection
 from contextlib import AsyncExitStack
 
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
-from vantra.cluster.children import compile_kernels, create_worker_process
+from vantra.cluster.children import create_worker_process
 from vantra.cluster.compaction import compact_periodically
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.disaster_recovery import get_staged_backup_path, read_staged_key_digests
@@ -161,8 +161,6 @@ async def _keep_reserve(config: NodeConfig) -> None:
 
 
 async def _run_workers(config: NodeConfig, worker_count: int, is_initialized: asyncio.Event) -> None:
-    if worker_count > 1:
-        await compile_kernels()
     await is_initialized.wait()
     (config.data_directory / "state").mkdir(exist_ok=True)
     logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))

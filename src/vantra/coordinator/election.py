@@ -10,7 +10,6 @@ import asyncio
 import logging
 import math
 import random
-import statistics
 from collections.abc import Callable, Coroutine
 from enum import StrEnum
 from typing import Any
@@ -20,6 +19,7 @@ import msgspec
 from vantra.coordinator.service_clock import ServiceClock, TimeRecord
 from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
+from vantra.coordinator.wall_clock_vote import WallClockVote
 from vantra.leasing.tokens import Epoch, create_epoch
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
@@ -58,6 +58,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     local_time: float
     unix_time: float
     role: CoordinatorRole = CoordinatorRole.COMBINED
+    node_name: str = ""
 
 
 TIME_CODEC = Codec(TimeRecord)
@@ -76,6 +77,7 @@ class Election(Observable[[]]):
         rng: random.Random,
         timing: CoordinatorTiming,
         role: CoordinatorRole = CoordinatorRole.COMBINED,
+        wall_clock_vote: WallClockVote | None = None,
     ) -> None:
         """`node` identifies this process incarnation and contains no slash."""
         super().__init__()
@@ -91,6 +93,7 @@ class Election(Observable[[]]):
         self._rng = rng
         self._timing = timing
         self._role = role
+        self._wall_clock_vote = wall_clock_vote or WallClockVote()
         self._state = Mirror(store, STATE_PREFIX, bytes, self._apply_state)
         self._sequence = 0
         self._is_wall_clock_skewed = False
@@ -109,7 +112,13 @@ class Election(Observable[[]]):
 
     def build_heartbeat(self) -> Put:
         clock = self._clock
-        heartbeat = Heartbeat(self._sequence, clock.local_clock.get_time(), clock.get_unix_time(), self._role)
+        heartbeat = Heartbeat(
+            self._sequence,
+            clock.local_clock.get_time(),
+            clock.get_unix_time(),
+            self._role,
+            self._wall_clock_vote.node_name,
+        )
         return Put(NODE_PREFIX + self.node, _HEARTBEAT_CODEC.encode(heartbeat))
 
     async def run(self, lead: Callable[[Leadership], Coroutine[Any, Any, None]]) -> None:
@@ -161,22 +170,18 @@ class Election(Observable[[]]):
                 retry_at - event_loop.time() if self._failure_count else self._timing.heartbeat_seconds
             )
 
-    async def _read_unix_time(self) -> float:
-        """Return the wall clock for a takeover. A new timeline takes the median of the live nodes'.
-
-        Service time never moves back, so of two clocks the earlier one is the safe choice.
-        """
+    async def _read_unix_time(self) -> float | None:
+        """Return the wall clock for a takeover, or None while another node has to confirm it."""
         if self._clock.is_synchronized:
             return self._clock.get_unix_time()
         page = await self._store.get_range(NODE_PREFIX)
-        other_times = [
-            _HEARTBEAT_CODEC.decode(entry.value).unix_time
-            for entry in page.entries
-            if entry.revision > self._state.revision and entry.key != NODE_PREFIX + self.node
-        ]
-        own_time = self._clock.get_unix_time()
-        median = statistics.median_low([own_time, *other_times])
-        return own_time if abs(own_time - median) < self._timing.failure_seconds else median
+        unix_times = {}
+        for entry in sorted(page.entries, key=lambda entry: entry.revision):
+            if entry.revision > self._state.revision and entry.key != NODE_PREFIX + self.node:
+                heartbeat = _HEARTBEAT_CODEC.decode(entry.value)
+                unix_times[heartbeat.node_name or entry.key] = heartbeat.unix_time
+        saved_time = self.record.service_time if self.record and self._clock.speed == 1 else None
+        return self._wall_clock_vote.choose_time(self._clock.get_unix_time(), unix_times, saved_time)
 
     def _check_wall_clock(self) -> None:
         clock = self._clock
@@ -195,6 +200,9 @@ class Election(Observable[[]]):
             unix_time = await self._read_unix_time()
         except StoreError:
             self._silent_heartbeat_count -= 1
+            return
+        if unix_time is None:
+            await self._commit([], [self.build_heartbeat()])
             return
         record = self._clock.build_takeover_record(
             self.record, self.node, self._rng.randrange(1, 2**48), unix_time

@@ -28,6 +28,7 @@ from vantra.coordinator.sweep_driver import SweepDriver
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline
 from vantra.coordinator.timing import CoordinatorTiming
+from vantra.coordinator.wall_clock_vote import WallClockVote
 from vantra.protocol.messages import CoordinatorMessage
 from vantra.store.interface import Store
 
@@ -50,6 +51,7 @@ class Coordinator:
         clock_domain: str = "",
         analysis_process: AnalysisProcess | None = None,
         role: CoordinatorRole = CoordinatorRole.COMBINED,
+        wall_clock_vote: WallClockVote | None = None,
     ) -> None:
         """Create a coordinator, which does nothing until `run` is called.
 
@@ -65,7 +67,7 @@ class Coordinator:
             clock, get_unix_time, timing.max_clock_rate_error, clock_domain
         )
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
-        self.election = Election(incarnation, store, service_clock, rng, timing, role)
+        self.election = Election(incarnation, store, service_clock, rng, timing, role, wall_clock_vote)
         self.audit = AuditLog(store, service_clock, rng)
         self.services = services = SweepServices(store, service_clock, self.audit, run_blocking)
         self.fleets, self.sweeps, self.maps = services.fleets, services.sweeps, services.maps
@@ -135,8 +137,13 @@ class Coordinator:
         self.connections = Connections(session_services, self._ready.is_set)
 
     @property
+    def is_readable(self) -> bool:
+        """Whether this node has loaded the cluster's state and reaches a quorum. That needs no leader."""
+        return self._is_loaded and self.election.has_quorum
+
+    @property
     def is_ready(self) -> bool:
-        """Whether this node has loaded the cluster's state, knows the time and reaches a quorum."""
+        """Whether this node is readable, and a leader has given it the service time."""
         return self._ready.is_set()
 
     @property
@@ -206,8 +213,7 @@ class Coordinator:
         self.election.quorum_timeout_factor = 1 + min(len(topology.loops) / LARGE_FLEET_LOOP_COUNT, 1)
 
     def _update_readiness(self) -> None:
-        is_ready = self._is_loaded and self.service_clock.is_synchronized and self.election.has_quorum
-        if is_ready and self.election.epoch:
+        if self.is_readable and self.service_clock.is_synchronized and self.election.epoch:
             self._ready.set()
         else:
             self._ready.clear()
