@@ -13,6 +13,7 @@ from vantra.api.client import ApiClient
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
 from vantra.cluster.process import reserve_port
+from vantra.coordinator.election import CoordinatorRole
 from vantra.protocol.messages import AGENT_PATH, Hello, StopState, decode_coordinator_message, encode_message
 
 
@@ -34,6 +35,16 @@ async def test_node_without_quorum_refuses_reads_at_once(server, http):
             assert response.status == 503, path
     async with http.get("/healthz") as response:
         assert response.status == 200
+
+
+async def test_starting_node_serves_the_map_without_a_leader(server, store, tmp_path):
+    server.services.store.is_connected.clear()
+    async with serve_api(tmp_path, store, wait_for_ready=False, role=CoordinatorRole.SERVER) as server:
+        await wait_until(lambda: server.services.is_readable)
+        assert (await server.operator.get("/v1/couplings"))["total_count"] == len(EFFECTS)
+        assert (await server.operator.get("/v1/pair", sender="a", receiver="b"))["verdict"]
+        with pytest.raises(ApiError, match="starting"):
+            await server.operator.get("/v1/status")
 
 
 async def test_stop_without_quorum_reaches_peers_and_later_the_store(server, store, tmp_path):

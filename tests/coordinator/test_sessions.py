@@ -6,6 +6,7 @@ import math
 import pytest
 
 from tests.coordinator.scripted_cluster import ScriptedAgent, build_fleet, build_loop, run_on_cluster
+from vantra.coordinator.session import compute_hedge_seconds
 from vantra.protocol.messages import (
     AcquireLease,
     Assignment,
@@ -13,7 +14,9 @@ from vantra.protocol.messages import (
     CancelRound,
     Hello,
     LeaseDenied,
+    NotReady,
     Rejected,
+    Welcome,
 )
 
 
@@ -53,6 +56,22 @@ async def test_malformed_experiment_id_is_denied(cluster, experiment_id):
     await cluster.start_fleet()
     agent = await cluster.connect_agent(0, "a")
     assert await agent.send_request(AcquireLease(experiment_id)) == LeaseDenied(experiment_id, False)
+
+
+@pytest.mark.parametrize("accepts_not_ready", [True, False])
+@run_on_cluster
+async def test_starting_node_reports_that_it_is_not_ready_and_welcomes_later(cluster, accepts_not_ready):
+    await cluster.start_fleet()
+    await cluster.crash_nodes(*cluster.list_leaders())
+    cluster.start_node(3)
+    agent = await cluster.connect_agent(3, "a", accepts_not_ready=accepts_not_ready)
+    assert agent.received == [NotReady()] * accepts_not_ready
+    await cluster.nodes[3].wait_until_ready()
+    assert agent.list_messages(Welcome) and not agent.is_closed
+
+
+def test_hedge_delay_grows_with_the_loops_per_worker():
+    assert [compute_hedge_seconds(*x) for x in ((400, 9), (4000, 12), (40_000, 20))] == [0.5, 1.0, 3.0]
 
 
 @run_on_cluster

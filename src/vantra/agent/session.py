@@ -6,11 +6,13 @@ import random
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
+from msgspec.structs import replace
+
 from vantra.agent.driver import Driver
 from vantra.agent.machine import AgentMachine
 from vantra.agent.transport import Connection, Connector
 from vantra.clock import Clock
-from vantra.protocol.messages import AgentMessage, Hello, Rejected, Welcome
+from vantra.protocol.messages import AgentMessage, CoordinatorMessage, Hello, NotReady, Rejected, Welcome
 
 HELLO_INTERVAL_SECONDS = 1.0
 WELCOME_TIMEOUT_SECONDS = 5.0
@@ -21,6 +23,8 @@ URGENT_WELCOME_TIMEOUT_SECONDS = 2.5
 FAILOVER_SPREAD_SECONDS = 0.4
 MIN_BACKOFF_SECONDS = 0.1
 MAX_BACKOFF_SECONDS = 3.2
+MAX_NOT_READY_SECONDS = 10.0
+NOT_READY_REASON = "the node is starting or has no quorum"
 
 _Reply = TypeVar("_Reply")
 
@@ -32,7 +36,7 @@ async def open_passive_session(
     """Open a short session that gets no assignments and does not displace the loop's agent."""
     connection = await connector.connect()
     try:
-        hello = Hello(loop_id, "watchdog", is_watchdog=True)
+        hello = Hello(loop_id, "watchdog", is_watchdog=True, accepts_not_ready=True)
         yield connection, await send_request(connection, hello, Welcome)
     finally:
         connection.close()
@@ -45,10 +49,14 @@ async def send_request(connection: Connection, request: AgentMessage, reply_type
         while not isinstance(message := await connection.receive(), reply_type):
             if isinstance(message, Rejected):
                 raise ConnectionError(message.reason)
+            if isinstance(message, NotReady):
+                raise ConnectionError(NOT_READY_REASON)
     return message
 
 
 class SessionRunner:
+    """A session without a `Welcome` still delivers stops, so it stays open until the next connection is."""
+
     def __init__(
         self, machine: AgentMachine, driver: Driver, connector: Connector, clock: Clock, rng: random.Random
     ) -> None:
@@ -58,27 +66,98 @@ class SessionRunner:
         self._clock = clock
         self._rng = rng
         self._hello_timer: asyncio.TimerHandle | None = None
+        self._connect_timer: asyncio.TimerHandle | None = None
+        self._should_connect = asyncio.Event()
+        self._backoff_seconds = MIN_BACKOFF_SECONDS
+        self._not_ready_count = 0  # Since the last `Welcome`.
 
     async def run_sessions(self) -> None:
-        backoff_seconds = MIN_BACKOFF_SECONDS
-        event_loop = asyncio.get_running_loop()
-        while True:
-            started_at = event_loop.time()
-            try:
-                connection = await self._connector.connect()
-                timeout = URGENT_WELCOME_TIMEOUT_SECONDS if self._is_urgent() else WELCOME_TIMEOUT_SECONDS
-                await self._run_session(connection, timeout + backoff_seconds)
-            except OSError as error:
-                self._driver.log_warning(f"no session with a coordinator: {str(error) or 'timed out'}")
+        session: asyncio.Task[None] | None = None
+        async with asyncio.TaskGroup() as group:
+            while True:
+                if connection := await self._open_connection():
+                    if session:
+                        session.cancel()
+                        await asyncio.wait([session])
+                    self._cancel_connect()
+                    session = group.create_task(self._run_session(connection))
+                await self._should_connect.wait()
+
+    async def _open_connection(self) -> Connection | None:
+        """Return None on failure, or if the current session has received its `Welcome` meanwhile."""
+        try:
+            connection = await self._connector.connect()
+        except OSError as error:
+            if not self._machine.is_connected:
+                self._handle_failure(error)
+            return None
+        if self._machine.is_connected:
+            connection.close()
+            return None
+        return connection
+
+    async def _run_session(self, connection: Connection) -> None:
+        machine, event_loop = self._machine, asyncio.get_running_loop()
+        started_at = event_loop.time()
+        self._driver.connection = connection
+        timeout = URGENT_WELCOME_TIMEOUT_SECONDS if self._is_urgent() else WELCOME_TIMEOUT_SECONDS
+        self._schedule_connect(timeout + self._backoff_seconds)
+        try:
+            self._send_hello(connection)
+            while True:
+                self._handle_message(await connection.receive())
+        except OSError as error:
             # Two agents of one loop displace each other, and must not do so in a tight cycle.
-            if self._machine.is_connected and event_loop.time() - started_at > MAX_BACKOFF_SECONDS:
-                backoff_seconds = MIN_BACKOFF_SECONDS
-            delay_seconds = backoff_seconds * self._rng.uniform(0.25, 1.0)
-            if self._machine.is_connected and not self._is_urgent():
-                delay_seconds = self._rng.uniform(MIN_BACKOFF_SECONDS, FAILOVER_SPREAD_SECONDS)
-            self._machine.handle_disconnect()
-            await asyncio.sleep(delay_seconds)
-            backoff_seconds = min(2 * backoff_seconds, MAX_BACKOFF_SECONDS)
+            if machine.is_connected and event_loop.time() - started_at > MAX_BACKOFF_SECONDS:
+                self._backoff_seconds = MIN_BACKOFF_SECONDS
+            self._handle_failure(error)
+        except asyncio.CancelledError:
+            self._cancel_connect()
+            self._increase_backoff()
+            raise
+        finally:
+            self._cancel_hello_timer()
+            self._driver.connection = None
+            connection.close()
+            machine.handle_disconnect()
+
+    def _handle_message(self, message: CoordinatorMessage) -> None:
+        if isinstance(message, Rejected):
+            raise ConnectionError(message.reason)
+        if isinstance(message, Welcome):
+            self._not_ready_count = 0
+            self._cancel_connect()
+            self._cancel_hello_timer()
+        elif isinstance(message, NotReady) and not self._machine.is_connected:
+            self._driver.log_warning(f"no session with a coordinator: {NOT_READY_REASON}")
+            # The first retry is immediate. If no node is ready, further handshakes only delay their recovery.
+            delay_seconds = min(self._not_ready_count**2, MAX_NOT_READY_SECONDS)
+            self._not_ready_count += 1
+            self._schedule_connect(delay_seconds * self._rng.uniform(0.5, 1.0))
+        self._machine.context.now = self._clock.get_time()
+        self._machine.handle_message(message)
+        self._driver.advance_machine()
+
+    def _handle_failure(self, error: OSError) -> None:
+        self._driver.log_warning(f"no session with a coordinator: {str(error) or 'timed out'}")
+        delay_seconds = self._backoff_seconds * self._rng.uniform(0.25, 1.0)
+        # The timeouts of a silent node's agents are already spread, as its keepalives were.
+        if self._machine.is_connected and not isinstance(error, TimeoutError) and not self._is_urgent():
+            delay_seconds = self._rng.uniform(MIN_BACKOFF_SECONDS, FAILOVER_SPREAD_SECONDS)
+        self._schedule_connect(delay_seconds)
+        self._increase_backoff()
+
+    def _increase_backoff(self) -> None:
+        self._backoff_seconds = min(2 * self._backoff_seconds, MAX_BACKOFF_SECONDS)
+
+    def _schedule_connect(self, delay_seconds: float) -> None:
+        self._cancel_connect()
+        self._connect_timer = asyncio.get_running_loop().call_later(delay_seconds, self._should_connect.set)
+
+    def _cancel_connect(self) -> None:
+        self._should_connect.clear()
+        if self._connect_timer:
+            self._connect_timer.cancel()
 
     def _is_urgent(self) -> bool:
         """Return whether the agent has a lease, or an experiment or guardrail check within the horizon."""
@@ -92,30 +171,9 @@ class SessionRunner:
             or any(e.start < horizon and e.end > now for hold in machine.holds for e in hold.experiments)
         )
 
-    async def _run_session(self, connection: Connection, welcome_timeout: float) -> None:
-        machine = self._machine
-        self._driver.connection = connection
-        try:
-            self._send_hello(connection)
-            async with asyncio.timeout(welcome_timeout) as timeout:
-                while True:
-                    message = await connection.receive()
-                    if isinstance(message, Rejected):
-                        raise ConnectionError(message.reason)
-                    machine.context.now = self._clock.get_time()
-                    machine.handle_message(message)
-                    self._driver.advance_machine()
-                    if self._hello_timer and machine.is_connected:
-                        timeout.reschedule(None)
-                        self._cancel_hello_timer()
-        finally:
-            self._cancel_hello_timer()
-            self._driver.connection = None
-            connection.close()
-
     def _send_hello(self, connection: Connection) -> None:
         self._machine.context.now = self._clock.get_time()
-        connection.send(self._machine.build_hello())
+        connection.send(replace(self._machine.build_hello(), accepts_not_ready=True))
         self._hello_timer = asyncio.get_running_loop().call_later(
             HELLO_INTERVAL_SECONDS, self._send_hello, connection
         )

@@ -15,8 +15,9 @@ class Connection(Protocol):
         """Return the next message.
 
         Raises:
-            OSError: The connection is closed or the peer is unresponsive. The transport must
-                detect the latter within a few seconds; the agent sends no heartbeat of its own.
+            TimeoutError: The peer is unresponsive. The transport must detect that within a few
+                seconds; the agent sends no heartbeat of its own.
+            OSError: The connection is closed.
         """
 
     def close(self) -> None:

@@ -6,6 +6,7 @@ import ssl
 from collections import deque
 from collections.abc import Coroutine, Sequence
 from typing import Any
+from weakref import WeakSet
 
 import aiohttp
 import msgspec
@@ -13,23 +14,38 @@ import msgspec
 from vantra.agent.endpoints import parse_endpoints
 from vantra.protocol.messages import (
     AGENT_PATH,
+    MAX_HEDGE_SECONDS,
     AgentMessage,
     CoordinatorMessage,
+    Welcome,
     decode_coordinator_message,
     encode_message,
 )
 
 # aiohttp pings after this much silence and waits half as long for the pong: 3 s in total.
 HEARTBEAT_SECONDS = 2.0
-MIN_HEDGE_SECONDS = 3.0
 CONNECT_TIMEOUT_SECONDS = 15.0
 CLOSE_TIMEOUT_SECONDS = 1.0
 
 
+class EndpointQueue:
+    """The order in which an agent tries the nodes, and its delay between two concurrent handshakes."""
+
+    def __init__(self, endpoints: Sequence[str]) -> None:
+        # A shuffle, unlike a random rotation, spreads a failed node's agents over all other nodes.
+        self.endpoints = random.SystemRandom().sample(endpoints, len(endpoints))
+        self.hedge_seconds = MAX_HEDGE_SECONDS
+
+    def move_to_end(self, endpoint: str) -> None:
+        self.endpoints.remove(endpoint)
+        self.endpoints.append(endpoint)
+
+
 class WebSocketConnection:
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse, endpoint: str) -> None:
+    def __init__(self, socket: aiohttp.ClientWebSocketResponse, endpoint: str, queue: EndpointQueue) -> None:
         self._socket = socket
         self.endpoint = endpoint
+        self._queue = queue
         self._frames: deque[bytes] = deque()
         self._tasks: set[asyncio.Task[None]] = set()
         self._is_closed = False
@@ -43,11 +59,16 @@ class WebSocketConnection:
     async def receive(self) -> CoordinatorMessage:
         frame = await self._socket.receive()
         if frame.type is not aiohttp.WSMsgType.BINARY:
-            raise ConnectionError(f"{self.endpoint}: {self._socket.exception() or 'the connection closed'}")
+            self._queue.move_to_end(self.endpoint)
+            cause = self._socket.exception()
+            error_type = TimeoutError if isinstance(cause, TimeoutError) else ConnectionError
+            raise error_type(f"{self.endpoint}: {cause or 'the connection closed'}")
         try:
             message: CoordinatorMessage = decode_coordinator_message(frame.data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ConnectionError(f"{self.endpoint}: invalid message: {error}") from error
+        if isinstance(message, Welcome):
+            self._queue.hedge_seconds = message.hedge_seconds
         return message
 
     def close(self) -> None:
@@ -92,18 +113,18 @@ class WebSocketConnector:
         heartbeat_seconds: float = HEARTBEAT_SECONDS,
     ) -> None:
         """A `session` that many agents share needs `TCPConnector(limit=0)`. Its owner closes it."""
-        self._endpoints = deque(parse_endpoints(endpoints))
-        # A shuffle, unlike a random rotation, spreads a failed node's agents over all other nodes.
-        random.SystemRandom().shuffle(self._endpoints)
+        self._queue = EndpointQueue(parse_endpoints(endpoints))
         self._credential = credential
         self._ssl_context = ssl_context
         self._session = session
         self._owns_session = session is None
         self._heartbeat_seconds = heartbeat_seconds
-        self._connection: WebSocketConnection | None = None
+        self._connections: WeakSet[WebSocketConnection] = WeakSet()
 
     def split_by_endpoint(self) -> list["WebSocketConnector"]:
-        return [WebSocketConnector([url], self._credential, self._ssl_context) for url in self._endpoints]
+        return [
+            WebSocketConnector([url], self._credential, self._ssl_context) for url in self._queue.endpoints
+        ]
 
     async def connect(self) -> WebSocketConnection:
         """Return the first handshake that succeeds.
@@ -111,24 +132,24 @@ class WebSocketConnector:
         An overloaded node pays for a handshake even if it is abandoned. So a slow one continues,
         and is hedged with another node after a random delay that grows with each pending one.
         """
+        untried = deque(self._queue.endpoints)
         handshakes: list[asyncio.Task[WebSocketConnection]] = []
         pending: set[asyncio.Task[WebSocketConnection]] = set()
         try:
-            while pending or len(handshakes) < len(self._endpoints):
+            while pending or untried:
                 timeout = None
-                if len(handshakes) < len(self._endpoints):
-                    self._endpoints.rotate()
-                    handshakes.append(asyncio.create_task(self._connect_endpoint(self._endpoints[0])))
+                if untried:
+                    self._queue.move_to_end(endpoint := untried.popleft())
+                    handshakes.append(asyncio.create_task(self._connect_endpoint(endpoint)))
                     pending.add(handshakes[-1])
-                    timeout = MIN_HEDGE_SECONDS * len(pending) * random.SystemRandom().uniform(1, 2)
+                    timeout = self._queue.hedge_seconds * len(pending) * random.SystemRandom().uniform(1, 2)
                 done, pending = await asyncio.wait(
                     pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
                 )
                 for handshake in done:
                     if handshake.exception() is None:
                         handshakes.remove(handshake)
-                        self._connection = handshake.result()
-                        return self._connection
+                        return handshake.result()
             raise ConnectionError("; ".join(sorted(str(task.exception()) for task in handshakes)))
         finally:
             for handshake in handshakes:
@@ -153,12 +174,14 @@ class WebSocketConnector:
             raise ConnectionError(f"{endpoint}: {cause} (HTTP {error.status}){hint}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise ConnectionError(f"{endpoint}: {error}") from error
-        return WebSocketConnection(socket, endpoint)
+        connection = WebSocketConnection(socket, endpoint, self._queue)
+        self._connections.add(connection)
+        return connection
 
     async def close(self) -> None:
-        if self._connection:
-            self._connection.close()
-            await self._connection.wait_closed()
+        for connection in list(self._connections):
+            connection.close()
+            await connection.wait_closed()
         if self._session and self._owns_session:
             await self._session.close()
             self._session = None

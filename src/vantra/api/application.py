@@ -117,7 +117,7 @@ async def _authorize_request(services: Services, route: Route, principal: Princi
         if not services.is_ready:
             services.access.check_saved_revocation(principal)
         return
-    if not services.is_ready:
+    if not (services.is_ready if route.requires_time else services.is_readable):
         raise ApiError(503, "not_ready", "the node is starting or has no quorum")
     if route.method != "GET":
         try:

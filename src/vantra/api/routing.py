@@ -40,6 +40,10 @@ class Services:
     probe_member: MemberProbe | None
 
     @property
+    def is_readable(self) -> bool:
+        return self.coordinator.is_readable and self.access.is_loaded
+
+    @property
     def is_ready(self) -> bool:
         return self.coordinator.is_ready and self.access.is_loaded
 
@@ -69,6 +73,7 @@ class Route:
     input_type: Any  # A struct for the query of a GET or for a JSON body; None if there is neither.
     output_type: Any  # Encoded as JSON, unless it is `web.StreamResponse`.
     requires_ready: bool
+    requires_time: bool  # If False, a worker is ready enough before it knows the service time.
     max_body_bytes: int
     # If set, the handler reads the body itself and `input_type` describes the query.
     request_media_types: tuple[str, ...]
@@ -87,6 +92,7 @@ class RouteTable(list[Route]):
         roles: tuple[Role, ...],
         *,
         requires_ready: bool = True,
+        requires_time: bool = True,
         max_body_bytes: int = MAX_BODY_BYTES,
         request_media_types: tuple[str, ...] = (),
         response_media_types: tuple[str, ...] = (),
@@ -104,6 +110,7 @@ class RouteTable(list[Route]):
                 input_type=hints[input_names[0]] if input_names else None,
                 output_type=hints["return"],
                 requires_ready=requires_ready,
+                requires_time=requires_time,
                 max_body_bytes=max_body_bytes,
                 request_media_types=request_media_types,
                 response_media_types=response_media_types,

@@ -9,7 +9,14 @@ from vantra.coordinator.observations import MIN_PACED_HOLD_COUNT
 from vantra.coordinator.session import Session, SessionServices
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.validation import is_valid_identifier
-from vantra.protocol.messages import PROTOCOL_VERSION, AgentMessage, CoordinatorMessage, Hello, Rejected
+from vantra.protocol.messages import (
+    PROTOCOL_VERSION,
+    AgentMessage,
+    CoordinatorMessage,
+    Hello,
+    NotReady,
+    Rejected,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -132,6 +139,8 @@ class Connections:
             self._configure_session(session)
         else:
             session.send_unacknowledged()
+            if hello.accepts_not_ready:
+                connection.send_message(NotReady())
 
     def remove_session(self, session: Session) -> None:
         session.close()

@@ -12,6 +12,7 @@ from vantra.protocol.rounds import Experiment, Hold
 
 PROTOCOL_VERSION = 1
 AGENT_PATH = "/v1/agent"
+MAX_HEDGE_SECONDS = 3.0
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -28,6 +29,7 @@ class Hello(Message, frozen=True):
     round_ids: tuple[int, ...] = ()
     # A watchdog only proves neutral. It gets no assignments, and the loop does not count as online.
     is_watchdog: bool = False
+    accepts_not_ready: bool = False  # Whether the agent can decode `NotReady`.
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -125,6 +127,12 @@ class Welcome(Message, frozen=True):
     version: int = 0  # Increases within one connection.
     epoch: int = 0  # Changes with a restore, after which round ids may repeat.
     acquire_delay_seconds: float = 0.0  # Differs by loop, so that senders do not all acquire at once.
+    # Event-loop time after which a later handshake is hedged with another node.
+    hedge_seconds: float = MAX_HEDGE_SECONDS
+
+
+class NotReady(Message, frozen=True):
+    """The reply to `Hello` of a node that can only deliver stops. `Welcome` follows when it is ready."""
 
 
 class Rejected(Message, frozen=True):
@@ -221,6 +229,7 @@ AgentMessage = (
 )
 CoordinatorMessage = (
     Welcome
+    | NotReady
     | Rejected
     | ClockReply
     | Assignment

@@ -47,7 +47,9 @@ class ExportQuery(Input, frozen=True):
     coupled_only: bool = False
 
 
-@routes.register_route("GET", "/v1/export", READERS, response_media_types=tuple(MEDIA_TYPES.values()))
+@routes.register_route(
+    "GET", "/v1/export", READERS, response_media_types=tuple(MEDIA_TYPES.values()), requires_time=False
+)
 async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamResponse:
     """Stream all verdicts, or only the couplings, as CSV, JSON Lines or GraphML.
 

@@ -82,7 +82,7 @@ class PairHistoryEntry(msgspec.Struct, frozen=True):
     pair: PairView
 
 
-@routes.register_route("GET", "/v1/couplings", READERS)
+@routes.register_route("GET", "/v1/couplings", READERS, requires_time=False)
 async def list_couplings(context: RequestContext, query: CouplingsQuery) -> ResultPage[VerdictView]:
     """List couplings, the largest relative effect first.
 
@@ -94,13 +94,13 @@ async def list_couplings(context: RequestContext, query: CouplingsQuery) -> Resu
     )
 
 
-@routes.register_route("GET", "/v1/verdicts", READERS)
+@routes.register_route("GET", "/v1/verdicts", READERS, requires_time=False)
 async def list_verdicts(context: RequestContext, query: PageQuery) -> ResultPage[VerdictRow]:
     """List each pair's newest verdict, coupled or not."""
     return await context.coordinator.maps.list_verdicts(cursor=query.cursor, limit=query.limit)
 
 
-@routes.register_route("GET", "/v1/pairs", READERS)
+@routes.register_route("GET", "/v1/pairs", READERS, requires_time=False)
 async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[PairSummary]:
     """List each candidate pair's status."""
     return await context.coordinator.maps.list_pairs(
@@ -108,13 +108,13 @@ async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[P
     )
 
 
-@routes.register_route("GET", "/v1/pair", READERS)
+@routes.register_route("GET", "/v1/pair", READERS, requires_time=False)
 async def get_pair(context: RequestContext, query: PairQuery) -> PairView:
     """Get a pair's verdict and evidence, or the reason why it has none."""
     return await context.coordinator.maps.get_pair(query.sender, query.receiver, sweep_id=query.sweep)
 
 
-@routes.register_route("GET", "/v1/history", READERS)
+@routes.register_route("GET", "/v1/history", READERS, requires_time=False)
 async def get_pair_history(context: RequestContext, query: HistoryQuery) -> ListPage[PairHistoryEntry]:
     """List a pair's status in each retained map that has both loops, newest first."""
     maps, deadline = context.coordinator.maps, time.monotonic() + _HISTORY_PAGE_SECONDS
@@ -132,7 +132,7 @@ async def get_pair_history(context: RequestContext, query: HistoryQuery) -> List
     return ListPage(entries, None, None)
 
 
-@routes.register_route("GET", "/v1/changes", READERS)
+@routes.register_route("GET", "/v1/changes", READERS, requires_time=False)
 async def list_changes(context: RequestContext, query: ChangesQuery) -> ResultPage[PairChange]:
     """List the couplings that are new, resolved or changed since the sweep `since`."""
     return await context.coordinator.maps.list_changes(
@@ -140,37 +140,37 @@ async def list_changes(context: RequestContext, query: ChangesQuery) -> ResultPa
     )
 
 
-@routes.register_route("GET", "/v1/loops", READERS)
+@routes.register_route("GET", "/v1/loops", READERS, requires_time=False)
 async def list_loops(context: RequestContext, query: PageQuery) -> ResultPage[LoopSummary]:
     """List the fleet's loops."""
     return await context.coordinator.maps.list_loops(cursor=query.cursor, limit=query.limit)
 
 
-@routes.register_route("GET", "/v1/loop", READERS)
+@routes.register_route("GET", "/v1/loop", READERS, requires_time=False)
 async def get_loop(context: RequestContext, query: ItemQuery) -> LoopPairs:
     """Get a loop's configuration and the status of its pairs in both directions."""
     return await context.coordinator.maps.get_loop_pairs(query.id, sweep_id=query.sweep)
 
 
-@routes.register_route("GET", "/v1/loop/couplings", READERS)
+@routes.register_route("GET", "/v1/loop/couplings", READERS, requires_time=False)
 async def get_loop_couplings(context: RequestContext, query: ItemQuery) -> LoopCouplings:
     """Get a loop's incoming and outgoing couplings."""
     return await context.coordinator.maps.get_loop_couplings(query.id, sweep_id=query.sweep)
 
 
-@routes.register_route("GET", "/v1/resources", READERS)
+@routes.register_route("GET", "/v1/resources", READERS, requires_time=False)
 async def list_resources(context: RequestContext, query: PageQuery) -> ResultPage[ResourceSummary]:
     """List the fleet's resources."""
     return await context.coordinator.maps.list_resources(cursor=query.cursor, limit=query.limit)
 
 
-@routes.register_route("GET", "/v1/resource", READERS)
+@routes.register_route("GET", "/v1/resource", READERS, requires_time=False)
 async def get_resource_matrix(context: RequestContext, query: ItemQuery) -> ResourceMatrix:
     """Get the status of every pair on a resource, as a matrix."""
     return await context.coordinator.maps.get_resource_matrix(query.id, sweep_id=query.sweep)
 
 
-@routes.register_route("GET", "/v1/search", READERS)
+@routes.register_route("GET", "/v1/search", READERS, requires_time=False)
 async def search_fleet(context: RequestContext, query: SearchQuery) -> SearchResults:
     """Find loops and resources by a substring."""
     return await context.coordinator.maps.search_fleet(query.query, limit=query.limit)

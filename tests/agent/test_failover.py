@@ -1,0 +1,134 @@
+"""An agent's choice of node while nodes are silent or not ready."""
+
+import asyncio
+from contextlib import AsyncExitStack
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+
+from tests.agent.harness import LOOP, SETTINGS, Harness, ScriptedService, use_virtual_time
+from vantra.agent.session import open_passive_session
+from vantra.agent.websocket import WebSocketConnector
+from vantra.protocol.messages import (
+    Hello,
+    NotReady,
+    StopConfirmed,
+    StopState,
+    Welcome,
+    WelcomeReceived,
+    encode_message,
+)
+
+
+class StartingService(ScriptedService):
+    """The first `unready_count` connections get `first_reply` and no `Welcome`."""
+
+    def __init__(self, unready_count, first_reply=NotReady(), reconnect_seconds=0.0):  # noqa: B008
+        super().__init__()
+        self.unready_count = unready_count
+        self.first_reply = first_reply
+        self.reconnect_seconds = reconnect_seconds
+        self.connections = []
+
+    async def connect(self):
+        await asyncio.sleep(self.reconnect_seconds if self.connections else 0)
+        connection = await super().connect()
+        self.connections.append(connection)
+        if len(self.connections) <= self.unready_count and self.first_reply:
+            connection.deliver_message(self.first_reply)
+        return connection
+
+    def handle_message(self, connection, message):
+        if not (isinstance(message, Hello) and connection in self.connections[: self.unready_count]):
+            super().handle_message(connection, message)
+
+
+async def start_agent(service):
+    harness = Harness()
+    harness.service = service
+    harness.start_task = asyncio.create_task(harness.start_agent())
+    await asyncio.sleep(0.1)
+    return harness
+
+
+@use_virtual_time
+async def test_agent_leaves_a_node_that_is_not_ready_at_once():
+    harness = await start_agent(StartingService(1))
+    assert harness.service.list_messages(WelcomeReceived)
+
+
+@use_virtual_time
+async def test_agent_leaves_a_node_that_does_not_answer_hello():
+    harness = await start_agent(StartingService(1, first_reply=None))
+    await asyncio.sleep(4.5)
+    assert len(harness.service.connections) == 1
+    await asyncio.sleep(1)
+    assert harness.service.list_messages(WelcomeReceived)
+
+
+@use_virtual_time
+async def test_handshakes_back_off_while_no_node_is_ready():
+    harness = await start_agent(StartingService(1000))
+    await asyncio.sleep(6)
+    assert len(harness.service.connections) == 4
+    await asyncio.sleep(100)
+    assert 14 <= len(harness.service.connections) <= 24
+
+
+@use_virtual_time
+async def test_unready_node_delivers_stops_while_the_next_node_is_unreachable():
+    harness = await start_agent(ScriptedService())
+    starting = StartingService(1, reconnect_seconds=15)
+    harness.service.connect = starting.connect
+    harness.service.disconnect_agent()
+    await asyncio.sleep(10)
+    starting.connections[0].deliver_message(StopState(("leak",)))
+    await asyncio.sleep(0.1)
+    assert starting.list_messages(StopConfirmed) == [StopConfirmed(("leak",))]
+
+
+@use_virtual_time
+async def test_agent_stays_on_a_node_that_becomes_ready_first():
+    harness = await start_agent(StartingService(1, reconnect_seconds=15))
+    service = harness.service
+    service.connections[0].deliver_message(service.welcome)
+    await asyncio.sleep(100)
+    assert len(service.list_messages(WelcomeReceived)) == 1 and len(service.connections) == 2
+    with pytest.raises(ConnectionResetError):
+        await service.connections[1].receive()
+
+
+@use_virtual_time
+async def test_passive_session_does_not_wait_for_a_node_that_is_not_ready():
+    with pytest.raises(ConnectionError, match="starting or has no quorum"):
+        async with open_passive_session(StartingService(1), LOOP.id):
+            pass
+
+
+async def test_silent_node_times_out_and_is_tried_last():
+    request_ports = []
+    is_finished = asyncio.Event()
+
+    async def handle_request(request):
+        """Send a `Welcome` and answer no ping. The second handshake hangs."""
+        request_ports.append(request.url.port)
+        socket = web.WebSocketResponse()
+        if len(request_ports) != 2:
+            await socket.prepare(request)
+            hedge_seconds = 0.5 if len(request_ports) == 1 else 60
+            await socket.send_bytes(encode_message(Welcome(LOOP, SETTINGS, hedge_seconds=hedge_seconds)))
+        await is_finished.wait()
+        return socket
+
+    async with AsyncExitStack() as resources:
+        servers = [await resources.enter_async_context(RawTestServer(handle_request)) for _ in range(3)]
+        connector = WebSocketConnector([str(server.make_url("")) for server in servers], "credential")
+        resources.push_async_callback(connector.close)
+        resources.callback(is_finished.set)
+        silent = await connector.connect()
+        await silent.receive()
+        await (await connector.connect()).receive()
+        with pytest.raises(TimeoutError):
+            await silent.receive()
+        assert (await connector.connect()).endpoint != silent.endpoint
