@@ -25,7 +25,7 @@ from tests.agent.harness import (
 )
 from vantra import Actuation, ActuatorFence, AgentRunningError, WriteRejectedError
 from vantra.agent.watchdog import Watchdog
-from vantra.protocol.messages import Hello, HoldProgress, ReleaseLease, RevokeLease
+from vantra.protocol.messages import Hello, HoldProgress, ReleaseLease, RevokeLease, StopState
 from vantra.protocol.records import VoidReason
 
 FENCED_LOOP = replace(LOOP, fenced_actuator=True)
@@ -204,6 +204,47 @@ async def test_interrupted_closing_neutral_phase_is_not_reported_as_held(is_cras
     assert harness.plant.writes[-1][:2] == (pytest.approx(PULSE_END + 1, abs=0.1), TUNED)
     assert not harness.service.list_messages(HoldProgress)
     assert all(x.end <= PULSE_END + 1 + SERVICE_OFFSET for x in harness.service.list_observations())
+
+
+@use_virtual_time
+async def test_start_without_a_marker_leaves_the_first_write_to_the_tuner_during_the_dwell_time():
+    harness = await start_harness(replace(LOOP, min_dwell_seconds=60))
+    assert get_time() < 1
+    await sleep_until(500)
+    assert harness.plant.list_values(since=0) == [TUNED]
+
+
+@use_virtual_time
+async def test_dwell_time_separates_the_neutral_write_at_start_from_the_trials_around_it():
+    harness = Harness(replace(LOOP, min_dwell_seconds=60))
+    await harness.start_agent()
+    for _ in range(3):
+        async with harness.agent.trial():  # This tuner does not record its writes.
+            harness.plant.apply(Actuation({"setpoint": TUNED}))
+            await asyncio.sleep(70)
+            harness.plant.apply(Actuation({"setpoint": TUNED}))
+    before, neutral, after = harness.plant.writes[2:5]
+    assert neutral.value == NEUTRAL
+    assert (neutral.time - before.time, after.time - neutral.time) == pytest.approx((60, 60), abs=0.01)
+
+
+@use_virtual_time
+async def test_emergency_stop_overrides_the_dwell_time_after_a_start_without_a_marker():
+    harness = Harness(replace(LOOP, min_dwell_seconds=60))
+    await harness.start_agent()
+    harness.service.send_message(StopState(("stop-1",)))
+    await sleep_until(1)
+    assert harness.plant.list_values(since=0) == [NEUTRAL]
+
+
+@use_virtual_time
+async def test_first_trial_after_a_crash_waits_for_the_dwell_time_of_the_restore():
+    harness = await start_push(replace(LOOP, min_dwell_seconds=60))
+    harness.agent.terminate()
+    await harness.start_agent()
+    await harness.apply_tuned_value()
+    restore, trial = harness.plant.writes[-2:]
+    assert (restore.value, trial.time - restore.time) == (TUNED, pytest.approx(60, abs=0.01))
 
 
 @use_virtual_time

@@ -55,6 +55,10 @@ class TunerState:
         values = {name: (self.values or neutral).get(name, value) for name, value in neutral.items()}
         return configuration.owner_limits.clamp_values(values)
 
+    def get_last_write_time(self, now: float) -> float:
+        """Unless the tuner records its writes, one may have occurred at the end of its trial."""
+        return self.values_changed_at if self.values_changed_at >= self.trial_started_at else now
+
     def start_rest(self, context: Context) -> None:
         configuration = context.configuration
         rest_seconds = configuration.settings.min_rest_seconds * (1 + CLOCK_RATE_MARGIN)
@@ -228,11 +232,7 @@ class LocalHold:
                     return
                 if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
                     tuner.values = self._call.result
-            # Unless the tuner records its writes, one may have occurred at the end of its trial.
-            is_recorded = tuner.values_changed_at >= tuner.trial_started_at
-            actuator.changed_at = max(
-                actuator.changed_at, tuner.values_changed_at if is_recorded else context.now
-            )
+            actuator.changed_at = max(actuator.changed_at, tuner.get_last_write_time(context.now))
             neutral = self._loop.get_neutral_values()
             restore_values = tuner.compute_values(context) if tuner.values else None
             self.marker = HoldMarker(neutral, restore_values, self.deadline)

@@ -335,7 +335,7 @@ class AgentMachine:
         hold = self._advance_holds()
         if self.is_configured and not (hold and hold.marker):
             was_recovering = self.recovery.is_active
-            self.recovery.advance()
+            self.recovery.advance(has_emergency_stop=bool(self.stop_ids))
             self._must_report_availability |= was_recovering and not self.recovery.is_active
         elif hold and hold.phase is HoldPhase.HELD:
             self.recovery.is_state_unknown = False

@@ -21,6 +21,7 @@ class Recovery:
         self.is_state_unknown = False
         self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
         self._targets: list[Values] = []
+        self._configured_at = math.inf
         self._started_at = math.inf
         self._cap_time = math.inf  # Trials resume by then, even if the restore keeps failing.
 
@@ -50,16 +51,20 @@ class Recovery:
             self._actuator.changed_at = min(self._context.now, latest_time - marker.loop.min_dwell_seconds)
             self._targets.append(restore_values)
 
-    def advance(self) -> None:
-        """Call only while no hold controls the actuator."""
+    def advance(self, has_emergency_stop: bool) -> None:
+        """Call only while the loop is configured and no hold controls the actuator."""
         context, actuator, tuner = self._context, self._actuator, self._tuner
         configuration = context.configuration
-        parameters = configuration.loop.parameters
+        parameters, dwell_seconds = configuration.loop.parameters, configuration.loop.min_dwell_seconds
+        self._configured_at = min(self._configured_at, context.now)
         if self.is_state_unknown and parameters.keys() <= (tuner.values or {}).keys():
             self.is_state_unknown = False  # The tuner has overwritten every parameter.
         if actuator.move and actuator.move.finished_at is not None:
             self.is_state_unknown = False
-            actuator.release_control()
+            timeout_time = self._started_at + self._compute_timeout()
+            dwell_end = min(actuator.changed_at + dwell_seconds, self._cap_time, timeout_time)
+            if self._targets or not (self.blocks_trials and dwell_seconds) or context.is_due(dwell_end):
+                actuator.release_control()
         has_push = actuator.push_token is not None or actuator.revoked_token is not None
         if max(tuner.trial_started_at, tuner.values_changed_at) >= self._started_at:
             # The tuner has resumed, so its pre-hold parameters are outdated.
@@ -73,9 +78,17 @@ class Recovery:
                 actuator.start_move(self._targets.pop(0))
             elif has_push:
                 actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
-            elif self.is_state_unknown and not tuner.running_trial_count:
+            elif (
+                self.is_state_unknown
+                and not tuner.running_trial_count
+                # An earlier process may just have written. Trials meanwhile can make this write unnecessary.
+                and (has_emergency_stop or context.is_due(self._configured_at + dwell_seconds))
+            ):
+                actuator.changed_at = tuner.get_last_write_time(context.now)
                 actuator.start_move(tuner.compute_values(context))
+                self._cap_time = context.now + configuration.max_hold_seconds - configuration.trial_seconds
         if actuator.move:
+            actuator.move.ignores_dwell |= self.is_state_unknown and has_emergency_stop
             self._started_at = min(self._started_at, context.now)
             if context.is_due(self._started_at + self._compute_timeout()) or (
                 self.hold_marker and actuator.move.failure_count and context.is_due(self._cap_time)
