@@ -24,7 +24,7 @@ class ActiveRound:
         self.fleet = fleet
         self.index = index
         self.cancelled_at: float | None = None
-        self.is_futile = False  # This process cancelled it, because too many loops had left.
+        self.is_futile = False
         self.is_finished = False
         self.is_closed = asyncio.Event()  # Cancelled or finished.
         # True until the round is cancelled or finished.
@@ -97,7 +97,7 @@ class RoundFeed(Observable[[ActiveRound]]):
                 fleet = await self._fleets.load_version(header.fleet_version)
                 index = await self._run_blocking(RoundIndex, fleet.topology, await decode_plan(entry.value))
                 active_round = self.rounds[round_id] = ActiveRound(fleet, index, entry.revision)
-            active_round.cancelled_at = header.cancelled_at
+            active_round.cancelled_at, active_round.is_futile = header.cancelled_at, header.is_futile
         if active_round.is_cancelled or active_round.is_finished:
             active_round.is_closed.set()
         self._notify_listeners(active_round)

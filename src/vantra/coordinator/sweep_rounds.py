@@ -4,8 +4,6 @@ import asyncio
 from collections import Counter
 from contextlib import aclosing
 
-from msgspec.structs import replace
-
 from vantra.clock import sleep_for
 from vantra.coordinator.outcomes import RoundOutcome
 from vantra.coordinator.round_feed import ActiveRound
@@ -92,10 +90,10 @@ class SweepRounds:
         await self._feed.wait_for_revision(revision)
         return require_commit(self._feed.rounds.get(plan.id))
 
-    async def cancel_round(self, active_round: ActiveRound) -> None:
+    async def cancel_round(self, active_round: ActiveRound, is_futile: bool = False) -> None:
         if not active_round.is_cancelled:
             round_id, now = active_round.index.plan.id, self._services.clock.get_time()
-            revision = await self._repository.cancel_round(round_id, now, [self._fence])
+            revision = await self._repository.cancel_round(round_id, now, [self._fence], is_futile)
             await self._feed.wait_for_revision(require_commit(revision))
 
     async def finish_round(self, active_round: ActiveRound) -> RoundUsage:
@@ -106,23 +104,19 @@ class SweepRounds:
         loops = await self._services.run_blocking(
             summarize_loop_usage,
             active_round.index,
-            None if active_round.is_futile else active_round.cancelled_at,
+            active_round.cancelled_at,
             {loop_id for loop_id in outcome.missing_loops if not self._cluster.presence.is_online(loop_id)},
             outcome.held_seconds,
             outcome.hold_aborts,
             outcome.experiment_voids,
             outcome.pulse_counts,
+            active_round.is_futile,
         )
         for loop_id, loop_usage in loops.items():
             if amplitude := loop_usage.violating_amplitude:
                 sender = active_round.index.topology.loops[loop_id]
                 await self._services.amplitudes.reduce_amplitude(sender, amplitude / 2)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._services.clock.get_time()
-        if active_round.is_futile:
-            for loop_id in filter(self._cluster.presence.is_online, outcome.missing_loops):
-                loops[loop_id] = replace(
-                    loops[loop_id], hold_end=min(loops[loop_id].hold_end, active_round.cancelled_at or now)
-                )
         usage = RoundUsage(
             plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids
         )
@@ -146,8 +140,7 @@ class SweepRounds:
         async with aclosing(self.reports.follow_reports(index.plan.id, missing_loops)) as changes:
             async for _ in changes:
                 if not active_round.is_cancelled and is_round_futile(index, missing_loops, clock.get_time()):
-                    active_round.is_futile = True
-                    await self.cancel_round(active_round)
+                    await self.cancel_round(active_round, is_futile=True)
 
     async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
         clock, plan, settings = (

@@ -65,8 +65,13 @@ def summarize_loop_usage(
     hold_aborts: Mapping[str, VoidReason],
     experiment_voids: Mapping[str, VoidReason],
     pulse_counts: Mapping[str, int],
+    is_futile: bool = False,
 ) -> dict[str, LoopUsage]:
-    """A loop that did not report is charged its whole planned hold, because it may have held."""
+    """A loop that did not report is charged its whole planned hold, because it may have held.
+
+    A cancellation excuses the loops' failures, unless they caused it by making the round futile.
+    """
+    excused_at = None if is_futile else cancelled_at
     completed_counts: Counter[str] = Counter()
     send_failures: dict[str, VoidReason] = {}
     amplitudes: dict[str, float] = {}
@@ -76,7 +81,7 @@ def summarize_loop_usage(
             completed_counts[sender] += 1
         elif reason is VoidReason.GUARDRAIL:
             amplitudes[sender] = min(experiment.amplitude, amplitudes.get(sender, 1.0))
-        elif reason not in _EXTERNAL_REASONS and cancelled_at is None:
+        elif reason not in _EXTERNAL_REASONS and excused_at is None:
             send_failures.setdefault(sender, reason)
     usages = {}
     for loop_id, hold in index.holds.items():
@@ -85,10 +90,12 @@ def summarize_loop_usage(
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
             seconds = hold.end - hold.start + takeover
             failure = VoidReason.NOT_STARTED
-            if cancelled_at is not None:
+            if excused_at is not None:
                 failure = VoidReason.CANCELLED
-                if cancelled_at < hold.start - takeover and loop_id not in offline_loops:
+                if excused_at < hold.start - takeover and loop_id not in offline_loops:
                     seconds = 0.0
+            elif cancelled_at is not None and loop_id not in offline_loops:
+                end = min(end, cancelled_at)
         elif failure is not None:
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
             end = min(end, hold.start + seconds + takeover)

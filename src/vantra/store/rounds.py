@@ -25,6 +25,7 @@ class RoundHeader(msgspec.Struct, frozen=True):
 
     fleet_version: int
     cancelled_at: float | None = None
+    is_futile: bool = False  # It was cancelled because too many loops had left their holds.
 
 
 HEADER_CODEC = Codec(RoundHeader)
@@ -105,14 +106,16 @@ class RoundRepository:
         """Return the encoded `RoundPlan`, or None if the round is finished."""
         return await load_chunked(self._store, get_plan_key(round_id))
 
-    async def cancel_round(self, round_id: int, now: float, compares: Sequence[Compare] = ()) -> int | None:
+    async def cancel_round(
+        self, round_id: int, now: float, compares: Sequence[Compare] = (), is_futile: bool = False
+    ) -> int | None:
         """Also returns None if the round is already cancelled or finished."""
         entry = await self._store.get(get_header_key(round_id))
         if entry is None or (header := HEADER_CODEC.decode(entry.value)).cancelled_at is not None:
             return None
         return await self._store.commit(
             [*compares, Compare(entry.key, entry.revision)],
-            [Put(entry.key, HEADER_CODEC.encode(RoundHeader(header.fleet_version, now)))],
+            [Put(entry.key, HEADER_CODEC.encode(RoundHeader(header.fleet_version, now, is_futile)))],
         )
 
     async def finish_round(self, usage: RoundUsage, compares: Sequence[Compare] = ()) -> int | None:
