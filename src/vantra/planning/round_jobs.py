@@ -143,9 +143,14 @@ def _shape_trains(
 
 
 def compute_lock_loads(fleet: FleetArrays, senders: IntArray, lengths: IntArray) -> FloatArray:
-    """Return, for each job, the total length of the jobs on its busiest lock."""
+    """Return, for each job, the total length of the jobs on its busiest lock, or 1 if that is 0."""
     jobs, locks = gather_rows(fleet.locks, senders)
-    return reduce_groups(np.maximum, jobs, np.bincount(locks, lengths[jobs])[locks], np.ones(len(senders)))
+    return np.maximum(sum_lock_lengths(jobs, locks, lengths[jobs], len(senders)), 1.0)
+
+
+def sum_lock_lengths(jobs: IntArray, locks: IntArray, lengths: IntArray, job_count: int) -> FloatArray:
+    """Sum `lengths` by lock, and return each job's largest sum. The arrays have one row per job and lock."""
+    return reduce_groups(np.maximum, jobs, np.bincount(locks, lengths)[locks], np.zeros(job_count))
 
 
 def _repeat_parts(parts: Jobs, cells: FloatArray, limits: _Limits) -> Jobs:

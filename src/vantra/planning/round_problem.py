@@ -14,7 +14,7 @@ from vantra.planning.round_arrays import (
 )
 from vantra.planning.round_demand import Requests, RoundDemand
 from vantra.planning.round_fleet import FleetArrays
-from vantra.planning.round_jobs import MAX_PLAIN_VOID_FRACTION, Jobs
+from vantra.planning.round_jobs import MAX_PLAIN_VOID_FRACTION, Jobs, sum_lock_lengths
 from vantra.planning.round_participants import Participants, list_participants
 from vantra.planning.round_schedule import HOLD_OVERHEAD, Problem
 
@@ -120,9 +120,9 @@ def build_problem(
     member_counts = reduce_groups(np.maximum, lock_jobs, lock_member_counts[locks], np.zeros(job_count))
     # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.
     is_uncrowded = member_counts <= CROWDED_MEMBER_COUNT
-    loads = np.bincount(locks, lock_lengths * ((costs > 0) & is_uncrowded)[lock_jobs], lock_count)
-    job_loads = reduce_groups(np.maximum, lock_jobs, loads[locks], np.zeros(job_count))
-    load_ratios = np.where(is_uncrowded, job_loads / max(loads.max(), 1.0), 1.0)
+    is_counted = ((costs > 0) & is_uncrowded)[lock_jobs]
+    loads = sum_lock_lengths(lock_jobs, locks, lock_lengths * is_counted, job_count)
+    load_ratios = np.where(is_uncrowded, loads / max(loads.max(), 1.0), 1.0)
     urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
     urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_URGENCY_RATIO, 1.0)
     urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)

@@ -49,11 +49,11 @@ def compute_shard_count(topology: Topology) -> int:
 
 
 def list_shard_receivers(topology: Topology, shard_index: int, shard_count: int) -> list[str]:
-    return list(topology.loops)[shard_index::shard_count]
+    return topology.loop_ids[shard_index::shard_count]
 
 
 def find_shard_index(topology: Topology, receiver: str, shard_count: int) -> int:
-    return bisect_left(list(topology.loops), receiver) % shard_count
+    return bisect_left(topology.loop_ids, receiver) % shard_count
 
 
 def select_expired_sweeps(records: Sequence[HistoryRecord]) -> list[int]:
