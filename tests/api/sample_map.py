@@ -76,6 +76,7 @@ def build_verdict(sender, receiver, channel, effect, version):
         version=version,
         sweep_id=0,
         decided_at=1.79e9,
+        ruled_out_lag_seconds=None if effect else 30.0,
     )
 
 

@@ -35,7 +35,7 @@ async def server(empty_server):
         build_verdict("chiller", "rack", 2.0),
         build_verdict("pump", "rack", 0.5),
         build_verdict("fan", "rack", -3.0),
-        build_verdict("rack", "chiller", 0),
+        build_verdict("rack", "chiller", 0, ruled_out_lag_seconds=30.2),
         build_verdict("pump", "chiller", 0, amplitude=0.5),
     ]
     await save_sweep(empty_server, 1, verdicts, {"chiller": {"fan": UndecidedReason.STUCK_SENSOR}})

@@ -36,8 +36,8 @@ async def test_pair_page_plots_evidence_or_explains_its_absence(server, page):
         await expect(page.get_by_role("region", name="Evidence")).to_contain_text(text)
 
     for sender, explanation in {
-        "rack": "An effect of 0.25 °C or more on temp is ruled out.",
-        "pump": "A full push is not cleared.",
+        "rack": "An effect of 0.25 °C or more on temp is ruled out. Lags tested: up to 30 s.",
+        "pump": "Lags tested: not recorded. A full push is not cleared.",
         "fan": "sensor appears to be stuck",
         "remote": "No declared resource of remote reaches a channel of chiller",
         "absent": "'absent'",

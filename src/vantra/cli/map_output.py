@@ -56,6 +56,8 @@ def print_pair(pair: Document, now: float) -> None:
             )
         else:
             fields["ruled out"] = f"{verdict['ruled_out_effect']:.3g} {unit}".strip() + " or more"
+            lag_seconds = verdict.get("ruled_out_lag_seconds")
+            fields["lags tested"] = "not recorded" if lag_seconds is None else f"up to {lag_seconds:.0f} s"
         fields |= {
             "rise": f"{verdict['rise']:+.3g} {unit}",
             "fall": f"{verdict['fall']:+.3g} {unit}",

@@ -7,7 +7,7 @@ import numpy as np
 from vantra.detection import screening
 from vantra.detection.budget import transfer_unused_budget
 from vantra.detection.cfar import EdgeResult
-from vantra.detection.lag_model import compute_settling_seconds, is_lag_provisional
+from vantra.detection.lag_model import compute_settling_seconds, get_screened_lag_seconds, is_lag_provisional
 from vantra.detection.ledger import Ledger
 from vantra.experiment.demand import compute_held_limit
 from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
@@ -58,6 +58,7 @@ class Decisions:
             version=self._state.version + 1,
             sweep_id=self._state.sweep_id,
             decided_at=self._time,
+            ruled_out_lag_seconds=None if edges else get_screened_lag_seconds(model),
         )
         self.verdicts.append(verdict)
         ledger.is_open[sender] = False

@@ -65,6 +65,11 @@ def get_coupling_lag(model: ChannelModel) -> Lag:
     return Lag(max((1 + model.lag_error) * lag.time_constant, declared / 2 - lag.delay), lag.delay)
 
 
+def get_screened_lag_seconds(model: ChannelModel) -> float:
+    """Return the longest lag that all of the channel's pooled evidence allows for."""
+    return max(0.0, min(model.min_lag_seconds, get_coupling_lag(model).effective_seconds))
+
+
 def get_likely_lag(model: ChannelModel) -> Lag:
     """Return the best estimate of a coupled neighbor's lag, which may be far below the assumed one."""
     if bound := get_lag_bound(model):

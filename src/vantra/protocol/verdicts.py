@@ -50,6 +50,8 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int  # Strictly increases per pair.
     sweep_id: int
     decided_at: float  # Service time.
+    # The longest lag on `channel` for which `ruled_out_effect` holds. None if coupled or not recorded.
+    ruled_out_lag_seconds: float | None = None
 
     @property
     def token(self) -> int:

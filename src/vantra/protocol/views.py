@@ -57,6 +57,7 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     version: int
     sweep_id: int
     decided_at: float
+    ruled_out_lag_seconds: float | None
     token: int
 
 

@@ -62,9 +62,13 @@ export function describeCoupling(verdict) {
   return `When ${verdict.sender} ${describePush(verdict)}, ${verdict.channel} of ${verdict.receiver} ${change}.`;
 }
 
+export const describeRuledOutLag = ({ ruled_out_lag_seconds: seconds }) =>
+  seconds === null ? "not recorded" : `up to ${Math.round(seconds)} s`;
+
 export function describePair({ sender, receiver, status, reason, verdict }) {
   const bound = verdict
-    ? ` An effect of ${formatQuantity(verdict.ruled_out_effect, verdict.unit)} or more on ${verdict.channel} is ruled out.`
+    ? ` An effect of ${formatQuantity(verdict.ruled_out_effect, verdict.unit)} or more on ${verdict.channel} is ruled out.` +
+      ` Lags tested: ${describeRuledOutLag(verdict)}.`
     : "";
   switch (status) {
     case "coupled":

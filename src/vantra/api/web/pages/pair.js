@@ -14,7 +14,7 @@ import {
 } from "../components/elements.js";
 import { createEdgesPlot, createReadingsPlot } from "../components/evidence_plot.js";
 import { createStatusBadge } from "../components/pair_table.js";
-import { describeAge, describePair, describePush, describeReason } from "../descriptions.js";
+import { describeAge, describePair, describePush, describeReason, describeRuledOutLag } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatChange, formatNumber, formatQuantity, formatTime } from "../format.js";
 
@@ -46,6 +46,7 @@ function createMeasurementsCard(verdict) {
         `${formatChange(verdict.effect)} ± ${formatQuantity(verdict.effect_error, unit)}`,
       ],
       !coupled && ["Smallest effect ruled out", formatQuantity(verdict.ruled_out_effect, unit)],
+      !coupled && ["Lags tested", capitalizeText(describeRuledOutLag(verdict))],
       ["Level at neutral", formatQuantity(verdict.baseline, unit)],
       coupled && ["Rise edge", formatChange(verdict.rise, unit)],
       coupled && ["Fall edge", formatChange(verdict.fall, unit)],
