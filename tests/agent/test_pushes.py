@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
+    HOLD_START,
     LOOP,
     LOW,
     NEUTRAL,
@@ -30,6 +31,7 @@ from vantra.agent.marker import MemoryMarkerStorage
 from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.messages import (
     AcquireLease,
+    Assignment,
     GuardrailHeartbeat,
     GuardrailViolation,
     Hello,
@@ -40,6 +42,7 @@ from vantra.protocol.messages import (
     SubmitObservation,
 )
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import Experiment, Hold, Pulse, TrainDesign
 
 GUARDED_LOOP = replace(LOOP, channels=(Channel("temperature", min=10, max=30),))
 SLOW_LOOP = replace(LOOP, parameters={"setpoint": Parameter(LOW, NEUTRAL, HIGH, max_slew_rate=0.1)})
@@ -363,3 +366,19 @@ async def test_veto_result_without_a_truth_value_ends_the_push_and_the_hold():
     await asyncio.sleep(30)
     assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, TUNED]
     assert harness.service.list_void_reasons() == [VoidReason.OWNER_VETO]
+
+
+@pytest.mark.parametrize("first_cell", [0, 1, 2])
+@use_virtual_time
+async def test_lease_of_a_train_spans_all_cells_whatever_was_drawn(first_cell):
+    harness = await start_harness()
+    train = TrainDesign(PULSE_START + SERVICE_OFFSET, 100.0, 4, 0)
+    pulse = Pulse(train.start + 100 * first_cell, train.start + 100 * (first_cell + 2), 0)
+    hold = Hold(LOOP.id, HOLD_START + SERVICE_OFFSET, HOLD_END + SERVICE_OFFSET)
+    harness.service.send_message(
+        Assignment(1, hold, (Experiment("1-0", LOOP.id, (pulse,), train=train),), ())
+    )
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_times(AcquireLease) == [pytest.approx(PULSE_START - 10.5, abs=1)]
+    assert harness.service.list_times(ReleaseLease) == [pytest.approx(PULSE_START + 400, abs=1)]
+    assert harness.service.list_void_reasons() == [None]

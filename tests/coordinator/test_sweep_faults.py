@@ -34,6 +34,21 @@ def test_sweep_resumes_after_an_outage_of_all_coordinators_longer_than_its_timeo
         await harness.assert_complete_map()
 
 
+def test_new_leader_knows_that_a_cancelled_round_was_futile():
+    harness = SweepHarness([build_loop("a"), build_loop("b")])
+
+    @harness.run_script
+    async def run_test():
+        await harness.start_sweep()
+        await harness.wait_until(lambda: "push" in map(harness.plant.get_mode, "ab"), "a push", DAY)
+        await harness.start_fault("partition", "receiver", "b")  # The round waits for its report.
+        harness.loops["a"].agent.abort_experiment()
+        await asyncio.sleep(200)
+        await restart_coordinators(harness, 1)
+        active_round = await harness.retry_request(lambda node: node.services.rounds.load_round(1))
+        assert active_round.is_cancelled and active_round.is_futile
+
+
 @pytest.mark.parametrize("kind", ["crash", "pause", "partition"])
 def test_loop_that_returns_within_a_day_gets_all_verdicts(kind):
     harness = SweepHarness()

@@ -76,7 +76,7 @@ class Push:
             lease_seconds = context.configuration.settings.lease_seconds
             self._expires_at = grant.expires_at
             renewal_time = grant.expires_at - lease_seconds + lease_seconds / RENEWALS_PER_LEASE
-            release_time = self.experiment.end + context.configuration.ramp_seconds
+            release_time = self.experiment.lease_end + context.configuration.ramp_seconds
             needs_renewal = grant.expires_at < release_time + max(lease_seconds / 4, self._trial_seconds)
             self._next_request_time = renewal_time - context.clock.offset if needs_renewal else math.inf
 
@@ -93,7 +93,7 @@ class Push:
             return
         context = self._context
         if self.token is None:
-            if context.is_due(self.experiment.start - context.clock.offset + self._tolerance):
+            if context.is_due(self.experiment.lease_start - context.clock.offset + self._tolerance):
                 self.abort(VoidReason.LEASE_DENIED if self._was_denied else VoidReason.LATE_GRANT)
             elif context.is_due(self._next_request_time):
                 self._send_request(AcquireLease(self.experiment.id))
@@ -106,10 +106,12 @@ class Push:
         elif self.finished_at is None:
             self._advance_pulse()
         if self.release is None and self.finished_at is not None:
-            if context.clock_verified_at >= self.finished_at:
-                self._complete_experiment()
-            else:
+            if context.clock_verified_at < self.finished_at:
                 context.needs_clock_sync = True
+            elif not self.experiment.train or context.is_due(
+                self.experiment.lease_end - context.clock.offset
+            ):
+                self._complete_experiment()
         if self.release is None and context.is_due(self._next_request_time):
             self._send_request(RenewLease(self.experiment.id, self.token))
 

@@ -98,7 +98,7 @@ class Sender:
                 self._finish_push(self.push)
             if not self._experiments:
                 return
-            if not context.is_due(self._experiments[0].start - context.clock.offset - lead_seconds):
+            if not context.is_due(self._experiments[0].lease_start - context.clock.offset - lead_seconds):
                 return
             experiment = self._experiments.popleft()
             targets = self._compute_targets(experiment)
@@ -169,7 +169,7 @@ class Sender:
     ) -> VoidReason | None:
         context = self._context
         tolerance = MAX_EDGE_DELAY_TRIALS * context.configuration.settings.trial_seconds
-        start = experiment.start - context.clock.offset
+        start = experiment.lease_start - context.clock.offset
         if held_at > start - tolerance or context.now > start + tolerance:
             return VoidReason.NOT_STARTED
         if not targets:

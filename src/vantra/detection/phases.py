@@ -32,6 +32,10 @@ class Push(msgspec.Struct, frozen=True):
     start: float
     end: float
 
+    def get_window(self) -> tuple[float, float]:
+        """Return an interval that contains the push, and that does not depend on a train's draw."""
+        return self.start, self.end
+
 
 class CompletedPush(Push, frozen=True):
     experiment: Experiment
@@ -40,6 +44,9 @@ class CompletedPush(Push, frozen=True):
     edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
     # The (earliest, latest) time of each edge. A train has one per cell boundary, whatever was drawn.
     possible_edges: FloatArray
+
+    def get_window(self) -> tuple[float, float]:
+        return self.possible_edges.item(0), self.possible_edges.item(-1)
 
 
 def is_lease_usable(lease: Lease, experiment: Experiment) -> bool:
@@ -109,9 +116,10 @@ def _has_sender_left(push: CompletedPush, observation: Observation, index: Round
 
 def is_covered(push: Push, observation: Observation, trial_seconds: float) -> bool:
     """Return whether the receiver and the sender both held from before the push until after it."""
+    (start, end), margin = push.get_window(), MIN_PHASE_TRIALS * trial_seconds
     return (
         isinstance(push, CompletedPush)
-        and _is_within(push, observation.start, observation.end, trial_seconds)
+        and observation.start + margin <= start <= end <= observation.end - margin
         and _is_within(push, *push.sender_hold, trial_seconds)
     )
 
@@ -123,7 +131,8 @@ def is_long_enough(push: CompletedPush, trial_seconds: float) -> bool:
 
 def is_contaminated(push: Push, channel_pushes: Sequence[Push], margin: float = 0.0) -> bool:
     """Return whether another push reached the channel within `margin` of `push`."""
-    start, end = push.start - margin, push.end + margin
+    start, end = push.get_window()
+    start, end = start - margin, end + margin
     return any(other.start < end and start < other.end for other in channel_pushes if other is not push)
 
 

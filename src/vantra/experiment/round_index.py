@@ -58,10 +58,10 @@ class RoundIndex:
         for experiment in experiments:
             if experiment.sender == loop_id:
                 own_experiments.append(experiment)
-            elif windows and experiment.start <= windows[-1][1]:
-                windows[-1] = (windows[-1][0], max(windows[-1][1], experiment.end))
+            elif windows and experiment.lease_start <= windows[-1][1]:
+                windows[-1] = (windows[-1][0], max(windows[-1][1], experiment.lease_end))
             else:
-                windows.append((experiment.start, experiment.end))
+                windows.append((experiment.lease_start, experiment.lease_end))
         hold = self.holds.get(loop_id)
         if hold is None and not windows:
             return None

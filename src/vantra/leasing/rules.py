@@ -38,7 +38,7 @@ def is_valid(lease: Lease, now: float, error: float) -> bool:
 def compute_grant_window(experiment: Experiment, settings: Settings) -> tuple[float, float]:
     """Return the earliest and the latest time at which the experiment's lease may be granted."""
     return (
-        experiment.start - EARLY_GRANT_TRIALS * settings.trial_seconds,
+        experiment.lease_start - EARLY_GRANT_TRIALS * settings.trial_seconds,
         experiment.start + GUARD_TRIALS * settings.trial_seconds,
     )
 
@@ -74,7 +74,7 @@ def renew_lease(lease: Lease, experiment: Experiment, topology: Topology, now: f
     """Extend a valid lease. One that outlasts its experiment is left to expire."""
     if not is_valid(lease, now, error):
         return expire_lease(lease)
-    latest_end = experiment.end + topology.loops[lease.sender].compute_ramp_seconds()
+    latest_end = experiment.lease_end + topology.loops[lease.sender].compute_ramp_seconds()
     expires_at = min(now, latest_end) + topology.settings.lease_seconds
     return replace(lease, expires_at=max(lease.expires_at, expires_at))
 

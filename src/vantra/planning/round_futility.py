@@ -24,7 +24,7 @@ def is_round_futile(index: RoundIndex, remaining_loops: Set[str], now: float) ->
 def _can_yield_evidence(
     index: RoundIndex, experiment: Experiment, remaining_loops: Set[str], now: float
 ) -> bool:
-    if now < experiment.end and experiment.sender not in remaining_loops:
+    if now < experiment.lease_end and experiment.sender not in remaining_loops:
         return False
     topology = index.topology
     holds = (

@@ -19,6 +19,10 @@ class TrainDesign(msgspec.Struct, frozen=True, array_like=True):
     cell_count: int
     probe_index: int
 
+    @property
+    def end(self) -> float:
+        return self.start + self.cell_count * self.cell_seconds
+
 
 class Experiment(msgspec.Struct, frozen=True, array_like=True):
     """One sender under one token. Its pulses are ordered, with neutral phases around each.
@@ -42,6 +46,15 @@ class Experiment(msgspec.Struct, frozen=True, array_like=True):
     @property
     def end(self) -> float:
         return self.pulses[-1].end
+
+    @property
+    def lease_start(self) -> float:
+        """A train's lease spans all of its cells, or faults would spare the compact schedules (P6)."""
+        return self.train.start if self.train else self.start
+
+    @property
+    def lease_end(self) -> float:
+        return self.train.end if self.train else self.end
 
 
 class Hold(msgspec.Struct, frozen=True, array_like=True):
