@@ -71,7 +71,7 @@ async def test_starting_node_reports_that_it_is_not_ready_and_welcomes_later(clu
 
 
 def test_hedge_delay_grows_with_the_loops_per_worker():
-    assert [compute_hedge_seconds(*x) for x in ((400, 9), (4000, 12), (40_000, 20))] == [0.5, 1.0, 3.0]
+    assert [compute_hedge_seconds(*x) for x in ((400, 9), (4000, 6), (40_000, 20))] == [1.5, 2.0, 3.0]
 
 
 @run_on_cluster

@@ -43,7 +43,7 @@ MIN_SPREAD_LOOP_COUNT = 2000
 ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
 MAX_ACQUIRE_SPREAD_TRIALS = 0.4
 # A failed node's agents reconnect at once, so a healthy worker's handshake time grows with its loop count.
-MIN_HEDGE_SECONDS = 0.5
+MIN_HEDGE_SECONDS = 1.5
 HEDGE_SECONDS_PER_LOOP = 0.003
 
 

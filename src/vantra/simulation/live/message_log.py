@@ -5,7 +5,7 @@ from typing import BinaryIO, Literal
 import msgspec
 
 from vantra.agent.transport import Connection
-from vantra.agent.websocket import WebSocketConnector
+from vantra.agent.websocket import WebSocketConnection, WebSocketConnector
 from vantra.clock import Clock
 from vantra.protocol.messages import AgentMessage, CoordinatorMessage
 
@@ -30,9 +30,7 @@ class RecordingConnector:
         self._file = file
 
     async def connect(self) -> Connection:
-        connection = await self._connector.connect()
-        self.record_event("connected", endpoint=connection.endpoint)
-        return _RecordingConnection(connection, self)
+        return _RecordingConnection(await self._connector.connect(), self)
 
     async def close(self) -> None:
         await self._connector.close()
@@ -48,11 +46,20 @@ class RecordingConnector:
 
 
 class _RecordingConnection:
-    def __init__(self, connection: Connection, recorder: RecordingConnector) -> None:
+    """Recorded from its first message on, so that a loop's connections never overlap in the log.
+
+    An agent closes a new connection unused if its current one has received a `Welcome` meanwhile.
+    """
+
+    def __init__(self, connection: WebSocketConnection, recorder: RecordingConnector) -> None:
         self._connection = connection
         self._recorder = recorder
+        self._is_used = False
 
     def send(self, message: AgentMessage) -> None:
+        if not self._is_used:
+            self._is_used = True
+            self._recorder.record_event("connected", endpoint=self._connection.endpoint)
         self._recorder.record_event("sent", message)
         self._connection.send(message)
 
@@ -62,5 +69,6 @@ class _RecordingConnection:
         return message
 
     def close(self) -> None:
-        self._recorder.record_event("closed")
+        if self._is_used:
+            self._recorder.record_event("closed")
         self._connection.close()
