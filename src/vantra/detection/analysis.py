@@ -39,9 +39,12 @@ __all__ = ["HoldAnalysis", "HoldContext", "analyze_hold", "compile_detector"]
 
 # An attempt fails when its level falls to this fraction of the initial one.
 MIN_LEVEL_FRACTION = 0.3
-# These voids can depend on the channel's noise, so the trains that escape them are not a random sample.
-READING_DEPENDENT_REASONS = frozenset(
+# These voids can depend on the channel's noise or on the number of drawn edges, so the trains that escape
+# them are not a random sample.
+SELECTIVE_VOID_REASONS = frozenset(
     {
+        VoidReason.ACTUATOR_ERROR,
+        VoidReason.LATE_PUSH,
         VoidReason.GUARDRAIL,
         VoidReason.GUARDRAIL_STALE,
         VoidReason.GUARDRAIL_PREEXISTING,
@@ -90,11 +93,11 @@ class _HoldAnalyzer:
         self.empty_reason = UndecidedReason.MISSING_READINGS
 
     def _list_aborted_senders(self) -> list[int]:
-        """Return the suspects with a train that was granted, and then voided because of readings."""
+        """Return the suspects with a train that was granted, and then voided for a selective reason."""
         senders = {
             self.ledger.sender_indexes.get(lease.sender)
             for lease in self.context.leases
-            if lease.void_reason in READING_DEPENDENT_REASONS
+            if lease.void_reason in SELECTIVE_VOID_REASONS
             and lease.state is not LeaseState.CANCELLED
             and lease.experiment_id in self.hold.confirmations
         }

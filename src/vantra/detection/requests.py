@@ -152,9 +152,9 @@ def build_payload(ledger: Ledger) -> bytes:
     )
     for request, index in zip(requests[len(screened) :], confirmed, strict=True):
         model = models[request["channel"]]
-        pulse = _describe_pulse(
-            ledger, model, get_likely_lag(model) if model.neighbor_lag else get_coupling_lag(model)
-        )
+        pulse = pulses[request["channel"]]
+        if model.neighbor_lag:
+            pulse = _describe_pulse(ledger, model, get_likely_lag(model))
         request["cell_count"], request["seconds"] = _size_train(ledger, index, *pulse[1:])
 
     channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
