@@ -138,9 +138,15 @@ def test_repeated_or_outdated_observation_changes_nothing(hold):
 
 @pytest.mark.parametrize(
     ("reason", "is_spent"),
-    [(VoidReason.OWNER_VETO, True), (VoidReason.GUARDRAIL_STALE, True), (VoidReason.LEASE_EXPIRED, False)],
+    [
+        (VoidReason.OWNER_VETO, True),
+        (VoidReason.GUARDRAIL_STALE, True),
+        (VoidReason.ACTUATOR_ERROR, True),
+        (VoidReason.LATE_PUSH, True),
+        (VoidReason.LEASE_EXPIRED, False),
+    ],
 )
-def test_train_voided_because_of_readings_spends_its_level(reason, is_spent):
+def test_train_voided_because_of_readings_or_edges_spends_its_level(reason, is_spent):
     hold = find_decisive_hold(True)
     leases = [
         replace(x, state=LeaseState.VOIDED, void_reason=reason) if x in hold.leases else x
