@@ -1,19 +1,19 @@
-"""A round is futile exactly when no remaining experiment has all of its loops."""
+"""A round is futile when no experiment that starts soon has all of its loops."""
 
 import pytest
 
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.fleet.topology import Topology
-from vantra.planning.round_futility import is_round_futile
+from vantra.planning.round_futility import FutilityTracker
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan, TrainDesign
 
 
-def build_index():
+def build_index(experiments=None):
     """Loop a screens from 100 to 160. Then b confirms a train of c, for which d must hold."""
     parameters = {"setpoint": Parameter(-1.0, 0.0, 1.0)}
     loops = tuple(Loop(name, ("water",), (Channel("load"),), parameters) for name in "abcd")
-    experiments = (
+    experiments = experiments or (
         Experiment("1-0", "a", (Pulse(100, 160, 0),)),
         Experiment("1-1", "c", (Pulse(600, 660, 0),), train=TrainDesign(600, 30, 4, 0)),
     )
@@ -38,4 +38,29 @@ def build_index():
     ],
 )
 def test_futility(remaining_loops, now, expected):
-    assert is_round_futile(build_index(), set(remaining_loops), now) is expected
+    assert (FutilityTracker(build_index()).find_check_time(set(remaining_loops), now) == now) is expected
+
+
+def build_screening(*starts_by_sender):
+    return tuple(
+        Experiment(f"1-{index}", sender, (Pulse(start, start + 60, 0),))
+        for index, (sender, start) in enumerate(starts_by_sender)
+    )
+
+
+def test_round_becomes_futile_after_the_reference_of_the_last_completed_experiment():
+    tracker = FutilityTracker(build_index(build_screening(*(("a", start) for start in range(0, 800, 90)))))
+    assert tracker.find_check_time(set("bcd"), 160) == 210
+    assert tracker.find_check_time(set("bcd"), 210) == 210
+
+
+@pytest.mark.parametrize(
+    ("remaining_loops", "start", "expected"),
+    [("bcd", 1000, False), ("bcd", 3000, True), ("abcd", 3000, False)],
+)
+def test_round_is_futile_if_a_lost_experiment_leaves_a_gap_longer_than_a_restart(
+    remaining_loops, start, expected
+):
+    tracker = FutilityTracker(build_index(build_screening(("a", 100), ("b", start))))
+    assert (tracker.find_check_time(set(remaining_loops), 50) == 50) is expected
+    assert tracker.find_check_time(set(remaining_loops), 300) > 300

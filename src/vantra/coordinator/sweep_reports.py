@@ -1,8 +1,8 @@
 """Which holds have reported, from one watch for the rounds of all components."""
 
 import asyncio
-from collections.abc import AsyncGenerator
-from contextlib import aclosing
+from collections.abc import Iterator
+from contextlib import aclosing, contextmanager
 
 from vantra.coordinator.outcomes import REPORT_PREFIX
 from vantra.store.interface import Store
@@ -25,18 +25,13 @@ class ReportTracker:
                     else:
                         self._add_report(int(round_id), loop_id)
 
-    async def follow_reports(self, round_id: int, missing_loops: set[str]) -> AsyncGenerator[None, None]:
-        """Remove each loop from `missing_loops` when its analysis is saved.
-
-        Yields at the start and after changes, until no loop is left.
-        """
+    @contextmanager
+    def follow_reports(self, round_id: int, missing_loops: set[str]) -> Iterator[asyncio.Event]:
+        """Remove each loop from `missing_loops` when its analysis is saved, and set the yielded event."""
         missing_loops.difference_update(self._reported_loops.get(round_id, ()))
         _, has_changed = self._waiters[round_id] = missing_loops, asyncio.Event()
         try:
-            while missing_loops:
-                has_changed.clear()
-                yield
-                await has_changed.wait()
+            yield has_changed
         finally:
             del self._waiters[round_id]
 

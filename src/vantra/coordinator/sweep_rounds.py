@@ -1,8 +1,8 @@
 """The leader's side of a round: saving it, waiting for its reports and entering it in the ledger."""
 
 import asyncio
+import math
 from collections import Counter
-from contextlib import aclosing
 
 from vantra.clock import sleep_for
 from vantra.coordinator.outcomes import RoundOutcome
@@ -14,7 +14,8 @@ from vantra.coordinator.sweep_context import (
 )
 from vantra.coordinator.sweep_reports import ReportTracker
 from vantra.coordinator.sweep_services import SweepServices
-from vantra.planning.round_futility import is_round_futile
+from vantra.coordinator.tasks import wait_for_event
+from vantra.planning.round_futility import FutilityTracker
 from vantra.planning.sweep_ledger import (
     DAY_SECONDS,
     WEEK_SECONDS,
@@ -137,9 +138,17 @@ class SweepRounds:
     async def _wait_for_reports(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
         """Release the remaining loops from their holds as soon as they can contribute nothing."""
         index, clock = active_round.index, self._services.clock
-        async with aclosing(self.reports.follow_reports(index.plan.id, missing_loops)) as changes:
-            async for _ in changes:
-                if not active_round.is_cancelled and is_round_futile(index, missing_loops, clock.get_time()):
+        tracker = FutilityTracker(index)
+        with self.reports.follow_reports(index.plan.id, missing_loops) as has_changed:
+            while missing_loops:
+                has_changed.clear()
+                now = clock.get_time()
+                check_time = tracker.find_check_time(missing_loops, now)
+                if active_round.is_cancelled or check_time == math.inf:
+                    await has_changed.wait()
+                elif now < check_time:
+                    await wait_for_event(has_changed, (check_time + 1 - now) / clock.speed)
+                else:
                     await self.cancel_round(active_round, is_futile=True)
 
     async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:

@@ -1,5 +1,7 @@
-"""Recognize a running round that can yield no more evidence, because loops left their holds early."""
+"""Recognize a running round that is better planned again, because loops left their holds early."""
 
+import math
+from collections import deque
 from collections.abc import Set
 
 from vantra.experiment.round_index import RoundIndex
@@ -7,34 +9,57 @@ from vantra.protocol.rounds import Experiment
 
 # An experiment that has ended still needs its closing reference window, of at most its own length.
 MIN_REFERENCE_TRIALS = 4
+# A new round takes about this long, after the rest, to reach its first experiment.
+RESTART_TRIALS = 20
 
 
-def is_round_futile(index: RoundIndex, remaining_loops: Set[str], now: float) -> bool:
-    """Return whether experiments remain, and each lacks a loop. `remaining_loops` may still hold."""
-    min_reference_seconds = MIN_REFERENCE_TRIALS * index.topology.settings.trial_seconds
-    has_future_experiment = False
-    for experiment in reversed(index.plan.experiments):
-        reference_end = experiment.end + max(experiment.end - experiment.start, min_reference_seconds)
-        if now < reference_end and _can_yield_evidence(index, experiment, remaining_loops, now):
+class FutilityTracker:
+    """A round is futile while it waits for lost experiments, and a new round would yield evidence sooner."""
+
+    def __init__(self, index: RoundIndex) -> None:
+        settings = index.topology.settings
+        self._index = index
+        self._min_reference_seconds = MIN_REFERENCE_TRIALS * settings.trial_seconds
+        self._restart_seconds = settings.min_rest_seconds + RESTART_TRIALS * settings.trial_seconds
+        # By start time. A loop never returns to its hold, so a discarded experiment stays finished or lost.
+        self._experiments = deque(index.plan.experiments)
+        self._discarded_end = -math.inf
+        self._exit_times: dict[str, float] = {}  # By loop id: when it was first found to have left.
+
+    def find_check_time(self, remaining_loops: Set[str], now: float) -> float:
+        """Return `now` if the round is futile, else the earliest time at which it may be, or infinity.
+
+        `remaining_loops` may still hold. Call again at that time, and whenever a loop leaves.
+        """
+        while self._experiments:
+            experiment = self._experiments[0]
+            reference_seconds = max(experiment.end - experiment.start, self._min_reference_seconds)
+            end = max(experiment.end + reference_seconds, experiment.lease_end + self._min_reference_seconds)
+            if now < end and self._can_yield_evidence(experiment, remaining_loops, now):
+                is_distant = experiment.lease_start > now + self._restart_seconds
+                return now if is_distant and now < self._discarded_end else end
+            self._discarded_end = max(self._discarded_end, self._experiments.popleft().lease_end)
+        return now if now < self._discarded_end else math.inf
+
+    def _can_yield_evidence(self, experiment: Experiment, remaining_loops: Set[str], now: float) -> bool:
+        sender, topology = experiment.sender, self._index.topology
+        if not self._holds_until(sender, experiment.lease_end, remaining_loops, now):
             return False
-        has_future_experiment |= now < experiment.end
-    return has_future_experiment
+        holds = (
+            self._index.holds[receiver]
+            for resource in topology.loops[sender].resources
+            for receiver in topology.receivers_by_resource[resource]
+            if receiver in remaining_loops and receiver != sender
+        )
+        if experiment.train is None:
+            return any(holds)
+        return any(
+            experiment.id in hold.confirmations
+            and all(
+                self._holds_until(x, experiment.lease_end, remaining_loops, now) for x in hold.required_loops
+            )
+            for hold in holds
+        )
 
-
-def _can_yield_evidence(
-    index: RoundIndex, experiment: Experiment, remaining_loops: Set[str], now: float
-) -> bool:
-    if now < experiment.lease_end and experiment.sender not in remaining_loops:
-        return False
-    topology = index.topology
-    holds = (
-        index.holds[receiver]
-        for resource in topology.loops[experiment.sender].resources
-        for receiver in topology.receivers_by_resource[resource]
-        if receiver in remaining_loops and receiver != experiment.sender
-    )
-    if experiment.train is None or now >= experiment.end:
-        return any(holds)
-    return any(
-        experiment.id in hold.confirmations and remaining_loops >= set(hold.required_loops) for hold in holds
-    )
+    def _holds_until(self, loop_id: str, time: float, remaining_loops: Set[str], now: float) -> bool:
+        return loop_id in remaining_loops or self._exit_times.setdefault(loop_id, now) >= time
