@@ -1,21 +1,22 @@
 """An agent's choice of node while nodes are silent or not ready."""
 
 import asyncio
-from contextlib import AsyncExitStack
+import itertools
+from contextlib import AsyncExitStack, asynccontextmanager
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
 
-from tests.agent.harness import LOOP, SETTINGS, Harness, ScriptedService, use_virtual_time
+from tests.agent.harness import LOOP, Harness, ScriptedService, use_virtual_time
 from vantra.agent.session import open_passive_session
 from vantra.agent.websocket import WebSocketConnector
 from vantra.protocol.messages import (
     Hello,
     NotReady,
+    Rebalance,
     StopConfirmed,
     StopState,
-    Welcome,
     WelcomeReceived,
     encode_message,
 )
@@ -106,18 +107,17 @@ async def test_passive_session_does_not_wait_for_a_node_that_is_not_ready():
             pass
 
 
-async def test_silent_node_times_out_and_is_tried_last():
-    request_ports = []
+@asynccontextmanager
+async def connect_to_silent_nodes(hanging_handshake_index):
+    """Yield a connector to three nodes that send `Rebalance` and then answer no ping."""
+    handshake_indices = itertools.count()
     is_finished = asyncio.Event()
 
     async def handle_request(request):
-        """Send a `Welcome` and answer no ping. The second handshake hangs."""
-        request_ports.append(request.url.port)
         socket = web.WebSocketResponse()
-        if len(request_ports) != 2:
+        if next(handshake_indices) != hanging_handshake_index:
             await socket.prepare(request)
-            hedge_seconds = 0.5 if len(request_ports) == 1 else 60
-            await socket.send_bytes(encode_message(Welcome(LOOP, SETTINGS, hedge_seconds=hedge_seconds)))
+            await socket.send_bytes(encode_message(Rebalance()))
         await is_finished.wait()
         return socket
 
@@ -126,9 +126,20 @@ async def test_silent_node_times_out_and_is_tried_last():
         connector = WebSocketConnector([str(server.make_url("")) for server in servers], "credential")
         resources.push_async_callback(connector.close)
         resources.callback(is_finished.set)
-        silent = await connector.connect()
-        await silent.receive()
-        await (await connector.connect()).receive()
+        yield connector
+
+
+async def test_silent_node_times_out_and_is_tried_last():
+    async with connect_to_silent_nodes(None) as connector:
+        connections = [await connector.connect() for _ in range(3)]
+        assert await connections[0].receive() == Rebalance()
         with pytest.raises(TimeoutError):
-            await silent.receive()
-        assert (await connector.connect()).endpoint != silent.endpoint
+            await connections[0].receive()
+        assert (await connector.connect()).endpoint == connections[1].endpoint
+
+
+async def test_rebalanced_agent_passes_a_paused_node():
+    async with connect_to_silent_nodes(1) as connector:
+        first = await connector.connect()
+        assert await first.receive() == Rebalance()
+        assert (await connector.connect()).endpoint != first.endpoint

@@ -6,7 +6,6 @@ import math
 import pytest
 
 from tests.coordinator.scripted_cluster import ScriptedAgent, build_fleet, build_loop, run_on_cluster
-from vantra.coordinator.session import compute_hedge_seconds
 from vantra.protocol.messages import (
     AcquireLease,
     Assignment,
@@ -15,6 +14,7 @@ from vantra.protocol.messages import (
     Hello,
     LeaseDenied,
     NotReady,
+    Rebalance,
     Rejected,
     Welcome,
 )
@@ -58,20 +58,16 @@ async def test_malformed_experiment_id_is_denied(cluster, experiment_id):
     assert await agent.send_request(AcquireLease(experiment_id)) == LeaseDenied(experiment_id, False)
 
 
-@pytest.mark.parametrize("accepts_not_ready", [True, False])
+@pytest.mark.parametrize("accepts_hints", [True, False])
 @run_on_cluster
-async def test_starting_node_reports_that_it_is_not_ready_and_welcomes_later(cluster, accepts_not_ready):
+async def test_starting_node_reports_that_it_is_not_ready_and_welcomes_later(cluster, accepts_hints):
     await cluster.start_fleet()
     await cluster.crash_nodes(*cluster.list_leaders())
     cluster.start_node(3)
-    agent = await cluster.connect_agent(3, "a", accepts_not_ready=accepts_not_ready)
-    assert agent.received == [NotReady()] * accepts_not_ready
+    agent = await cluster.connect_agent(3, "a", accepts_hints=accepts_hints)
+    assert agent.received == [NotReady()] * accepts_hints
     await cluster.nodes[3].wait_until_ready()
     assert agent.list_messages(Welcome) and not agent.is_closed
-
-
-def test_hedge_delay_grows_with_the_loops_per_worker():
-    assert [compute_hedge_seconds(*x) for x in ((400, 9), (4000, 6), (40_000, 20))] == [1.5, 2.0, 3.0]
 
 
 @run_on_cluster
@@ -117,10 +113,11 @@ async def test_presence_follows_an_agent_and_ends_with_its_node(cluster):
 async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster):
     fleet = build_fleet(*(build_loop(f"loop-{index}", "r1") for index in range(296)))
     await cluster.start_fleet(fleet)
-    agents = {loop.id: await cluster.connect_agent(0, loop.id) for loop in fleet.loops}
+    agents = {loop.id: await cluster.connect_agent(0, loop.id, accepts_hints=True) for loop in fleet.loops}
     await cluster.save_round("a", delay=2)
     await asyncio.sleep(10)
     assert sum(agent.is_closed for agent in agents.values()) == 100
+    assert all(agent.is_closed == (agent.received[-1] == Rebalance()) for agent in agents.values())
     assert not agents["a"].is_closed
 
 

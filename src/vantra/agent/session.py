@@ -36,7 +36,7 @@ async def open_passive_session(
     """Open a short session that gets no assignments and does not displace the loop's agent."""
     connection = await connector.connect()
     try:
-        hello = Hello(loop_id, "watchdog", is_watchdog=True, accepts_not_ready=True)
+        hello = Hello(loop_id, "watchdog", is_watchdog=True, accepts_hints=True)
         yield connection, await send_request(connection, hello, Welcome)
     finally:
         connection.close()
@@ -173,7 +173,7 @@ class SessionRunner:
 
     def _send_hello(self, connection: Connection) -> None:
         self._machine.context.now = self._clock.get_time()
-        connection.send(replace(self._machine.build_hello(), accepts_not_ready=True))
+        connection.send(replace(self._machine.build_hello(), accepts_hints=True))
         self._hello_timer = asyncio.get_running_loop().call_later(
             HELLO_INTERVAL_SECONDS, self._send_hello, connection
         )

@@ -14,27 +14,30 @@ import msgspec
 from vantra.agent.endpoints import parse_endpoints
 from vantra.protocol.messages import (
     AGENT_PATH,
-    MAX_HEDGE_SECONDS,
     AgentMessage,
     CoordinatorMessage,
-    Welcome,
+    Rebalance,
     decode_coordinator_message,
     encode_message,
 )
 
 # aiohttp pings after this much silence and waits half as long for the pong: 3 s in total.
 HEARTBEAT_SECONDS = 2.0
+# A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
+# it more likely means a failed node.
+HEDGE_SECONDS = 3.0
+REBALANCE_HEDGE_SECONDS = 1.0
 CONNECT_TIMEOUT_SECONDS = 15.0
 CLOSE_TIMEOUT_SECONDS = 1.0
 
 
 class EndpointQueue:
-    """The order in which an agent tries the nodes, and its delay between two concurrent handshakes."""
+    """The order in which an agent tries the nodes, and the hedge delay of its next attempt."""
 
     def __init__(self, endpoints: Sequence[str]) -> None:
         # A shuffle, unlike a random rotation, spreads a failed node's agents over all other nodes.
         self.endpoints = random.SystemRandom().sample(endpoints, len(endpoints))
-        self.hedge_seconds = MAX_HEDGE_SECONDS
+        self.hedge_seconds = HEDGE_SECONDS
 
     def move_to_end(self, endpoint: str) -> None:
         self.endpoints.remove(endpoint)
@@ -67,8 +70,8 @@ class WebSocketConnection:
             message: CoordinatorMessage = decode_coordinator_message(frame.data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ConnectionError(f"{self.endpoint}: invalid message: {error}") from error
-        if isinstance(message, Welcome):
-            self._queue.hedge_seconds = message.hedge_seconds
+        if isinstance(message, Rebalance):
+            self._queue.hedge_seconds = REBALANCE_HEDGE_SECONDS
         return message
 
     def close(self) -> None:
@@ -133,6 +136,7 @@ class WebSocketConnector:
         and is hedged with another node after a random delay that grows with each pending one.
         """
         untried = deque(self._queue.endpoints)
+        hedge_seconds, self._queue.hedge_seconds = self._queue.hedge_seconds, HEDGE_SECONDS
         handshakes: list[asyncio.Task[WebSocketConnection]] = []
         pending: set[asyncio.Task[WebSocketConnection]] = set()
         try:
@@ -142,7 +146,7 @@ class WebSocketConnector:
                     self._queue.move_to_end(endpoint := untried.popleft())
                     handshakes.append(asyncio.create_task(self._connect_endpoint(endpoint)))
                     pending.add(handshakes[-1])
-                    timeout = self._queue.hedge_seconds * len(pending) * random.SystemRandom().uniform(1, 2)
+                    timeout = hedge_seconds * len(pending) * random.SystemRandom().uniform(1, 2)
                 done, pending = await asyncio.wait(
                     pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED
                 )

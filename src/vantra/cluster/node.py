@@ -6,7 +6,7 @@ import os
 import signal
 import time
 from collections.abc import Collection
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
 from vantra.cluster.children import create_worker_process
@@ -20,7 +20,7 @@ from vantra.cluster.maintenance import CHECK_INTERVAL_SECONDS
 from vantra.cluster.member import MemberSupervisor
 from vantra.cluster.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.process import ManagedProcess
-from vantra.cluster.recovery_rules import NodeReport
+from vantra.cluster.recovery_rules import MemberState, NodeReport
 from vantra.cluster.reports import ReportExchange
 from vantra.cluster.store_format import FORMAT_VERSION, initialize_format, read_format
 from vantra.coordinator.election import CoordinatorRole
@@ -30,6 +30,7 @@ from vantra.store.interface import Store, StoreError
 POLL_SECONDS = 0.2
 MIN_RESTART_SECONDS, MAX_RESTART_SECONDS = 0.2, 10.0
 STABLE_UPTIME_SECONDS = 60.0
+MAX_WORKER_DELAY_SECONDS = 4.0
 MAX_DEFAULT_WORKER_COUNT = 4
 MIN_WORKERS_WITH_PLANNER = 3  # From this count on, the node also runs a separate planner process.
 
@@ -70,7 +71,7 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
                 )
             is_initialized = asyncio.Event()
             tasks.append(group.create_task(_prepare_store(config, exchange, lost_names, is_initialized)))
-            tasks.append(group.create_task(_run_workers(config, worker_count, is_initialized)))
+            tasks.append(group.create_task(_run_workers(config, worker_count, exchange, is_initialized)))
             await should_stop.wait()
             logger.info("stopping")
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
@@ -160,13 +161,25 @@ async def _keep_reserve(config: NodeConfig) -> None:
         await asyncio.to_thread(disk.update_reserve)
 
 
-async def _run_workers(config: NodeConfig, worker_count: int, is_initialized: asyncio.Event) -> None:
+async def _run_workers(
+    config: NodeConfig, worker_count: int, exchange: ReportExchange | None, is_initialized: asyncio.Event
+) -> None:
     await is_initialized.wait()
     (config.data_directory / "state").mkdir(exist_ok=True)
     logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))
     async with asyncio.TaskGroup() as group:
         for index, role in enumerate(list_worker_roles(worker_count)):
             group.create_task(_supervise_worker(create_worker_process(config, index, role=role)))
+            if index == 0 and exchange:
+                await _wait_for_voting(exchange.local)
+
+
+async def _wait_for_voting(report: NodeReport) -> None:
+    """Leave the cores to a member that is catching up: until it votes, another failure can end the quorum."""
+    with suppress(TimeoutError):
+        async with asyncio.timeout(MAX_WORKER_DELAY_SECONDS):
+            while report.state is not MemberState.VOTING:
+                await asyncio.sleep(POLL_SECONDS)
 
 
 def list_worker_roles(worker_count: int) -> list[CoordinatorRole]:

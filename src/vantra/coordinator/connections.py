@@ -15,6 +15,7 @@ from vantra.protocol.messages import (
     CoordinatorMessage,
     Hello,
     NotReady,
+    Rebalance,
     Rejected,
 )
 
@@ -83,6 +84,10 @@ class AgentConnection:
         if not self._is_closed:
             self._send(message)
 
+    def send_hint(self, hint: NotReady | Rebalance) -> None:
+        if self.session and self.session.hello.accepts_hints:
+            self.send_message(hint)
+
     def reject(self, reason: str) -> None:
         logger.warning("Rejected an agent: %s", reason)
         self.send_message(Rejected(reason))
@@ -139,8 +144,7 @@ class Connections:
             self._configure_session(session)
         else:
             session.send_unacknowledged()
-            if hello.accepts_not_ready:
-                connection.send_message(NotReady())
+            connection.send_hint(NotReady())
 
     def remove_session(self, session: Session) -> None:
         session.close()
@@ -229,5 +233,6 @@ class Connections:
                 and not any(x.start - margin < now < x.end + margin for x in assignment.experiments)
                 and not has_guardrail(index.topology.loops[session.hello.loop])
             ):
+                self._connections[session].send_hint(Rebalance())
                 self._connections[session].disconnect()
                 await asyncio.sleep(SHED_INTERVAL_SECONDS)

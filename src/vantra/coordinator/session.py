@@ -42,9 +42,6 @@ MAX_RETRANSMIT_FACTOR = 8
 MIN_SPREAD_LOOP_COUNT = 2000
 ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
 MAX_ACQUIRE_SPREAD_TRIALS = 0.4
-# A failed node's agents reconnect at once, so a healthy worker's handshake time grows with its loop count.
-MIN_HEDGE_SECONDS = 1.5
-HEDGE_SECONDS_PER_LOOP = 0.003
 
 
 def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> float:
@@ -56,12 +53,6 @@ def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> flo
         MAX_ACQUIRE_SPREAD_TRIALS * topology.settings.trial_seconds,
     )
     return spread_seconds * zlib.crc32(loop_id.encode()) / 2**32
-
-
-def compute_hedge_seconds(loop_count: int, server_count: int) -> float:
-    """Return the event-loop time after which a pending handshake suggests a failure and not overload."""
-    seconds = HEDGE_SECONDS_PER_LOOP * loop_count / max(server_count, 1)
-    return min(max(MIN_HEDGE_SECONDS, seconds), messages.MAX_HEDGE_SECONDS)
 
 
 @dataclass(frozen=True, slots=True)
@@ -108,14 +99,9 @@ class Session:
         previous, services = self.welcome, self._services
         if previous and (previous.loop, previous.settings) == (loop, topology.settings):
             return
-        record = services.election.record
+        delay_seconds = compute_acquire_delay(loop.id, topology, services.clock.speed)
         self.welcome = messages.Welcome(
-            loop,
-            topology.settings,
-            previous.version + 1 if previous else 1,
-            epoch_id,
-            compute_acquire_delay(loop.id, topology, services.clock.speed),
-            compute_hedge_seconds(len(topology.loops), record.server_count if record else 0),
+            loop, topology.settings, previous.version + 1 if previous else 1, epoch_id, delay_seconds
         )
         if previous is None and not self.hello.is_watchdog:
             entry = services.presence.get_local_presence(loop.id)

@@ -12,7 +12,6 @@ from vantra.protocol.rounds import Experiment, Hold
 
 PROTOCOL_VERSION = 1
 AGENT_PATH = "/v1/agent"
-MAX_HEDGE_SECONDS = 3.0
 
 
 class Message(msgspec.Struct, frozen=True, tag=True):
@@ -29,7 +28,7 @@ class Hello(Message, frozen=True):
     round_ids: tuple[int, ...] = ()
     # A watchdog only proves neutral. It gets no assignments, and the loop does not count as online.
     is_watchdog: bool = False
-    accepts_not_ready: bool = False  # Whether the agent can decode `NotReady`.
+    accepts_hints: bool = False  # Whether the agent can decode `NotReady` and `Rebalance`.
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -127,12 +126,14 @@ class Welcome(Message, frozen=True):
     version: int = 0  # Increases within one connection.
     epoch: int = 0  # Changes with a restore, after which round ids may repeat.
     acquire_delay_seconds: float = 0.0  # Differs by loop, so that senders do not all acquire at once.
-    # Event-loop time after which a later handshake is hedged with another node.
-    hedge_seconds: float = MAX_HEDGE_SECONDS
 
 
 class NotReady(Message, frozen=True):
     """The reply to `Hello` of a node that can only deliver stops. `Welcome` follows when it is ready."""
+
+
+class Rebalance(Message, frozen=True):
+    """The connection is about to close because its worker has too many agents, not because of a failure."""
 
 
 class Rejected(Message, frozen=True):
@@ -230,6 +231,7 @@ AgentMessage = (
 CoordinatorMessage = (
     Welcome
     | NotReady
+    | Rebalance
     | Rejected
     | ClockReply
     | Assignment
