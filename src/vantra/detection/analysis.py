@@ -11,11 +11,11 @@ import numpy as np
 from vantra.detection import budget, cfar, noise, phases, quantization, screening, sensor
 from vantra.detection.decisions import Decisions
 from vantra.detection.design import Design
-from vantra.detection.evidence import NoiseModel, encode_evidence
+from vantra.detection.evidence import encode_evidence
 from vantra.detection.exposure import Exposure, assess_exposure
-from vantra.detection.lag_estimation import discard_own_lag, is_lag_final
+from vantra.detection.lag_estimation import is_lag_final
 from vantra.detection.lag_fit import score_lags
-from vantra.detection.lag_model import get_coupling_lag, get_lag_bound, is_lag_longer, is_lag_provisional
+from vantra.detection.lag_revision import LagRevision
 from vantra.detection.ledger import Ledger
 from vantra.detection.measurement import (
     Estimate,
@@ -27,7 +27,6 @@ from vantra.detection.measurement import (
 from vantra.detection.phases import CompletedPush, HoldContext, Push
 from vantra.detection.receiver import summarize_demand
 from vantra.detection.regression import fit_regression
-from vantra.detection.requests import estimate_hold_count
 from vantra.experiment.lag import Lag
 from vantra.experiment.trains import recover_schedule
 from vantra.protocol.records import LeaseState, Observation, VoidReason
@@ -51,8 +50,6 @@ SELECTIVE_VOID_REASONS = frozenset(
         VoidReason.OWNER_VETO,
     }
 )
-# Holds per test above which screening at the bound on the lag is not attempted.
-MAX_BOUNDED_HOLD_COUNT = 8
 # Relative to `min_effect`: an experiment with a larger error on a coarse sensor counts as empty.
 MAX_COARSE_ERROR = 1.0
 
@@ -74,6 +71,7 @@ class _HoldAnalyzer:
         self.context = context
         self.hold = context.round_index.holds[observation.loop]
         self.decisions = Decisions(ledger, state, observation.end)
+        self.lags = LagRevision(ledger, self.decisions)
         self.traces: list[EvidenceTrace] = []
         self.pushes, self.voids = phases.list_pushes(observation, context)
         # These are fixed before this hold's readings are used, so they are independent of its draws.
@@ -129,7 +127,7 @@ class _HoldAnalyzer:
                 resources = ledger.loop.get_channel_resources(ledger.loop.channels[channel])
                 pushes = [push for push in self.pushes if not push.resources.isdisjoint(resources)]
                 readings = select_readings(model, self.observation, pushes, ledger.trial_seconds)
-                if not self._discard_outdated_evidence(channel) and is_measured:
+                if not self.lags.discard_outdated_evidence(channel) and is_measured:
                     self._analyze_channel(channel, pushes, readings)
         # A suspect that waits for its confirmation is not charged for the experiments of other pairs.
         experiments = self.context.round_index.experiments
@@ -145,22 +143,11 @@ class _HoldAnalyzer:
             screening.revoke_clearances(ledger.evidence, ledger.tests, ledger.settings)
         )
         screening.clear_tests(ledger.evidence, ledger.tests, ledger.min_effects, ledger.settings)
+        self.lags.retry_bounds(self.context.round_index)
         self.decisions.close_cleared_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
         if ledger.is_open.any() and ledger.tests["is_cleared"][ledger.is_open[ledger.tests["sender"]]].all():
-            self._bound_provisional_lags()
-
-    def _bound_provisional_lags(self) -> None:
-        """Stop waiting for an own pulse that would measure the lags, as the loop may never push."""
-        for channel, model in enumerate(self.ledger.evidence.channels):
-            if model.is_bound_infeasible:
-                senders = self.ledger.tests["sender"][self.ledger.tests["channel"] == channel]
-                for sender in senders.tolist():
-                    self.decisions.abandon_pair(sender, UndecidedReason.UNKNOWN_LAG)
-            elif is_lag_provisional(model):
-                discard_own_lag(model)
-                self._discard_outdated_evidence(channel)
-        self.decisions.close_cleared_pairs()
+            self.lags.bound_provisional_lags()
 
     def _build_exposure(self, channel: int) -> Exposure:
         ledger, effects = self.ledger, self.neighbor_effects[channel]
@@ -177,32 +164,6 @@ class _HoldAnalyzer:
             ledger.trial_seconds,
             ledger.settings,
         )
-
-    def _discard_outdated_evidence(self, channel: int) -> bool:
-        """Restart the tests that assumed a wrong lag. False-alarm budgets and effort counts remain."""
-        tests, model = self.ledger.tests, self.ledger.evidence.channels[channel]
-        lag, trial_seconds = get_coupling_lag(model), self.ledger.trial_seconds
-        seconds = lag.effective_seconds
-        if is_lag_longer(seconds, model.min_lag_seconds, trial_seconds):
-            is_discarded = tests["channel"] == channel
-            model.noise, model.min_lag_seconds, model.cleared_min_effect = NoiseModel(), seconds, 0.0
-        elif is_lag_longer(model.max_lag_seconds, seconds, trial_seconds):
-            # Effects were overstated, which makes no clearance wrong.
-            is_discarded = (tests["channel"] == channel) & screening.find_suspects(
-                tests, self.ledger.min_effects
-            )
-        else:
-            return False
-        model.max_lag_seconds = seconds
-        for name, value in (
-            ("error", math.inf),
-            ("look_error", math.inf),
-            ("look_count", 0),
-            ("is_cleared", 0),
-        ):
-            tests[name][is_discarded] = value
-        self.decisions.reopen_pairs(np.unique(tests["sender"][is_discarded]).tolist(), model.configuration.id)
-        return bool(is_discarded.any())
 
     def _measure_channel(self, channel: int, pushes: list[Push], readings: Readings) -> Measurement:
         model, trial_seconds = self.ledger.evidence.channels[channel], self.ledger.trial_seconds
@@ -221,12 +182,7 @@ class _HoldAnalyzer:
             measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
         if readings.is_stuck:
             self.empty_reason = UndecidedReason.STUCK_SENSOR
-        lag = get_coupling_lag(model)
-        is_bound_assumed = get_lag_bound(model) and not model.observed_lag_bound
-        if is_bound_assumed and noise.count_blocks(model.noise) == noise.MAX_BLOCK_COUNT:
-            model.is_bound_infeasible = estimate_hold_count(self.ledger, model) > MAX_BOUNDED_HOLD_COUNT
-        model.min_lag_seconds = min(model.min_lag_seconds, lag.effective_seconds)
-        model.max_lag_seconds = max(model.max_lag_seconds, lag.effective_seconds)
+        self.lags.record_measurement(channel)
         return measurement
 
     def _analyze_channel(self, channel: int, pushes: list[Push], readings: Readings) -> None:

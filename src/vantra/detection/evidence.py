@@ -22,11 +22,12 @@ TEST_DTYPE = np.dtype(
         ("look_count", "u1"),  # See `screening.LOOK_STEP`.
         ("failure_count", "u1"),  # Failed confirmations.
         ("is_cleared", "?"),
-        ("was_coupled", "?"),  # The pair's previous verdict was coupled through this test.
+        ("was_coupled", "?"),  # By the pair's previous verdict, or suspected before the lag was bounded.
     ]
 )
 Tests = NDArray[Any]
 INITIAL_LAG_ERROR = 0.12
+MIN_DEFAULT_BOUND_SECONDS = 120.0
 
 
 class NoiseModel(msgspec.Struct, array_like=True):
@@ -76,6 +77,8 @@ class ChannelModel(msgspec.Struct, array_like=True):
     quantizer: QuantizerCounts = msgspec.field(default_factory=QuantizerCounts)
     observed_lag_bound: float | None = None  # Set once such a mismatch has repeated.
     lacks_quiet_hold: bool = False  # `max_held_fraction` kept the neighbors from holding all at once.
+    default_lag_bound: float = MIN_DEFAULT_BOUND_SECONDS  # Applies without an own response or a declared one.
+    bound_retry_count: int = 0  # Returns to the bound after it seemed infeasible.
 
     def invalidate_evidence(self) -> None:
         """Have the channel's tests restarted, as after an increase of its lag."""

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.evidence import INITIAL_LAG_ERROR, ChannelModel
+from vantra.detection.evidence import INITIAL_LAG_ERROR, MIN_DEFAULT_BOUND_SECONDS, ChannelModel
 from vantra.detection.lag_fit import (
     MAX_PRIOR_PENALTY,
     MIN_QUALITY,
@@ -20,7 +20,6 @@ from vantra.detection.lag_fit import (
     search_lag,
 )
 from vantra.detection.lag_model import (
-    DEFAULT_MAX_LAG_SECONDS,
     PLAUSIBLE_LAG_RATIO,
     get_lag_bound,
     get_own_lag,
@@ -186,7 +185,7 @@ def _is_explained_by_neighbors(hold: OwnPulses, own_lag: Lag, trial_seconds: flo
     if not len(hold.neighbor_pulses):
         return False
     fits = _search_pulse_lag(
-        hold.times, hold.values, hold.neighbor_pulses, DEFAULT_MAX_LAG_SECONDS, trial_seconds
+        hold.times, hold.values, hold.neighbor_pulses, MIN_DEFAULT_BOUND_SECONDS, trial_seconds
     )
     return (
         min(x.score for x in fits) - 2 * MAX_PRIOR_PENALTY < hold.evaluate_jointly(own_lag).score < math.inf

@@ -6,8 +6,9 @@ screening assumes a bound, because a long pulse that is fitted at the bound unde
 
 import math
 
-from vantra.detection.evidence import INITIAL_LAG_ERROR, ChannelModel
+from vantra.detection.evidence import INITIAL_LAG_ERROR, MIN_DEFAULT_BOUND_SECONDS, ChannelModel
 from vantra.experiment.lag import Lag
+from vantra.fleet.model import Channel, Loop, Settings
 
 # At `INITIAL_LAG_ERROR`; a lag that is known better needs fewer.
 SETTLING_TIME_CONSTANTS = 3.5
@@ -17,11 +18,19 @@ PLAUSIBLE_LAG_RATIO = 3.0
 # Safety factors on the declared lag: until it is measured, and if it cannot be.
 PROVISIONAL_LAG_FACTOR = 1.25
 UNMEASURABLE_LAG_FACTOR = 2.0
-# Least lag assumed for a channel that its own loop does not move.
-DEFAULT_MAX_LAG_SECONDS = 120.0
+# A hold needs up to three time constants for a pulse, and two each for settling and both references.
+BOUNDS_PER_HOLD = 9
+MAX_DEFAULT_BOUND_SECONDS = 300.0  # Hold time grows with the bound, also where the cap would allow more.
 # A response at this fraction of a bound correlates well with one at any lag below the bound.
 LIKELY_LAG_FRACTION = 0.45
 OUTDATED_LAG_FACTOR = 1.2
+
+
+def create_channel_model(loop: Loop, channel: Channel, settings: Settings) -> ChannelModel:
+    """Return a model without evidence, whose default bound is the longest lag that fits the hold cap."""
+    bound = min(loop.get_max_hold_seconds(settings) / BOUNDS_PER_HOLD, MAX_DEFAULT_BOUND_SECONDS)
+    bound = max(bound, MIN_DEFAULT_BOUND_SECONDS)
+    return ChannelModel(channel, has_own_response=bool(loop.parameters), default_lag_bound=bound)
 
 
 def get_own_lag(model: ChannelModel) -> Lag:
@@ -33,7 +42,7 @@ def _get_configured_bound(model: ChannelModel) -> float | None:
     declared, bound = model.configuration.lag_seconds, model.configuration.max_lag_seconds
     if model.measured_lag is None:
         is_unknown = bound is None and not model.has_own_response
-        return max(UNMEASURABLE_LAG_FACTOR * declared, DEFAULT_MAX_LAG_SECONDS) if is_unknown else bound
+        return max(UNMEASURABLE_LAG_FACTOR * declared, model.default_lag_bound) if is_unknown else bound
     own_seconds = model.measured_lag.time_constant + model.measured_lag.delay
     if bound is not None:
         return bound if bound > own_seconds else None

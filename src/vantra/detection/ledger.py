@@ -56,7 +56,8 @@ class Ledger:
 
     def compute_neighbor_effects(self) -> FloatArray:
         """Return the size of each suspected or confirmed effect, by channel and sender; else 0."""
-        suspects = self.tests[screening.find_suspects(self.tests, self.min_effects)]
+        is_restarted = self.tests["was_coupled"] & np.isinf(self.tests["error"])
+        suspects = self.tests[is_restarted | screening.find_suspects(self.tests, self.min_effects)]
         effects = np.zeros((len(self.evidence.channels), len(self.is_open)))
         np.maximum.at(effects, (suspects["channel"], suspects["sender"]), np.abs(suspects["effect"]))
         return effects
@@ -78,6 +79,8 @@ class Ledger:
         if self.settings.max_held_fraction == 1:  # Otherwise the limit bounds how many of them hold.
             is_stalled &= self.mark_senders(np.isinf(tests["error"])).sum(axis=1) <= MAX_STALLED_SENDERS
         is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_stalled[tests["channel"]])
+        is_searching = np.array([model.is_bound_infeasible for model in self.evidence.channels], bool)
+        is_likely |= is_searching[tests["channel"]]
         is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))
         neighbors["is_noisy"] = is_noisy[channels, senders]
         return neighbors

@@ -10,10 +10,9 @@ import numpy as np
 from scipy.ndimage import median_filter
 
 from vantra.detection.design import Design, build_responses
-from vantra.detection.evidence import ChannelModel, NoiseModel
+from vantra.detection.evidence import MIN_DEFAULT_BOUND_SECONDS, ChannelModel, NoiseModel
 from vantra.detection.lag_estimation import round_to_delay
 from vantra.detection.lag_model import (
-    DEFAULT_MAX_LAG_SECONDS,
     PLAUSIBLE_LAG_RATIO,
     get_lag_bound,
     get_likely_lag,
@@ -75,7 +74,7 @@ def fit_neighbor_lag(
     model: ChannelModel, design: Design, pushes: Sequence[CompletedPush]
 ) -> NeighborFit | None:
     """Return the lag of the effects of `pushes`, if one is visible. The likely lag is preferred."""
-    bound, trial_seconds = get_lag_bound(model) or DEFAULT_MAX_LAG_SECONDS, design.trial_seconds
+    bound, trial_seconds = get_lag_bound(model) or MIN_DEFAULT_BOUND_SECONDS, design.trial_seconds
     noise = model.noise
     if not noise.log_likelihoods:  # Under the prior's white noise, drift would pass for an effect.
         add_fit(noise := NoiseModel(), design.fit_values())
@@ -128,7 +127,7 @@ def record_lag_mismatch(model: ChannelModel, sender: str, probe: int, lag: Lag) 
     if model.lag_mismatch_counts[key] >= MISMATCH_REPETITIONS and model.observed_lag_bound is None:
         bound = own_lag.time_constant + own_lag.delay
         if lag.effective_seconds > own_lag.effective_seconds:
-            bound = max(PLAUSIBLE_LAG_RATIO * bound, DEFAULT_MAX_LAG_SECONDS)
+            bound = max(PLAUSIBLE_LAG_RATIO * bound, MIN_DEFAULT_BOUND_SECONDS)
         model.neighbor_lag, model.observed_lag_bound, model.is_bound_infeasible = lag, bound, False
         model.invalidate_evidence()
 

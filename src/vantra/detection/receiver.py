@@ -15,10 +15,11 @@ from vantra.detection.evidence import (
     decode_evidence,
     encode_evidence,
 )
+from vantra.detection.lag_model import create_channel_model
 from vantra.detection.ledger import Ledger
 from vantra.detection.noise import carry_over_noise
 from vantra.detection.requests import build_payload
-from vantra.fleet.model import Channel, Loop
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
 
@@ -45,18 +46,16 @@ def _index_tests(evidence: Evidence, tests: Tests) -> dict[str, dict[tuple[str, 
     return indexes
 
 
-def _carry_over_channel(
-    loop: Loop, channel: Channel, model: ChannelModel | None, is_new_sweep: bool
-) -> ChannelModel:
+def _carry_over_channel(empty: ChannelModel, model: ChannelModel | None, is_new_sweep: bool) -> ChannelModel:
     if model is None:
-        return ChannelModel(channel, has_own_response=bool(loop.parameters))
+        return empty
     if not is_new_sweep:
-        return replace(model, configuration=channel)
+        return replace(model, configuration=empty.configuration)
     # The old lag applies until the loop's first own pulse measures it again.
-    return ChannelModel(
-        channel,
-        carry_over_noise(model.noise),
-        model.measured_lag,
+    return replace(
+        empty,
+        noise=carry_over_noise(model.noise),
+        measured_lag=model.measured_lag,
         lag_error=model.lag_error,
         quantum=model.quantum,
         has_own_response=model.has_own_response,
@@ -83,7 +82,9 @@ def open_pairs(
     models = {model.configuration.id: model for model in old_evidence.channels}
     evidence = Evidence(
         [
-            _carry_over_channel(loop, channel, models.get(channel.id), is_new_sweep)
+            _carry_over_channel(
+                create_channel_model(loop, channel, topology.settings), models.get(channel.id), is_new_sweep
+            )
             for channel in loop.channels
         ],
         [PairEvidence(sender, topology.settings.false_alarm_rate) for sender in sender_indexes],
