@@ -25,6 +25,7 @@ from tests.agent.harness import (
     start_harness,
     start_push,
     use_virtual_time,
+    wait_until,
 )
 from vantra import WriteRejectedError
 from vantra.agent.marker import MemoryMarkerStorage
@@ -382,3 +383,25 @@ async def test_lease_of_a_train_spans_all_cells_whatever_was_drawn(first_cell):
     assert harness.service.list_times(AcquireLease) == [pytest.approx(PULSE_START - 10.5, abs=1)]
     assert harness.service.list_times(ReleaseLease) == [pytest.approx(PULSE_START + 400, abs=1)]
     assert harness.service.list_void_reasons() == [None]
+
+
+@use_virtual_time
+async def test_grant_from_a_node_whose_clock_is_ahead_lasts_at_most_lease_seconds():
+    harness = await start_push()
+    harness.service.ignored_types = (RenewLease,)
+    harness.service.send_message(LeaseGranted("1-0", 1, get_time() + SERVICE_OFFSET + 1000, 15.0))
+    await asyncio.sleep(90)
+    assert harness.plant.get_value_at(get_time()) == NEUTRAL
+    assert harness.service.list_times(RenewLease)[-1] > get_time() - 30
+
+
+@use_virtual_time
+async def test_backward_clock_step_delays_neither_a_ramp_nor_a_dwell_time_by_its_size():
+    plant = Plant()
+    loop = replace(SLOW_LOOP, min_dwell_seconds=30)
+    harness = await start_push(loop, plant=plant, read_parameters=plant.read_parameters)
+    harness.agent.abort_experiment()
+    for expected in (NEUTRAL, TUNED):
+        await asyncio.sleep(1)
+        harness.clock.origin -= 500
+        await wait_until(lambda expected=expected: plant.writes[-1].value == expected)

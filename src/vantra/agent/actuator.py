@@ -130,7 +130,14 @@ class Actuator:
 
     def collect_results(self) -> None:
         """Process the calls that have finished or timed out."""
-        self._has_missed_deadline |= self._is_displaced and self._context.now >= self.push_deadline
+        now, configuration = self._context.now, self._context.configuration
+        # After a backward clock step, a wait restarts instead of growing by the step.
+        max_delay = max(
+            configuration.trial_seconds, configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
+        )
+        self.changed_at = min(self.changed_at, now)
+        self._next_call_time = min(self._next_call_time, now + max_delay)
+        self._has_missed_deadline |= self._is_displaced and now >= self.push_deadline
         call, move = self._call, self._call_move
         if call and move and (call.finished_at is not None or self._is_timed_out(call, move)):
             self._call = None

@@ -71,13 +71,15 @@ class Push:
         if self.token is None:
             self.token, self.closing_seconds = grant.token, grant.closing_seconds
             self._set_pulse_deadline()
-        if grant.token == self.token and grant.expires_at > self._expires_at:
-            context = self._context
-            lease_seconds = context.configuration.settings.lease_seconds
-            self._expires_at = grant.expires_at
-            renewal_time = grant.expires_at - lease_seconds + lease_seconds / RENEWALS_PER_LEASE
+        context = self._context
+        lease_seconds = context.configuration.settings.lease_seconds
+        # The granting node's clock may have stepped forward since this agent measured it.
+        expires_at = min(grant.expires_at, context.service_time + lease_seconds)
+        if grant.token == self.token and expires_at > self._expires_at:
+            self._expires_at = expires_at
+            renewal_time = expires_at - lease_seconds + lease_seconds / RENEWALS_PER_LEASE
             release_time = self.experiment.lease_end + context.configuration.ramp_seconds
-            needs_renewal = grant.expires_at < release_time + max(lease_seconds / 4, self._trial_seconds)
+            needs_renewal = expires_at < release_time + max(lease_seconds / 4, self._trial_seconds)
             self._next_request_time = renewal_time - context.clock.offset if needs_renewal else math.inf
 
     def handle_denial(self, denial: LeaseDenied) -> None:
