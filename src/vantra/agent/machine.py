@@ -73,6 +73,7 @@ class AgentMachine:
         self._welcome_version = -1
         self._stop_version = 0
         self._control_time = math.inf
+        self._controlled_at = -math.inf  # An earlier time reveals a backward clock step.
         self._monitor_origin: float | None = None
         self._veto_call: Call | None = None
         self._violated_since = math.inf
@@ -175,9 +176,9 @@ class AgentMachine:
         if (sample := self._sampler.collect_sample()) is not None:
             self._handle_sample(sample)
         context.wakeup_time = math.inf
-        if self.has_changed or context.is_due(self._control_time):
+        if self.has_changed or context.now < self._controlled_at or context.is_due(self._control_time):
             self._advance_control()
-            self._control_time = context.wakeup_time
+            self._controlled_at, self._control_time = context.now, context.wakeup_time
             reacts_to_samples = context.has_veto or context.configuration.guardrails
             context.silent_until = -math.inf if reacts_to_samples else self._control_time
             self.has_changed = False
