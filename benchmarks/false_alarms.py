@@ -29,7 +29,7 @@ COUPLED_FRACTION = 0.03
 _BASE = SignalKind().model
 # Signals that break an assumption of the detector. They run only with --limits.
 LIMIT_KINDS = {
-    "lag_above_bound": SignalKind(replace(_BASE, own_gain=0.0, time_constant_seconds=180.0)),
+    "lag_above_bound": SignalKind(replace(_BASE, own_gain=0.0, time_constant_seconds=300.0)),
     "drift_and_unknown_lag": SignalKind(replace(_BASE, own_gain=0.0, walk_sigma=1.0)),
     "slower_neighbor": SignalKind(
         replace(_BASE, time_constant_seconds=30.0),
@@ -37,9 +37,6 @@ LIMIT_KINDS = {
         coupling_time_constant_seconds=60.0,
     ),
     "undithered": SignalKind(replace(_BASE, quantum=20.0, walk_sigma=0.05)),
-    "strong_lagged_neighbors": SignalKind(
-        replace(_BASE, time_constant_seconds=30.0), declared_lag_seconds=30.0, strong_fraction=0.3
-    ),
 }
 COLUMNS = (
     "uncoupled",

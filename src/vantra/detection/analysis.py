@@ -17,16 +17,12 @@ from vantra.detection.lag_estimation import is_lag_final
 from vantra.detection.lag_fit import score_lags
 from vantra.detection.lag_revision import LagRevision
 from vantra.detection.ledger import Ledger
-from vantra.detection.measurement import (
-    Estimate,
-    Measurement,
-    Readings,
-    measure_channel,
-    select_readings,
-)
+from vantra.detection.measurement import Estimate, Measurement, measure_channel
 from vantra.detection.phases import CompletedPush, HoldContext, Push
+from vantra.detection.readings import Readings, select_readings
 from vantra.detection.receiver import summarize_demand
 from vantra.detection.regression import fit_regression
+from vantra.detection.strong_neighbors import find_quiet_interval, restart_exposed_tests
 from vantra.experiment.lag import Lag
 from vantra.experiment.trains import recover_schedule
 from vantra.protocol.records import LeaseState, Observation, VoidReason
@@ -126,9 +122,13 @@ class _HoldAnalyzer:
             if is_measured or (has_own_push and not is_lag_final(model)):
                 resources = ledger.loop.get_channel_resources(ledger.loop.channels[channel])
                 pushes = [push for push in self.pushes if not push.resources.isdisjoint(resources)]
-                readings = select_readings(model, self.observation, pushes, ledger.trial_seconds)
+                readings = self._select_readings(channel, pushes)
                 if not self.lags.discard_outdated_evidence(channel) and is_measured:
                     self._analyze_channel(channel, pushes, readings)
+                    is_unknown = self.is_unscreened[channel] & (self.neighbor_effects[channel] == 0)
+                    self.decisions.reopen_pairs(
+                        restart_exposed_tests(ledger, channel, is_unknown, self.context.round_index.holds)
+                    )
         # A suspect that waits for its confirmation is not charged for the experiments of other pairs.
         experiments = self.context.round_index.experiments
         waiting = self.suspects.keys() - {
@@ -148,6 +148,12 @@ class _HoldAnalyzer:
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
         if ledger.is_open.any() and ledger.tests["is_cleared"][ledger.is_open[ledger.tests["sender"]]].all():
             self.lags.bound_provisional_lags()
+
+    def _select_readings(self, channel: int, pushes: list[Push]) -> Readings:
+        ledger, holds = self.ledger, self.context.round_index.holds
+        interval = find_quiet_interval(ledger, channel, self.neighbor_effects[channel], holds)
+        model = ledger.evidence.channels[channel]
+        return select_readings(model, self.observation, pushes, ledger.trial_seconds, interval)
 
     def _build_exposure(self, channel: int) -> Exposure:
         ledger, effects = self.ledger, self.neighbor_effects[channel]
@@ -177,7 +183,7 @@ class _HoldAnalyzer:
                 previous.neighbor_lag,
                 previous.lag_mismatch_counts,
             )
-            readings = select_readings(model, self.observation, pushes, trial_seconds)
+            readings = self._select_readings(channel, pushes)
             model.noise, model.quantizer = previous.noise, previous.quantizer
             measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
         if readings.is_stuck:

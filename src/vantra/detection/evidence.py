@@ -79,6 +79,7 @@ class ChannelModel(msgspec.Struct, array_like=True):
     lacks_quiet_hold: bool = False  # `max_held_fraction` kept the neighbors from holding all at once.
     default_lag_bound: float = MIN_DEFAULT_BOUND_SECONDS  # Applies without an own response or a declared one.
     bound_retry_count: int = 0  # Returns to the bound after it seemed infeasible.
+    has_strong_neighbor: bool = False  # Only tracked if the channel lags.
 
     def invalidate_evidence(self) -> None:
         """Have the channel's tests restarted, as after an increase of its lag."""
@@ -105,6 +106,7 @@ class PairEvidence(msgspec.Struct, array_like=True):
     experiment_count: int = 0
     empty_count: int = 0  # Consecutive experiments in which an open test got no usable reading.
     attempt: Attempt | None = None
+    exposed_channels: int = 0  # Bit mask of the channels that were measured while it explored unscreened.
 
 
 class Evidence(msgspec.Struct, array_like=True):

@@ -10,6 +10,8 @@ from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Settings
 from vantra.protocol.rounds import Hold
 
+# In noise units. Errors of the lag model and the tail of such a neighbor's exploration exceed the noise.
+STRONG_EFFECT = 25.0
 # Variance of a coupling under exploration, relative to its squared effect at the extreme.
 EXPLORATION_VARIANCE = 0.25
 # Variance assumed per neighbor that is not screened yet, in squared noise units.

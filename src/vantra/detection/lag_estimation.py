@@ -148,6 +148,10 @@ class OwnPulses(NamedTuple):
     def evaluate_jointly(self, lag: Lag) -> LagFit:
         return evaluate_lag(self.times, self.values, np.concatenate([self.pulses, self.neighbor_pulses]), lag)
 
+    def rejects_lag(self, lag: Lag, alternative: Lag) -> bool:
+        """Return whether `alternative` fits all pulses so much better that it overrules earlier holds."""
+        return self.evaluate_jointly(alternative).score < self.evaluate_jointly(lag).score - MAX_PRIOR_PENALTY
+
     def has_two_edges(self, lag: Lag) -> bool:
         """Return whether the response shows on both sides of a pulse's middle, unlike a level shift."""
         for middle in self.times.searchsorted(self.pulses.mean(axis=1) + lag.delay).tolist():
@@ -222,7 +226,7 @@ def _fit_own_response(model: ChannelModel, hold: OwnPulses, trial_seconds: float
             fit = shorter
     if _is_own_response(model, hold, fit, trial_seconds):
         return fit.lag, fit.quality
-    if hold.evaluate_jointly(fit.lag).score < hold.evaluate_jointly(known).score - MAX_PRIOR_PENALTY:
+    if hold.rejects_lag(known, fit.lag):
         return known, 0.0
     quality = hold.compute_joint_quality(known)  # Strong neighbors may have masked it.
     if quality > MIN_QUALITY and _is_explained_by_neighbors(hold, known, trial_seconds):
@@ -263,16 +267,21 @@ def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float
     if quality <= MIN_QUALITY:
         _record_missing_response(model, hold, quality, trial_seconds)
         return
+    was_resolved = model.is_lag_verified and 3 * known.time_constant > 2 * trial_seconds
     model.has_own_response = model.is_lag_verified = True
-    if 3 * lag.time_constant > trial_seconds and hold.has_dominant_neighbors(lag):
+    if 3 * max(lag.time_constant, known.time_constant) > trial_seconds and hold.has_dominant_neighbors(lag):
         pulses = np.concatenate([pulses, hold.neighbor_pulses])
         lag = _search_pulse_lag(
             times, values, pulses, lag.delay + trial_seconds, trial_seconds, _get_prior(model)
         )[-1].lag
+    is_unresolved = 3 * lag.time_constant < trial_seconds
+    # Each pulse has a free amplitude, so a pure delay can fit a train of short pulses too.
+    if was_resolved and is_unresolved and not hold.rejects_lag(known, lag):
+        return
     error = (
         compute_lag_error(times, values, pulses, lag) if 8 * lag.time_constant > trial_seconds else math.inf
     )
-    if error > MAX_LAG_ERROR and 3 * lag.time_constant < trial_seconds:
+    if error > MAX_LAG_ERROR and is_unresolved:
         _set_lag(model, round_to_delay(lag, trial_seconds), 1 / quality)
     elif lag.time_constant > 2 * times[-1] or error >= MAX_LAG_ERROR:  # The hold shows only a ramp.
         if model.measured_lag is None:

@@ -5,8 +5,6 @@ hides them. So a channel that seems too noisy for its bound first searches for f
 returns to the bound with a new noise model, and the neighbors that it has found hold.
 """
 
-import math
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -102,5 +100,4 @@ class LagRevision:
         ledger, tests = self._ledger, self._ledger.tests
         if get_lag_bound(ledger.evidence.channels[channel]):  # Suspects hold until they are screened again.
             tests["was_coupled"] |= selection & screening.find_suspects(tests, ledger.min_effects)
-        tests["error"][selection] = tests["look_error"][selection] = math.inf
-        tests["look_count"][selection] = tests["is_cleared"][selection] = 0
+        screening.restart_tests(tests, selection)

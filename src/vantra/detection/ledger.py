@@ -78,7 +78,9 @@ class Ledger:
         is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
         if self.settings.max_held_fraction == 1:  # Otherwise the limit bounds how many of them hold.
             is_stalled &= self.mark_senders(np.isinf(tests["error"])).sum(axis=1) <= MAX_STALLED_SENDERS
-        is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_stalled[tests["channel"]])
+        # So may any unscreened sender on a channel that has shown a strong one.
+        is_disturbed = is_stalled | [model.has_strong_neighbor for model in self.evidence.channels]
+        is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_disturbed[tests["channel"]])
         is_searching = np.array([model.is_bound_infeasible for model in self.evidence.channels], bool)
         is_likely |= is_searching[tests["channel"]]
         is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))

@@ -11,13 +11,16 @@ from vantra.detection.design import (
     Design,
     build_design,
     compute_median,
-    find_ambiguous_readings,
     mark_intervals,
 )
 from vantra.detection.evidence import ChannelModel
-from vantra.detection.exposure import Exposure
-from vantra.detection.lag_estimation import OwnPulses, is_lag_final, learn_from_pulses, learn_from_settling
-from vantra.detection.lag_model import get_lag_bound, get_likely_lag, get_own_lag, list_coupling_lags
+from vantra.detection.exposure import STRONG_EFFECT, Exposure
+from vantra.detection.lag_model import (
+    get_lag_bound,
+    get_likely_lag,
+    get_own_lag,
+    list_coupling_lags,
+)
 from vantra.detection.neighbor_lag import (
     discount_lag_mismatches,
     find_lag_mismatch,
@@ -25,6 +28,7 @@ from vantra.detection.neighbor_lag import (
     record_lag_mismatch,
 )
 from vantra.detection.phases import CompletedPush, Push
+from vantra.detection.readings import Readings, list_neighbor_pushes
 from vantra.detection.regression import FREE_VARIANCE, SHAPE_UNIT_VARIANCES, Fit
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Settings
@@ -34,19 +38,13 @@ MIN_SAMPLE_COUNT = 3
 # Residual degrees of freedom below which a hold cannot estimate its own variance.
 MIN_UNCALIBRATED_FREEDOM = 8
 OUTLIER_SCORE = 3.0
-STRONG_EFFECT = 25.0  # In noise units.
+NEGLIGIBLE_VARIANCE = 0.1  # In squared noise units.
+# Relative error assumed for the timing of a neighbor's response, however well the own lag is known.
+MIN_RESPONSE_LAG_ERROR = 0.06
 FAST_EFFECT_SCORE = 4.2  # Just above the score of a suspect.
 MAX_MEDIAN_RATIO = 1.3
 # Rounding errors of the fit stay below this fraction of the readings.
 MIN_RELATIVE_NOISE = 1e-9
-# Larger readings are sensor error codes; their squares would overflow the stored statistics.
-MAX_READING = 1e18
-
-
-class Readings(NamedTuple):
-    times: FloatArray
-    values: FloatArray
-    is_stuck: bool  # Some readings were removed as stuck.
 
 
 class Estimate(NamedTuple):
@@ -63,61 +61,8 @@ class Measurement(NamedTuple):
     likely_lag: Lag  # Independent of the draw of any train in the hold.
 
 
-def _list_neighbor_pushes(observation: Observation, pushes: Sequence[Push]) -> list[CompletedPush]:
-    return [push for push in pushes if isinstance(push, CompletedPush) and push.sender != observation.loop]
-
-
 def _list_unmodelled_pushes(observation: Observation, pushes: Sequence[Push]) -> list[Push]:
     return [push for push in pushes if push.sender == observation.loop or type(push) is Push]
-
-
-def _list_pulses(pushes: Sequence[CompletedPush], observation: Observation) -> FloatArray:
-    """Return the (start, end) of each pulse, counted from the start of the hold."""
-    return np.concatenate([np.empty((0, 2)), *(push.edges for push in pushes)]) - observation.start
-
-
-def select_readings(
-    model: ChannelModel, observation: Observation, pushes: Sequence[Push], trial_seconds: float
-) -> Readings:
-    """Learn the quantum and the lag, and return the usable readings."""
-    times = np.array(observation.times)
-    values = np.array(observation.readings.get(model.configuration.id) or np.full(len(times), np.nan))
-    is_usable = (np.abs(values) < MAX_READING) & (times > observation.start) & (times <= observation.end)
-    times = np.maximum.accumulate(times)
-    is_usable[1:] &= times[1:] > times[:-1]
-    quantization.update_quantum(model, values[is_usable])
-    sensor.update_repeat_rate(model, values[is_usable])
-    is_stuck = sensor.find_stuck_readings(model, values[is_usable])
-    if model.quantum and is_usable.any():
-        is_pushed = mark_intervals(
-            times[is_usable], [push for push in pushes if push.sender == observation.loop]
-        )
-        is_stuck |= sensor.find_stale_readings(model, values[is_usable], is_pushed)
-    is_usable[is_usable.copy()] = ~is_stuck
-    if incomplete := [push for push in pushes if not isinstance(push, CompletedPush)]:
-        is_usable &= ~mark_intervals(times, incomplete, get_own_lag(model).delay)
-
-    completed = [push for push in pushes if isinstance(push, CompletedPush)]
-    own = [push for push in completed if push.sender == observation.loop]
-    neighbors = _list_neighbor_pushes(observation, pushes)
-    errors = np.array(observation.time_errors)
-    if not is_lag_final(model) and not any(push.sender == observation.loop for push in incomplete):
-        selection = is_usable & ~find_ambiguous_readings(times, errors, own, get_own_lag(model))
-        elapsed = times[selection] - observation.start
-        if own:
-            pulses = _list_pulses(own, observation), _list_pulses(neighbors, observation)
-            is_undisturbed = ~mark_intervals(times[selection], neighbors)
-            learn_from_pulses(
-                model, OwnPulses(elapsed, values[selection], *pulses, is_undisturbed), trial_seconds
-            )
-        else:
-            learn_from_settling(model, elapsed, values[selection], trial_seconds)
-    delay = get_own_lag(model).delay
-    # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
-    guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
-    is_usable &= (times > observation.start + guard) & ~mark_intervals(times, own, guard)
-    is_usable &= ~find_ambiguous_readings(times, errors, completed, get_likely_lag(model))
-    return Readings(times[is_usable], values[is_usable], bool(is_stuck.any()))
 
 
 def _estimate_noise_scale(model: ChannelModel, values: FloatArray) -> float:
@@ -128,10 +73,10 @@ def _estimate_noise_scale(model: ChannelModel, values: FloatArray) -> float:
     return max(scale, model.quantum / 12**0.5, 1e-9 * float(values.max() - values.min()), 1e-15)
 
 
-def _find_disturbances(residuals: FloatArray) -> FloatArray | None:
-    """Return the variances of spikes and level shifts in `residuals` (in noise units), if there are any."""
+def _find_disturbances(residuals: FloatArray) -> FloatArray:
+    """Return the variances of spikes and level shifts in `residuals`, which are in noise units."""
     if np.abs(residuals[1:] - residuals[:-1]).max() < 1.5 * OUTLIER_SCORE:
-        return None
+        return np.zeros((2, len(residuals)))
     levels = median_filter(residuals, 5, mode="mirror")
     squares = np.array([residuals - levels, np.diff(levels, prepend=levels[0])]) ** 2
     return np.where(squares > OUTLIER_SCORE**2, squares / 2, 0.0)
@@ -150,14 +95,18 @@ def _fit_readings(
     """
     fit = design.add_variances(added_variances).fit_values()
     residuals = _compute_residuals(model, design, fit)
-    is_quiet = (added_variances[0] == 0) & (design.extra_variances[0] < 0.1)
+    is_quiet = (added_variances[0] == 0) & (design.extra_variances[0] < NEGLIGIBLE_VARIANCE)
     is_consecutive = (
         is_quiet[1:] & is_quiet[:-1] & (design.times[1:] - design.times[:-1] < 1.5 * design.trial_seconds)
     )
-    if get_own_lag(model).time_constant:  # A small error of the lag shows where a strong effect changes.
+    lag_variances = np.zeros_like(added_variances)
+    if time_constant := get_own_lag(model).time_constant:
+        # A small error of the lag shows where a strong effect changes.
         count = len(design.probes)
-        responses = fit.coefficients[0, :count] @ design.regressors[:count]
-        is_consecutive &= np.abs(responses[1:] - responses[:-1]) < 2 * OUTLIER_SCORE * noise_scale
+        changes = np.abs(np.diff(fit.coefficients[0, :count] @ design.regressors[:count])) / noise_scale
+        is_consecutive &= changes < 2 * OUTLIER_SCORE
+        error_trials = max(2 * model.lag_error, MIN_RESPONSE_LAG_ERROR) * time_constant / design.trial_seconds
+        lag_variances[0, 1:] = (error_trials * changes) ** 2
     floor = MIN_RELATIVE_NOISE * np.abs(design.values).max()
     differences = (residuals[1:] - residuals[:-1])[is_consecutive]
     if added_variances.any() and np.abs(differences).max(initial=0.0) > 2 * OUTLIER_SCORE * noise_scale:
@@ -166,8 +115,8 @@ def _fit_readings(
         differences = np.diff(_compute_residuals(model, design, quiet_fit))[is_consecutive]
     noise.add_differences(model.noise, np.copysign(np.hypot(differences, floor), differences))
     disturbances = _find_disturbances(residuals / _estimate_noise_scale(model, design.values))
-    if disturbances is not None:
-        fit = design.add_variances(added_variances + disturbances).fit_values()
+    if disturbances.any() or lag_variances.max() > NEGLIGIBLE_VARIANCE:
+        fit = design.add_variances(added_variances + disturbances + lag_variances).fit_values()
     noise.add_fit(model.noise, fit)
     return fit, residuals
 
@@ -179,7 +128,7 @@ def _validate_pushes(
     unmodelled = _list_unmodelled_pushes(observation, pushes)
     neutral_times = times[~mark_intervals(times, pushes)]
     valid_ids, voids = set(), []
-    for push in _list_neighbor_pushes(observation, pushes):
+    for push in list_neighbor_pushes(observation, pushes):
         if not phases.is_covered(push, observation, trial_seconds):
             continue
         if phases.is_contaminated(push, pushes) or phases.is_contaminated(
@@ -266,7 +215,7 @@ def measure_channel(
     if len(times) < MIN_SAMPLE_COUNT:
         return Measurement([], voids, None, likely_lag)
 
-    neighbors, scale = _list_neighbor_pushes(observation, pushes), _estimate_noise_scale(model, values)
+    neighbors, scale = list_neighbor_pushes(observation, pushes), _estimate_noise_scale(model, values)
     trains = [push for push in neighbors if push.experiment.train]
     starts = [observation.start, *(push.end for push in _list_unmodelled_pushes(observation, pushes))]
     # The exploration of a strong neighbor leaves a transient too.
@@ -324,4 +273,4 @@ def measure_channel(
         for (push, probe), effect in zip(design.probes, effects, strict=False)
         if push.experiment.id in valid_ids
     ]
-    return Measurement(estimates, voids, design, likely_lag)
+    return Measurement(estimates, voids, design.add_variances(exposure_variances), likely_lag)

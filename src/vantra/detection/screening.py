@@ -77,6 +77,13 @@ def discard_contradicted_evidence(tests: Tests, index: int, effect: float, varia
         test["effect"], test["error"], test["look_error"] = 0.0, np.inf, np.inf
 
 
+def restart_tests(tests: Tests, selection: NDArray[np.bool_]) -> list[int]:
+    """Discard the evidence and the looks of the tests in `selection`. Return their sender indexes."""
+    for name, value in (("error", np.inf), ("look_error", np.inf), ("look_count", 0), ("is_cleared", 0)):
+        tests[name][selection] = value
+    return list(np.unique(tests["sender"][selection]).tolist())
+
+
 def find_suspects(tests: Tests, min_effects: FloatArray) -> NDArray[np.bool_]:
     """Mark the tests that are cheaper to confirm than to clear."""
     sizes = np.abs(tests["effect"])

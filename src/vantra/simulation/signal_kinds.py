@@ -51,10 +51,14 @@ SIGNAL_KINDS = {
     "unmeasurable_lag": SignalKind(
         replace(_BASE, own_gain=0.0, time_constant_seconds=100.0, delay_seconds=20.0)
     ),
+    "long_unmeasurable_lag": SignalKind(replace(_BASE, own_gain=0.0, time_constant_seconds=180.0)),
     "mixed_trial_periods": SignalKind(trial_periods=(5.0, 10.0, 15.0, 20.0, 30.0)),
     "tight_hold_cap": SignalKind(max_hold_seconds=400.0),
     "held_fraction": SignalKind(max_held_fraction=0.4),
     "strong_neighbors": SignalKind(strong_fraction=0.3),
+    "strong_lagged_neighbors": SignalKind(
+        replace(_BASE, time_constant_seconds=30.0), declared_lag_seconds=30.0, strong_fraction=0.3
+    ),
 }
 
 

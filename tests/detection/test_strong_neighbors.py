@@ -1,0 +1,31 @@
+"""The exploration of strong neighbors on a lagged channel must not distort the channel's model."""
+
+import pytest
+
+from vantra.detection.ledger import Ledger
+from vantra.fleet.model import Settings
+from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.scenario import ChannelModel
+from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
+
+
+@pytest.mark.parametrize(
+    "model",
+    [
+        pytest.param(ChannelModel(1, own_gain=300, time_constant_seconds=30), id="declared_lag"),
+        pytest.param(ChannelModel(1, own_gain=60, time_constant_seconds=40), id="weak_own_response"),
+        pytest.param(ChannelModel(1, own_gain=300, time_constant_seconds=60, delay_seconds=20), id="delay"),
+    ],
+)
+def test_strong_neighbors_distort_neither_the_noise_unit_nor_the_lag(model):
+    kind = SignalKind(model, declared_lag_seconds=30, strong_fraction=0.3)
+    scenario = build_uniform_scenario(kind, Settings(), 18, 0, 0, 0)
+    sweep = IdealSweep(scenario, 0)
+    verdicts = sweep.run_rounds()
+    assert len(verdicts) == 18 * 17
+    assert all(verdicts[coupling.sender, coupling.receiver].coupled for coupling in scenario.plant.couplings)
+    assert max(verdict.ruled_out_effect for verdict in verdicts.values()) < 1.25 * Settings().min_effect
+    for state in sweep.states.values():
+        lag = Ledger(sweep.topology, state).evidence.channels[0].measured_lag
+        assert lag.time_constant == pytest.approx(model.time_constant_seconds, rel=0.2)
+        assert lag.delay == pytest.approx(model.delay_seconds, abs=7.5)
