@@ -174,6 +174,8 @@ class _HoldAnalyzer:
     def _measure_channel(self, channel: int, pushes: list[Push], readings: Readings) -> Measurement:
         model, trial_seconds = self.ledger.evidence.channels[channel], self.ledger.trial_seconds
         exposure = self._build_exposure(channel)
+        if not (model.observed_lag_bound or self.neighbor_effects[channel].any()):
+            model.neighbor_lag = None  # It was fitted to noise, and its term would widen every error.
         previous = copy.deepcopy(model) if model.quantum else None
         arguments = exposure, trial_seconds, self.ledger.settings
         measurement = measure_channel(model, self.observation, pushes, readings, *arguments)
@@ -290,6 +292,7 @@ class _HoldAnalyzer:
             pair.attempt = attempt
         else:
             ledger.tests["failure_count"][index] += 1
+            del self.suspects[sender]  # Further trains of this hold would only repeat the failure.
             if model.neighbor_lag == lag:
                 model.neighbor_lag = None  # It may have been fitted to a disturbance.
 

@@ -26,10 +26,14 @@ LIKELY_LAG_FRACTION = 0.45
 OUTDATED_LAG_FACTOR = 1.2
 
 
+def compute_default_bound(loop: Loop, settings: Settings) -> float:
+    """Return the longest lag that the loop's hold cap lets screening cover, within fixed limits."""
+    bound = loop.get_max_hold_seconds(settings) / BOUNDS_PER_HOLD
+    return min(max(bound, MIN_DEFAULT_BOUND_SECONDS), MAX_DEFAULT_BOUND_SECONDS)
+
+
 def create_channel_model(loop: Loop, channel: Channel, settings: Settings) -> ChannelModel:
-    """Return a model without evidence, whose default bound is the longest lag that fits the hold cap."""
-    bound = min(loop.get_max_hold_seconds(settings) / BOUNDS_PER_HOLD, MAX_DEFAULT_BOUND_SECONDS)
-    bound = max(bound, MIN_DEFAULT_BOUND_SECONDS)
+    bound = compute_default_bound(loop, settings)
     return ChannelModel(channel, has_own_response=bool(loop.parameters), default_lag_bound=bound)
 
 

@@ -12,14 +12,20 @@ from vantra.detection import noise, screening
 from vantra.detection.decisions import Decisions
 from vantra.detection.evidence import MIN_DEFAULT_BOUND_SECONDS, NoiseModel
 from vantra.detection.lag_estimation import discard_own_lag
-from vantra.detection.lag_model import get_coupling_lag, get_lag_bound, is_lag_longer, is_lag_provisional
+from vantra.detection.lag_model import (
+    compute_default_bound,
+    get_coupling_lag,
+    get_lag_bound,
+    is_lag_longer,
+    is_lag_provisional,
+)
 from vantra.detection.ledger import Ledger
 from vantra.detection.requests import estimate_hold_count
 from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.verdicts import UndecidedReason
 
-# Holds per test at the bound: above the first, coupled neighbors are looked for and a default bound is
-# shortened. Above the second, the bound is infeasible.
+# Holds per test at the bound: above the first, a default bound is shortened, and then coupled neighbors
+# are searched for. Above the second, the bound is infeasible.
 EXPECTED_HOLD_COUNT = 3
 MAX_HOLD_COUNT = 8
 # A neighbor can be offline during one search for fast couplings.
@@ -59,10 +65,10 @@ class LagRevision:
         if (hold_count := estimate_hold_count(self._ledger, model)) <= EXPECTED_HOLD_COUNT:
             return
         model.max_lag_seconds = 0.0  # An estimate under a bound also holds for shorter lags.
-        if not model.bound_retry_count:
-            model.is_bound_infeasible = True
-        elif model.default_lag_bound > MIN_DEFAULT_BOUND_SECONDS:
+        if model.default_lag_bound > MIN_DEFAULT_BOUND_SECONDS:
             model.default_lag_bound = MIN_DEFAULT_BOUND_SECONDS
+        elif not model.bound_retry_count:
+            model.is_bound_infeasible = True
         elif hold_count > MAX_HOLD_COUNT:
             is_noise_final = noise.count_blocks(model.noise) == noise.MAX_BLOCK_COUNT
             model.is_bound_infeasible = is_noise_final or model.bound_retry_count < MAX_BOUND_RETRY_COUNT
@@ -79,6 +85,7 @@ class LagRevision:
             if not any(ledger.evidence.pairs[sender].sender in round_index.holds for sender in senders):
                 model.is_bound_infeasible, model.noise = False, NoiseModel()
                 model.bound_retry_count += 1
+                model.default_lag_bound = compute_default_bound(ledger.loop, ledger.settings)
                 model.min_lag_seconds = model.max_lag_seconds = get_coupling_lag(model).effective_seconds
                 self._restart_tests(channel, is_open)
                 ledger.update_min_effects()

@@ -14,8 +14,7 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
-from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_model import get_lag_bound
+from vantra.detection.lag_model import create_channel_model, get_lag_bound
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.experiment.demand import CHANNEL_DTYPE, REQUEST_DTYPE, compute_held_limit, decode_payload
 from vantra.experiment.trains import MIN_CELL_COUNT
@@ -150,7 +149,7 @@ class _CostModel:
         send_seconds: dict[str, list[float]] = defaultdict(list)
         for loop in topology.loops.values():
             for channel in loop.channels:
-                bound = get_lag_bound(ChannelModel(channel, has_own_response=bool(loop.parameters)))
+                bound = get_lag_bound(create_channel_model(loop, channel, self._settings))
                 if bound and bound > _LAG_FACTOR * channel.lag_seconds:
                     cost = _compute_channel_cost(
                         self._settings, loop.get_trial_seconds(self._settings), bound

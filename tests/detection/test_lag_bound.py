@@ -1,0 +1,65 @@
+"""Screening under a bound on the lag, and the lag that an uncoupled verdict reports."""
+
+import pytest
+from msgspec.structs import replace
+
+from vantra.fleet.model import Settings
+from vantra.planning.round_planner import LoopConstraint
+from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.scenario import ChannelModel, Coupling, Scenario
+from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
+
+MONITOR = "loop-0"
+
+
+def build_monitor_scenario(model, gains):
+    """The monitor reads three times per trial of its senders, so their exploration is correlated noise."""
+    scenario = build_uniform_scenario(SignalKind(), Settings(), len(gains) + 1, 0, 0, 0)
+    monitor, *senders = scenario.fleet.loops
+    couplings = tuple(
+        Coupling(sender.id, "setpoint", "shared", MONITOR, "load", "linear", gain)
+        for sender, gain in zip(senders, gains, strict=True)
+        if gain
+    )
+    channels = scenario.plant.channels | {MONITOR: {"load": model}}
+    return Scenario(
+        replace(scenario.fleet, loops=(replace(monitor, parameters={}, trial_seconds=5.0), *senders)),
+        replace(scenario.plant, channels=channels, couplings=couplings),
+    )
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_exploring_neighbors_are_not_taken_for_drift(seed):
+    gains = [0, 8, 0, -6, 0, 9, 0, 7]
+    sweep = IdealSweep(build_monitor_scenario(ChannelModel(1), gains), seed)
+    sweep.run_rounds(60)
+    assert [verdict.coupled for verdict in sweep.states[MONITOR].verdicts] == list(map(bool, gains))
+    assert not sweep.states[MONITOR].undecided
+
+
+def test_drift_shortens_the_default_bound_while_a_sender_is_offline():
+    sweep = IdealSweep(build_monitor_scenario(ChannelModel(1, walk_sigma=0.35), [0] * 4), 0)
+    sweep.constraints["loop-4"] = LoopConstraint(is_available=False, can_send=False)
+    sweep.run_rounds()
+    state = sweep.states[MONITOR]
+    assert state.open_senders == ("loop-4",)
+    assert not state.undecided
+    assert min(verdict.ruled_out_lag_seconds for verdict in state.verdicts) == 120
+
+
+@pytest.mark.parametrize(
+    ("kind", "expected_seconds"),
+    [
+        pytest.param(SignalKind(), 0, id="no_own_lag"),
+        pytest.param(SIGNAL_KINDS["slow"], 90, id="own_lag"),
+        pytest.param(SignalKind(max_lag_seconds=45), 45, id="declared_bound"),
+        pytest.param(SignalKind(ChannelModel(1), max_hold_seconds=1000), 120, id="short_cap"),
+        pytest.param(SignalKind(ChannelModel(1)), 200, id="default_cap"),
+        pytest.param(SignalKind(ChannelModel(1), max_hold_seconds=7200), 300, id="long_cap"),
+    ],
+)
+def test_uncoupled_verdict_reports_the_lag_that_was_screened(kind, expected_seconds):
+    verdicts = IdealSweep(build_uniform_scenario(kind, Settings(), 3, 0.2, 5, 0), 0).run_rounds().values()
+    assert [x.ruled_out_lag_seconds for x in verdicts if x.coupled] == [None]
+    lags = [x.ruled_out_lag_seconds for x in verdicts if not x.coupled]
+    assert lags == pytest.approx([expected_seconds] * 5, rel=0.1)
