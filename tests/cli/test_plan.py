@@ -38,6 +38,16 @@ def test_exported_plan_starts_a_complete_sweep(tmp_path):
         await harness.assert_complete_map()
 
 
+@pytest.mark.parametrize("max_lag_seconds", [None, 10.0])
+def test_monitor_only_channel_without_a_lag_bound_is_named(tmp_path, max_lag_seconds):
+    monitor = replace(
+        build_loop("b"), parameters={}, channels=(Channel("draw", max_lag_seconds=max_lag_seconds),)
+    )
+    result = run_plan(tmp_path, build_fleet([build_loop("a"), monitor]))
+    assert result.returncode == 0, result.stderr
+    assert ("b/draw; set max_lag_seconds" in result.stdout) == (max_lag_seconds is None)
+
+
 def test_hold_cap_that_cannot_work_is_named(tmp_path):
     result = run_plan(tmp_path, build_fleet([build_loop("a"), build_loop("b")], max_hold_seconds=60.0))
     assert result.returncode == 1

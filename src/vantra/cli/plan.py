@@ -8,6 +8,7 @@ import typer
 from vantra.cli.errors import CommandError
 
 if TYPE_CHECKING:
+    from vantra.fleet.topology import Topology
     from vantra.protocol.sweeps import SweepPlan
 
 _MAX_LISTED_ITEMS = 10
@@ -48,13 +49,13 @@ def plan_sweep(
     document = msgspec.json.format(msgspec.json.encode(plan))
     if output_path:
         output_path.write_bytes(document + b"\n")
-    print(document.decode() if as_json else "\n".join(_format_summary(plan)))
+    print(document.decode() if as_json else "\n".join(_format_summary(plan, topology)))
     if plan.problems:
         problems = "".join(f"\n  {problem}" for problem in _shorten_list(plan.problems))
         raise CommandError(f"these settings cannot work:{problems}")
 
 
-def _format_summary(plan: "SweepPlan") -> list[str]:
+def _format_summary(plan: "SweepPlan", topology: "Topology") -> list[str]:
     rows = {
         "Loops": f"{len(plan.loops):,}",
         "Pairs": f"{plan.pair_count:,}",
@@ -69,6 +70,17 @@ def _format_summary(plan: "SweepPlan") -> list[str]:
         rows["Most-held loop"] = f"{loop.loop}: about {expected_hours} hours, at most {max_hours}"
         rows["Pulses per loop"] = f"at most {max(entry.max_pulse_count for entry in plan.loops):,}"
     rows["No guardrail on"] = ", ".join(_shorten_list(plan.resources_without_guardrail)) or "(none)"
+    unbounded_channels = [
+        f"{loop.id}/{channel.id}"
+        for loop in topology.loops.values()
+        for channel in loop.channels
+        if not loop.parameters and channel.max_lag_seconds is None
+    ]
+    if unbounded_channels:
+        rows["Unknown lag"] = (
+            f"{len(unbounded_channels):,} of the monitor-only channels, such as {unbounded_channels[0]}; "
+            "set max_lag_seconds to shorten the sweep"
+        )
     return [f"{label:<17}{text}" for label, text in rows.items()]
 
 
