@@ -405,3 +405,22 @@ async def test_backward_clock_step_delays_neither_a_ramp_nor_a_dwell_time_by_its
         await asyncio.sleep(1)
         harness.clock.origin -= 500
         await wait_until(lambda expected=expected: plant.writes[-1].value == expected)
+
+
+@use_virtual_time
+async def test_ramp_into_a_hold_does_not_overtake_a_failed_step():
+    plant, failed_actuations = Plant(), []
+
+    def apply(actuation):
+        if get_time() > 100 and not failed_actuations:
+            failed_actuations.append(actuation)
+            asyncio.get_running_loop().call_later(30, plant.apply, actuation)
+            raise TimeoutError
+        plant.apply(actuation)
+
+    options = {"apply": apply, "read_parameters": plant.read_parameters, "max_apply_seconds": 40}
+    harness = await start_harness(SLOW_LOOP, plant=plant, **options)
+    harness.service.assign_round()
+    await sleep_until(PULSE_START)
+    # After the pause, the ramp also resumes with a single step.
+    assert plant.list_values() == pytest.approx([17.3, 17.6, 17.9, NEUTRAL], abs=0.001)

@@ -26,6 +26,7 @@ class Move:
     token: int | None = None  # Set if `target` is a push.
     ignores_dwell: bool = False
     is_fall: bool = False  # From a push to neutral; the steps of its ramp carry the push's token.
+    waits_for_failed_writes: bool = False  # So that a delayed step cannot reverse the ramp.
     started_at: float | None = None
     finished_at: float | None = None
     failure_count: int = 0  # Calls that raised or timed out.
@@ -154,7 +155,9 @@ class Actuator:
         configuration = context.configuration
         if move is None or move.finished_at is not None or self._call is not None:
             return
-        if not context.is_due(self._next_call_time):
+        if not context.is_due(self._next_call_time) or (
+            move.waits_for_failed_writes and self._unresolved_writes
+        ):
             return
         is_first_write = move.started_at is None and move.target != self.position
         dwell_end = self.changed_at + configuration.loop.min_dwell_seconds
@@ -172,7 +175,8 @@ class Actuator:
                 self._start_readback(move, is_verifying=False)
                 return
             if self.position is not None:
-                step_count = 1 if move.started_at is None else 2
+                # A late step catches up, but not after a pause, in which a watchdog may have stepped.
+                step_count = 1 if move.started_at is None or idle_seconds > 2 * step_seconds else 2
                 # After a backward clock step, a negative duration would move away from the target.
                 seconds = min(max(idle_seconds, 0.0), step_count * step_seconds)
                 values = configuration.compute_ramp_step(self.position, values, seconds)

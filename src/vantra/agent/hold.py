@@ -236,7 +236,8 @@ class LocalHold:
             neutral = self._loop.get_neutral_values()
             restore_values = tuner.compute_values(context) if tuner.values else None
             self.marker = HoldMarker(neutral, restore_values, self.deadline)
-            actuator.start_move(neutral)
+            move = actuator.start_move(neutral)
+            move.waits_for_failed_writes = context.configuration.ramp_seconds > 0
         self.phase = HoldPhase.ENTERING
 
     def _advance_entering(self) -> None:
