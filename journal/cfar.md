@@ -52,6 +52,23 @@ An independent experiment confirmed the level in 20 cases of 4,000 attempts, and
 retried at no cost. If noise bursts cause the voids, through a veto or a guardrail, the surviving trains have their
 bursts in neutral cells, and unlimited retries reached 3.7 times the level. Such a void now spends the attempt (0.09 times).
 
+## Voids that depend on the draw
+
+A lease used to span only the first to the last pulse, so faults spared compact schedules. These are detections over
+the level, in 60,000 attempts at 0.04 with trains of 4 cells on periodic noise (standard error 0.02). They apply
+`evaluate_edges` to a model of the voids, not to whole sweeps:
+
+| a train is voided | voided | ratio |
+| --- | --- | --- |
+| At a constant rate from its first to its last pulse | 79% | **1.13** |
+| At a constant rate during all of its cells (chosen) | 79% | 0.81 |
+| With a constant probability per pulse, and retried at no cost | 14% | 0.84 |
+| The same | 75% | **1.28** |
+
+The lease, the coverage check and the contamination check now span all cells. A failed or late edge cannot be made
+independent of the draw, so it spends the attempt. Lowering the level after every void was not built: it would
+weaken exactly the trains on which the [end of a sweep](sweep-tail.md) waits.
+
 ## Wrong verdicts found on the way
 
 - An unscreened, coupled neighbor that could not push kept exploring. It inflated the noise unit, and with it

@@ -43,6 +43,13 @@ What failed:
 - Notifying every session and every waiting round of each round event. With 800 independent components, that
   was 5.8 million calls and 101 of 181 profiled seconds.
 
+## A guardrail violation with an outside cause
+
+Such a violation halves an innocent sender's amplitude until an operator resets it. We kept that, without a measurement.
+Restoring the amplitude at each sweep would repeat a real violation every week. Restoring it after an uncoupled verdict
+is unsafe too: a threshold coupling shows nothing at half the amplitude. Only the operator can know the cause, and the
+map marks each affected pair as `uncoupled_at_reduced_amplitude`.
+
 ## The last confirmation under frequent faults
 
 When only two loops still hold, every injected fault hits them: six an hour. A 21-minute train then
