@@ -77,7 +77,9 @@ class Ledger:
         # A sender that stays unscreened while the others are retested may be what disturbs them.
         is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
         if self.settings.max_held_fraction == 1:  # Otherwise the limit bounds how many of them hold.
-            is_stalled &= self.mark_senders(np.isinf(tests["error"])).sum(axis=1) <= MAX_STALLED_SENDERS
+            is_unknown = self.mark_senders(np.isinf(tests["error"]))
+            is_unknown &= ~self.mark_senders(tests["was_coupled"])
+            is_stalled &= is_unknown.sum(axis=1) <= MAX_STALLED_SENDERS
         # So may any unscreened sender on a channel that has shown a strong one.
         is_disturbed = is_stalled | [model.has_strong_neighbor for model in self.evidence.channels]
         is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_disturbed[tests["channel"]])
