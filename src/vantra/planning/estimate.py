@@ -43,6 +43,7 @@ SLOW_CHANNEL_EXPONENT = 0.3
 SLOW_SENDER_FACTOR = 2.5  # A sender also holds as a neighbor during those of other senders.
 # Sweep duration relative to the holds and rests of the most-held loop, and the short rounds at its end.
 DURATION_FACTOR = 2.35
+SLOW_DURATION_FACTOR = 1.4  # The same for holds at a bound on the lag.
 FINAL_ROUND_COUNT = 6
 # A sender's pulses: typical, and the bound relative to that.
 TYPICAL_CONFIRMATION_PULSES = 12
@@ -83,7 +84,7 @@ def estimate_sweep(topology: Topology) -> SweepEstimate:
         hold_seconds, pulse_count = model.compute_hold_seconds(loop), model.pulse_counts[loop.id]
         rest_ratio = 1 + settings.min_rest_seconds / loop.get_max_hold_seconds(settings)
         slow_seconds = model.slow_seconds[loop.id]
-        sweep_seconds = rest_ratio * (DURATION_FACTOR * hold_seconds + slow_seconds)
+        sweep_seconds = rest_ratio * (DURATION_FACTOR * hold_seconds + SLOW_DURATION_FACTOR * slow_seconds)
         hold_seconds += slow_seconds
         extra_seconds = HOLD_BOUND_EXTRA_TRIALS * loop.get_trial_seconds(settings)
         max_hold_seconds = hold_seconds and HOLD_BOUND_FACTOR * hold_seconds + extra_seconds
