@@ -3,11 +3,13 @@
 import functools
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from vantra.detection.analysis import analyze_hold
 from vantra.detection.evidence import decode_evidence
+from vantra.detection.phases import has_complete_phases, list_pushes
 from vantra.fleet.model import Settings
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.simulation.ideal_sweep import IdealSweep
@@ -96,6 +98,16 @@ def test_push_without_a_usable_reading_yields_no_verdict(hold, value):
     hold.check_void(
         VoidReason.MISSING_PHASE, hold.replace_readings(lambda t: hold.start < t < hold.end, value)
     )
+
+
+@pytest.mark.parametrize(("delay", "expected"), [(0.05, False), (0.2, True)])
+def test_reading_within_its_time_error_of_an_edge_is_not_a_reading_of_the_push(delay, expected):
+    hold = find_decisive_hold(True)
+    start, end = hold.leases[0].granted_at, hold.leases[0].closed_at
+    times = np.array([start - 10, start + delay, end + 10])
+    observation = replace(hold.observation, times=times.tolist(), time_errors=[0.1] * 3)
+    [push] = [push for push in list_pushes(observation, hold.context)[0] if push.start == start]
+    assert has_complete_phases(push, times, times[::2]) is expected
 
 
 def test_missing_neutral_phase_yields_no_verdict(hold):

@@ -1,6 +1,7 @@
 """Phase validation (P2, P5): which experiments may supply evidence to a hold."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Mapping, Sequence
 
 import msgspec
@@ -8,7 +9,7 @@ import numpy as np
 
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.round_index import RoundIndex
-from vantra.protocol.records import Lease, LeaseState, Observation, VoidReason
+from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, VoidReason
 from vantra.protocol.rounds import Experiment
 
 MIN_PHASE_TRIALS = 0.55
@@ -44,6 +45,8 @@ class CompletedPush(Push, frozen=True):
     edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
     # The (earliest, latest) time of each edge. A train has one per cell boundary, whatever was drawn.
     possible_edges: FloatArray
+    # For each pulse, a half-open interval that contains only the times of readings certainly taken during it.
+    reading_intervals: list[tuple[float, float]]
 
     def get_window(self) -> tuple[float, float]:
         return self.possible_edges.item(0), self.possible_edges.item(-1)
@@ -65,6 +68,16 @@ def _compute_edges(lease: Lease, experiment: Experiment) -> tuple[FloatArray, Fl
     return edges, bounds
 
 
+def _find_reading_interval(observation: Observation, pulse: AppliedPulse) -> tuple[float, float]:
+    times, errors = observation.times, observation.time_errors
+    first, last = bisect_left(times, pulse.rise_latest), bisect_left(times, pulse.fall_earliest) - 1
+    while first <= last and times[first] - errors[first] < pulse.rise_latest:
+        first += 1
+    while first <= last and times[last] + errors[last] > pulse.fall_earliest:
+        last -= 1
+    return (times[first], math.nextafter(times[last], math.inf)) if first <= last else (0.0, 0.0)
+
+
 def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Push], dict[str, VoidReason]]:
     """Return all pushes that can affect the hold, and why the incomplete experiments are void."""
     loops = context.round_index.topology.loops
@@ -82,7 +95,10 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
             if end > observation.start:
                 edges = _compute_edges(lease, experiment)
                 hold = lease.sender_hold or (start, start)
-                push = CompletedPush(sender, resources, start, end, experiment, lease.token, hold, *edges)
+                intervals = [_find_reading_interval(observation, pulse) for pulse in lease.pulses]
+                push = CompletedPush(
+                    sender, resources, start, end, experiment, lease.token, hold, *edges, intervals
+                )
                 pushes.append(push)
                 if sender != observation.loop and _has_sender_left(push, observation, context.round_index):
                     voids[experiment.id] = VoidReason.MISSING_PHASE
@@ -141,5 +157,5 @@ def has_complete_phases(push: CompletedPush, times: FloatArray, neutral_times: F
     if not len(neutral_times) or neutral_times[0] > push.start or neutral_times[-1] < push.end:
         return False
     probes = [pulse.probe_index for pulse in push.experiment.pulses]
-    ranges = times.searchsorted(push.edges).tolist()
+    ranges = times.searchsorted(push.reading_intervals).tolist()
     return {probe for probe, (first, last) in zip(probes, ranges, strict=True) if last > first} == set(probes)
