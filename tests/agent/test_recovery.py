@@ -254,3 +254,18 @@ async def test_restart_after_the_cap_does_not_wait_for_the_dwell_time():
     await sleep_until(5000)
     await harness.start_agent()
     assert harness.plant.get_value_at(5000) == TUNED
+
+
+@use_virtual_time
+async def test_watchdog_continues_a_restore_that_a_second_crash_interrupts():
+    plant, parameter = Plant(), replace(LOOP.parameters["setpoint"], max_slew_rate=0.1)
+    options = {"read_parameters": plant.read_parameters, "max_apply_seconds": 1}
+    harness = await start_push(replace(LOOP, parameters={"setpoint": parameter}), plant=plant, **options)
+    harness.agent.terminate()
+    await harness.start_agent(**options)
+    await asyncio.sleep(43)
+    assert TUNED < plant.writes[-1].value < NEUTRAL
+    harness.agent.terminate()
+    start_watchdog(harness)
+    await asyncio.sleep(10)
+    assert plant.list_values(since=get_time() - 10)[0] == plant.writes[-1].value == TUNED

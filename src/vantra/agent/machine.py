@@ -380,6 +380,10 @@ class AgentMachine:
         configuration = self.context.configuration
         hold_marker = hold.marker if hold else self.recovery.hold_marker
         push_marker = self.sender.build_push_marker(self.incarnation)
+        move = self.actuator.move
+        if hold_marker and push_marker and move and move.token is None:
+            is_restoring = move.target == hold_marker.restore_values != hold_marker.neutral_values
+            hold_marker = replace(hold_marker, is_restoring=is_restoring)
         return Marker(
             loop=configuration.loop,
             settings=configuration.settings,

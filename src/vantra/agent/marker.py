@@ -25,6 +25,7 @@ class HoldMarker(msgspec.Struct, frozen=True):
     neutral_values: dict[str, float]
     restore_values: dict[str, float] | None  # The pre-hold parameters, if known.
     deadline: float  # Local time at which the hold reaches its cap.
+    is_restoring: bool = False  # The push ends with a move to `restore_values`, which must not be reversed.
 
 
 class Marker(msgspec.Struct, frozen=True):

@@ -42,7 +42,8 @@ class Recovery:
         if marker.push:
             self._actuator.adopt_push(marker.push.token, marker.push.is_write_pending)
             # With a dwell time or a ramp, a stop at neutral would prolong the hold.
-            if hold and not (restore_values and self._context.configuration.transition_seconds):
+            has_slow_restore = restore_values and self._context.configuration.transition_seconds
+            if hold and not (hold.is_restoring or has_slow_restore):
                 self._targets.append(hold.neutral_values)
         if restore_values:
             # The time of the last write is unknown. The dwell time starts now, but ends before the cap.

@@ -72,7 +72,11 @@ class WatchdogMachine:
             if not self._has_adopted_push:
                 actuator.adopt_push(push.token, push.is_write_pending)
                 self._has_adopted_push = True
-        if hold and hold.restore_values and context.is_due(self._restore_time):
+        if (
+            hold
+            and hold.restore_values
+            and ((target and hold.is_restoring) or context.is_due(self._restore_time))
+        ):
             target = hold.restore_values
         if target is None:
             return
