@@ -17,6 +17,7 @@ from vantra.detection.lag_fit import (
     LagFit,
     compute_lag_error,
     evaluate_lag,
+    score_lags,
     search_lag,
 )
 from vantra.detection.lag_model import (
@@ -38,6 +39,8 @@ STRONG_QUALITY = 4 * MIN_QUALITY
 ABSENT_QUALITY = MIN_QUALITY / 2
 # A hold with more than this many squared noise units cannot show that a response is absent.
 QUIET_VARIANCE = 2.0
+# Log-likelihood by which a time constant below a trial must beat a pure delay.
+MIN_PARTIAL_RESPONSE_GAIN = 3.0
 _NO_PULSES = np.empty((0, 2))
 
 
@@ -105,6 +108,23 @@ def learn_from_settling(
 def round_to_delay(lag: Lag, trial_seconds: float) -> Lag:
     """Return a delay of whole trials for a `lag` whose time constant the readings cannot resolve."""
     return Lag(0.0, trial_seconds * round(lag.delay / trial_seconds + 0.01))
+
+
+def _resolve_short_lag(
+    times: FloatArray, values: FloatArray, pulses: FloatArray, lag: Lag, trial_seconds: float
+) -> Lag:
+    """Return a delay of whole trials, unless the first reading after an edge shows a partial response.
+
+    The search can fit such a reading with a tiny time constant and a delay that ends just before it.
+    """
+    rounded = round_to_delay(lag, trial_seconds)
+    delays = np.unique(np.maximum(rounded.delay - trial_seconds * np.arange(5.0) / 4, 0.0))
+    time_constants = np.geomspace(trial_seconds / 6, trial_seconds, 12)
+    time_constant, delay, _, score = score_lags(times, values, pulses, time_constants, delays, 1.0, math.inf)
+    if score > evaluate_lag(times, values, pulses, rounded).score - MIN_PARTIAL_RESPONSE_GAIN:
+        return rounded
+    grids = time_constant * np.array([1.0, 1.2]), delay + np.array([0.0, trial_seconds / 8])
+    return search_lag(times, values, pulses, *grids, (1.0, math.inf)).lag
 
 
 def _search_pulse_lag(
@@ -274,15 +294,16 @@ def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float
         lag = _search_pulse_lag(
             times, values, pulses, lag.delay + trial_seconds, trial_seconds, _get_prior(model)
         )[-1].lag
-    is_unresolved = 3 * lag.time_constant < trial_seconds
+    if 3 * lag.time_constant < trial_seconds:
+        lag = _resolve_short_lag(times, values, pulses, lag, trial_seconds)
     # Each pulse has a free amplitude, so a pure delay can fit a train of short pulses too.
-    if was_resolved and is_unresolved and not hold.rejects_lag(known, lag):
+    if was_resolved and not lag.time_constant and not hold.rejects_lag(known, lag):
         return
-    error = (
-        compute_lag_error(times, values, pulses, lag) if 8 * lag.time_constant > trial_seconds else math.inf
-    )
-    if error > MAX_LAG_ERROR and is_unresolved:
-        _set_lag(model, round_to_delay(lag, trial_seconds), 1 / quality)
+    error = compute_lag_error(times, values, pulses, lag) if lag.time_constant else 1 / quality
+    if lag.time_constant < trial_seconds:  # It trades against the delay, with little change of the response.
+        error = min(error, DECLARED_LAG_ERROR)
+    if not lag.time_constant:
+        _set_lag(model, lag, error)
     elif lag.time_constant > 2 * times[-1] or error >= MAX_LAG_ERROR:  # The hold shows only a ramp.
         if model.measured_lag is None:
             limit = max(2 * float(times[-1]), known.time_constant)

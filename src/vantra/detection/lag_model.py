@@ -99,7 +99,7 @@ def list_coupling_lags(model: ChannelModel) -> list[Lag]:
 
 def is_lag_longer(seconds: float, other_seconds: float, trial_seconds: float) -> bool:
     """Return whether two lags differ so much that evidence for one misstates effects under the other."""
-    return seconds > OUTDATED_LAG_FACTOR * other_seconds + trial_seconds / 2
+    return seconds > OUTDATED_LAG_FACTOR * other_seconds + trial_seconds / 4
 
 
 def compute_settling_seconds(model: ChannelModel) -> float:

@@ -47,6 +47,7 @@ SIGNAL_KINDS = {
         replace(_BASE, quantum=2.0, walk_sigma=0.05, stuck_fraction=0.4, stuck_seconds=150.0)
     ),
     "slow": SignalKind(replace(_BASE, time_constant_seconds=90.0), declared_lag_seconds=90.0),
+    "short_lag": SignalKind(replace(_BASE, own_gain=1000.0, time_constant_seconds=6.0)),
     "undeclared_lag": SignalKind(replace(_BASE, time_constant_seconds=60.0, delay_seconds=30.0)),
     "unmeasurable_lag": SignalKind(
         replace(_BASE, own_gain=0.0, time_constant_seconds=100.0, delay_seconds=20.0)
