@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from vantra.detection.evidence import NoiseModel
-from vantra.detection.regression import SHAPE_UNIT_VARIANCES, Fit
+from vantra.detection.regression import SHAPE_MARGINS, SHAPE_UNIT_VARIANCES, Fit
 from vantra.experiment.lag import FloatArray
 
 BLOCK_TRIALS = 6
@@ -21,6 +21,7 @@ MAX_BLOCK_COUNT = 96
 MIN_VARIANCE = 1e-30
 # Standard deviations by which a hold's residual variance must exceed the pooled one to replace it.
 EXCESS_SCORE = 2.3
+MAX_TAIL_FACTOR = 2.0  # On the variance of an estimate, for an uncertain noise shape.
 # Mostly white noise is the more common kind; one hold of data outweighs this preference.
 _DEFAULT_LOG_PRIOR = -np.minimum(8 * np.log(SHAPE_UNIT_VARIANCES), 3.0)
 
@@ -120,5 +121,9 @@ def estimate_coefficients(noise: NoiseModel, fit: Fit) -> tuple[FloatArray, Floa
         if ratio < 1 + EXCESS_SCORE * spread:
             ratio = min(1.0, ratio * math.exp(2 * spread) + spread**2)
         scales = pooled * ratio
-    coefficients = weights @ fit.coefficients
-    return coefficients, weights @ (fit.variances * scales[:, None] + (fit.coefficients - coefficients) ** 2)
+    coefficients, scales = weights @ fit.coefficients, scales * SHAPE_MARGINS
+    variances = fit.variances * scales[:, None]
+    means = weights @ variances
+    # While the shape is uncertain, the error has heavier tails than a normal one of the mean variance.
+    tail_variances = np.minimum(weights @ variances**2 / means, MAX_TAIL_FACTOR * means)
+    return coefficients, tail_variances + weights @ (fit.coefficients - coefficients) ** 2

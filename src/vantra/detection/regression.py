@@ -28,6 +28,9 @@ NOISE_SHAPES = np.array(
 )
 # Squared noise unit of each shape.
 SHAPE_UNIT_VARIANCES = 1 + NOISE_SHAPES[:, 0] / 2 - NOISE_SHAPES[:, 1] * np.expm1(-1 / NOISE_SHAPES[:, 2])
+# Factor on the variance of an estimate. Correlated noise lies between two shapes whose variances differ by
+# up to a factor of 2, and the better-fitting shape may be the one that understates it.
+SHAPE_MARGINS = np.where(SHAPE_UNIT_VARIANCES > 1.03, 1.2, 1.0)
 # Prior precision of an unconstrained coefficient; it keeps collinear designs solvable.
 FREE_PRECISION = 1e-10
 # Variance of an unknown level. A larger one would cancel to a negative value in the filter.

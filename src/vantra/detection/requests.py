@@ -19,7 +19,7 @@ from vantra.detection.lag_model import (
     get_own_lag,
 )
 from vantra.detection.ledger import Ledger
-from vantra.detection.regression import FREE_PRECISION, SHAPE_UNIT_VARIANCES, fit_regression
+from vantra.detection.regression import FREE_PRECISION, SHAPE_MARGINS, SHAPE_UNIT_VARIANCES, fit_regression
 from vantra.experiment import demand
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
@@ -60,7 +60,7 @@ def _compute_pulse_variances(pulse_trials: int, time_constant_trials: float) -> 
     steps = Lag(time_constant_trials).compute_step_responses(trials, np.array([0.0, pulse_trials]))
     zeros = np.zeros((2, len(trials)))
     fit = fit_regression(trials, zeros[0], steps[:1] - steps[1:], np.array([FREE_PRECISION]), zeros)
-    return np.asarray(fit.variances[:, 0] / SHAPE_UNIT_VARIANCES)
+    return np.asarray(fit.variances[:, 0] * SHAPE_MARGINS / SHAPE_UNIT_VARIANCES)
 
 
 def _describe_pulse(ledger: Ledger, model: ChannelModel, lag: Lag) -> tuple[float, float, float]:

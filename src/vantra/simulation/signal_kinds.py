@@ -48,6 +48,9 @@ SIGNAL_KINDS = {
     ),
     "slow": SignalKind(replace(_BASE, time_constant_seconds=90.0), declared_lag_seconds=90.0),
     "short_lag": SignalKind(replace(_BASE, own_gain=1000.0, time_constant_seconds=6.0)),
+    "lagged_autocorrelated": SignalKind(
+        replace(_BASE, ar_sigma=0.7, ar_seconds=60.0, time_constant_seconds=30.0), declared_lag_seconds=30.0
+    ),
     "undeclared_lag": SignalKind(replace(_BASE, time_constant_seconds=60.0, delay_seconds=30.0)),
     "unmeasurable_lag": SignalKind(
         replace(_BASE, own_gain=0.0, time_constant_seconds=100.0, delay_seconds=20.0)
