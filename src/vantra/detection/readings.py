@@ -11,13 +11,11 @@ from vantra.detection.evidence import ChannelModel
 from vantra.detection.lag_estimation import OwnPulses, is_lag_final, learn_from_pulses, learn_from_settling
 from vantra.detection.lag_model import SETTLING_TIME_CONSTANTS, get_likely_lag, get_own_lag
 from vantra.detection.phases import CompletedPush, Push
-from vantra.experiment.lag import FloatArray, Lag
+from vantra.experiment.lag import FloatArray
 from vantra.protocol.records import Observation
 
 # Larger readings are sensor error codes; their squares would overflow the stored statistics.
 MAX_READING = 1e18
-# Of the time constant. A larger revision of the own lag, beyond half a trial, shows that it was wrong.
-MAX_LAG_REVISION = 0.2
 
 
 class Readings(NamedTuple):
@@ -33,17 +31,6 @@ def list_neighbor_pushes(observation: Observation, pushes: Sequence[Push]) -> li
 def _list_pulses(pushes: Sequence[CompletedPush], observation: Observation) -> FloatArray:
     """Return the (start, end) of each pulse, counted from the start of the hold."""
     return np.concatenate([np.empty((0, 2)), *(push.edges for push in pushes)]) - observation.start
-
-
-def _discard_lag_conclusions(model: ChannelModel, previous: Lag, trial_seconds: float) -> None:
-    """Discard what was concluded under the `previous` own lag, if the current one is far from it."""
-    lag = get_own_lag(model)
-    change = abs(lag.time_constant - previous.time_constant) + abs(lag.delay - previous.delay)
-    if change > MAX_LAG_REVISION * lag.time_constant + trial_seconds / 2:
-        model.lag_mismatch_counts = {}
-        if model.has_strong_neighbor or model.observed_lag_bound:
-            model.observed_lag_bound = model.neighbor_lag = None
-            model.invalidate_evidence()
 
 
 def select_readings(
@@ -90,7 +77,6 @@ def select_readings(
             )
         elif is_quiet_start and not own:
             learn_from_settling(model, elapsed, values[selection], trial_seconds)
-        _discard_lag_conclusions(model, lag, trial_seconds)
     delay = get_own_lag(model).delay
     # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
     guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
