@@ -138,6 +138,7 @@ class _HoldAnalyzer:
             pair = ledger.evidence.pairs[sender]
             pair.experiment_count += 1
             pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0
+        screening.update_unheld_variances(ledger.evidence, ledger.tests, ledger.min_effects)
         ledger.update_min_effects()
         self.decisions.reopen_pairs(
             screening.revoke_clearances(ledger.evidence, ledger.tests, ledger.settings)

@@ -80,6 +80,7 @@ class ChannelModel(msgspec.Struct, array_like=True):
     default_lag_bound: float = MIN_DEFAULT_BOUND_SECONDS  # Applies without an own response or a declared one.
     bound_retry_count: int = 0  # Returns to the bound after it seemed infeasible.
     has_strong_neighbor: bool = False  # Only tracked if the channel lags.
+    unheld_variance: float = 0.0  # The part of the squared noise unit that weakly coupled neighbors add.
 
     def invalidate_evidence(self) -> None:
         """Have the channel's tests restarted, as after an increase of its lag."""

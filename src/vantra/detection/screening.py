@@ -28,6 +28,9 @@ SUSPECT_SCORE = 4.0
 SUSPECT_EFFECT = 0.62
 PREVIOUS_SUSPECT_SCORE = 1.5
 CONTRADICTION_SCORE = 4.0
+WEAK_SCORE = 2.0
+# Variance that exploration adds through one probe's side of a coupling, relative to its squared effect.
+WEAK_EXPLORATION_VARIANCE = 0.07
 # Clearances are checked again when `min_effect` falls by more than sampling error explains.
 REVISION_RATIO = 0.75
 # Relative variance of the estimated noise unit, times the number of differences behind it.
@@ -91,6 +94,15 @@ def find_suspects(tests: Tests, min_effects: FloatArray) -> NDArray[np.bool_]:
     scores = np.where(is_expected, PREVIOUS_SUSPECT_SCORE, SUSPECT_SCORE)
     is_small = sizes < SUSPECT_EFFECT * min_effects
     return np.asarray(~tests["is_cleared"] & (sizes > scores * tests["error"]) & ~is_small)
+
+
+def update_unheld_variances(evidence: Evidence, tests: Tests, min_effects: FloatArray) -> None:
+    """Estimate the noise of the senders that seem coupled but are no suspects, and so need not hold."""
+    for channel, model in enumerate(evidence.channels):
+        if model.lacks_quiet_hold:
+            weak = tests[(tests["channel"] == channel) & ~find_suspects(tests, min_effects)]
+            effects = weak["effect"][np.abs(weak["effect"]) > WEAK_SCORE * weak["error"]].astype(float)
+            model.unheld_variance = WEAK_EXPLORATION_VARIANCE * float(effects @ effects)
 
 
 def revoke_clearances(evidence: Evidence, tests: Tests, settings: Settings) -> list[int]:

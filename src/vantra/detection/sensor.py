@@ -27,6 +27,7 @@ OFTEN_STUCK_RUN_LENGTH = 5
 OFTEN_STUCK_GAIN = 0.8
 # Of the noise unit to one that was measured while weakly coupled neighbors explored.
 UNHELD_NOISE_RATIO = 0.9
+MIN_QUIET_FRACTION = 0.4  # Of the measured variance, however many such neighbors there are.
 
 
 def update_repeat_rate(model: ChannelModel, values: FloatArray) -> None:
@@ -98,5 +99,6 @@ def compute_min_effect(model: ChannelModel, settings: Settings) -> float:
         return gain * model.configuration.min_effect_absolute
     unit = model.quantum / math.sqrt(12) if may_be_flicker(model) else model.noise.unit_lower_bound
     if model.lacks_quiet_hold:
-        unit *= UNHELD_NOISE_RATIO
+        ratio = math.sqrt(max(1 - model.unheld_variance / model.noise.unit_variance, MIN_QUIET_FRACTION))
+        unit *= min(ratio, UNHELD_NOISE_RATIO)
     return gain * settings.min_effect * unit
