@@ -2,6 +2,7 @@
 
 import math
 import random
+from collections import Counter
 
 import msgspec
 import numpy as np
@@ -9,6 +10,7 @@ import pytest
 from msgspec.structs import replace
 
 from vantra.detection.cfar import Steps, evaluate_edges
+from vantra.experiment.demand import compute_held_limit
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings
 from vantra.planning.round_planner import LoopConstraint
@@ -50,8 +52,26 @@ def list_reasons(sweep):
 
 @pytest.mark.parametrize("name", SIGNAL_KINDS)
 def test_rates_hold_at_exactly_min_effect(name):
-    scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), 12, 0.25, 2, 0)
+    # 33 couplings, and enough loops for a receiver to hold together with all of its coupled neighbors.
+    loop_count = 12 if SIGNAL_KINDS[name].max_held_fraction == 1 else 20
+    fraction = 33 / math.perm(loop_count, 2)
+    scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), loop_count, fraction, 2, 0)
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+
+
+def test_more_coupled_neighbors_than_may_hold_leave_couplings_undecided():
+    scenario = build_uniform_scenario(SIGNAL_KINDS["held_fraction"], Settings(), 12, 0.25, 2, 0)
+    sweep = IdealSweep(scenario, 0)
+    verdicts = sweep.run_rounds()
+    check_clearances(scenario, verdicts)
+    counts = Counter(coupling.receiver for coupling in scenario.plant.couplings)
+    decided = []
+    for coupling in scenario.plant.couplings:
+        reason = sweep.states[coupling.receiver].undecided.get(coupling.sender)
+        is_confirmable = counts[coupling.receiver] < compute_held_limit(sweep.topology)
+        if is_confirmable or reason is not UndecidedReason.HELD_FRACTION:
+            decided.append(coupling)
+    check_rates(Scenario(scenario.fleet, replace(scenario.plant, couplings=tuple(decided))), verdicts)
 
 
 @pytest.mark.parametrize("own_gain", [0, 300])
