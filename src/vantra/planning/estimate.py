@@ -23,7 +23,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweep_ledger import DAY_SECONDS, compute_takeover_seconds
 
 # Held time per second of first-pass pulses and gaps: references, retests, confirmations and idle time.
-HOLD_FACTOR = 1.6
+HOLD_FACTOR = 1.8
 # A channel with several resources forbids more pushes from overlapping, which adds idle time.
 # That factor is the loop's neighbor count over this one, up to a bound.
 MIXED_SENDER_COUNT = 36
