@@ -81,6 +81,8 @@ class ChannelModel(msgspec.Struct, array_like=True):
     bound_retry_count: int = 0  # Returns to the bound after it seemed infeasible.
     has_strong_neighbor: bool = False  # Only tracked if the channel lags.
     unheld_variance: float = 0.0  # The part of the squared noise unit that weakly coupled neighbors add.
+    # Without a time constant, the delays that fit all own pulses, because no reading fell in between.
+    delay_range: tuple[float, float] | None = None
 
     def invalidate_evidence(self) -> None:
         """Have the channel's tests restarted, as after an increase of its lag."""

@@ -29,6 +29,7 @@ from vantra.experiment.lag import FloatArray, Lag
 
 MIN_SAMPLE_COUNT = 8
 FINAL_LAG_ERROR = 0.005
+MAX_FINAL_DELAY_TRIALS = 0.6  # The width of `delay_range` up to which further pulses are not fitted.
 MIN_LAG_ERROR = 0.001
 MAX_LAG_ERROR = 0.5
 DECLARED_LAG_ERROR = 0.4
@@ -69,6 +70,7 @@ def _set_lag(model: ChannelModel, lag: Lag, error: float) -> None:
         error = (max(error, MIN_LAG_ERROR) ** -2 + prior_error**-2) ** -0.5
     if model.measured_lag is None:
         model.is_bound_infeasible, model.observed_lag_bound = False, None
+    model.delay_range = None
     model.measured_lag, model.lag_error = lag, min(max(error, MIN_LAG_ERROR), MAX_LAG_ERROR)
 
 
@@ -113,7 +115,7 @@ def round_to_delay(lag: Lag, trial_seconds: float) -> Lag:
 def _resolve_short_lag(
     times: FloatArray, values: FloatArray, pulses: FloatArray, lag: Lag, trial_seconds: float
 ) -> Lag:
-    """Return a delay of whole trials, unless the first reading after an edge shows a partial response.
+    """Return a pure delay, unless the first reading after an edge shows a partial response.
 
     The search can fit such a reading with a tiny time constant and a delay that ends just before it.
     """
@@ -121,8 +123,13 @@ def _resolve_short_lag(
     delays = np.unique(np.maximum(rounded.delay - trial_seconds * np.arange(5.0) / 4, 0.0))
     time_constants = np.geomspace(trial_seconds / 6, trial_seconds, 12)
     time_constant, delay, _, score = score_lags(times, values, pulses, time_constants, delays, 1.0, math.inf)
-    if score > evaluate_lag(times, values, pulses, rounded).score - MIN_PARTIAL_RESPONSE_GAIN:
-        return rounded
+    # A tie goes to the first. Other delays matter if the readings have several offsets from the edges.
+    delays = np.maximum(rounded.delay + trial_seconds * np.array([0, -1, 1, -3, 3, -5, 5]) / 8, 0.0)
+    best = min(
+        (evaluate_lag(times, values, pulses, Lag(0.0, x)) for x in delays.tolist()), key=lambda x: x.score
+    )
+    if score > best.score - MIN_PARTIAL_RESPONSE_GAIN:
+        return best.lag
     grids = time_constant * np.array([1.0, 1.2]), delay + np.array([0.0, trial_seconds / 8])
     return search_lag(times, values, pulses, *grids, (1.0, math.inf)).lag
 
@@ -278,6 +285,21 @@ def discard_own_lag(model: ChannelModel) -> None:
     model.has_own_response = model.is_delay_known = model.is_lag_verified = False
 
 
+def _set_delay(
+    model: ChannelModel, hold: OwnPulses, delay: float, error: float, trial_seconds: float
+) -> None:
+    """Record a pure `delay`, and narrow the range of delays that the readings cannot tell from it."""
+    offsets = hold.times - hold.pulses.reshape(-1, 1)
+    low = float(offsets[offsets <= delay].max(initial=0.0))
+    high = float(offsets[offsets > delay].min(initial=delay + trial_seconds))
+    if (known := model.delay_range) and max(low, known[0]) < min(high, known[1]):
+        low, high = max(low, known[0]), min(high, known[1])
+    if high - low > MAX_FINAL_DELAY_TRIALS * trial_seconds:
+        error = max(error, 2 * FINAL_LAG_ERROR)
+    _set_lag(model, Lag(0.0, (low + high) / 2 if low else 0.0), error)
+    model.delay_range = low, high
+
+
 def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float) -> None:
     times, values, pulses = hold[:3]
     if len(times) < MIN_SAMPLE_COUNT + len(pulses) or not np.diff(times.searchsorted(pulses)).any():
@@ -303,7 +325,7 @@ def learn_from_pulses(model: ChannelModel, hold: OwnPulses, trial_seconds: float
     if lag.time_constant < trial_seconds:  # It trades against the delay, with little change of the response.
         error = min(error, DECLARED_LAG_ERROR)
     if not lag.time_constant:
-        _set_lag(model, lag, error)
+        _set_delay(model, hold, lag.delay, error, trial_seconds)
     elif lag.time_constant > 2 * times[-1] or error >= MAX_LAG_ERROR:  # The hold shows only a ramp.
         if model.measured_lag is None:
             limit = max(2 * float(times[-1]), known.time_constant)

@@ -80,6 +80,8 @@ def select_readings(
     delay = get_own_lag(model).delay
     # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
     guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
+    if model.delay_range:
+        guard = max(guard, model.delay_range[1] - trial_seconds / 4)
     is_usable &= (times > observation.start + guard) & ~mark_intervals(times, own, guard)
     is_usable &= ~find_ambiguous_readings(times, errors, completed, get_likely_lag(model))
     return Readings(times[is_usable], values[is_usable], bool(is_stuck.any()))

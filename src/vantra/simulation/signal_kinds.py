@@ -57,6 +57,9 @@ SIGNAL_KINDS = {
     ),
     "long_unmeasurable_lag": SignalKind(replace(_BASE, own_gain=0.0, time_constant_seconds=180.0)),
     "mixed_trial_periods": SignalKind(trial_periods=(5.0, 10.0, 15.0, 20.0, 30.0)),
+    "delay_and_mixed_periods": SignalKind(
+        replace(_BASE, delay_seconds=20.0), trial_periods=(5.0, 15.0, 30.0)
+    ),
     "tight_hold_cap": SignalKind(max_hold_seconds=400.0),
     "held_fraction": SignalKind(max_held_fraction=0.4),
     "strong_neighbors": SignalKind(strong_fraction=0.3),
