@@ -85,6 +85,9 @@ class Ledger:
         is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_disturbed[tests["channel"]])
         is_searching = np.array([model.is_bound_infeasible for model in self.evidence.channels], bool)
         is_likely |= is_searching[tests["channel"]]
+        # That search for fast couplings skips a sender that is a suspect on another channel.
+        has_searched = np.array([model.bound_retry_count for model in self.evidence.channels], bool)
+        is_likely |= has_searched[tests["channel"]] & np.isfinite(tests["error"])
         is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))
         neighbors["is_noisy"] = is_noisy[channels, senders]
         return neighbors
