@@ -64,6 +64,7 @@ def test_more_coupled_neighbors_than_may_hold_leave_couplings_undecided():
     sweep = IdealSweep(scenario, 0)
     verdicts = sweep.run_rounds()
     check_clearances(scenario, verdicts)
+    assert len(verdicts) + len(list_reasons(sweep)) == 12 * 11
     counts = Counter(coupling.receiver for coupling in scenario.plant.couplings)
     decided = []
     for coupling in scenario.plant.couplings:

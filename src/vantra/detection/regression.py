@@ -30,7 +30,8 @@ NOISE_SHAPES = np.array(
 SHAPE_UNIT_VARIANCES = 1 + NOISE_SHAPES[:, 0] / 2 - NOISE_SHAPES[:, 1] * np.expm1(-1 / NOISE_SHAPES[:, 2])
 # Factor on the variance of an estimate. Correlated noise lies between two shapes whose variances differ by
 # up to a factor of 2, and the better-fitting shape may be the one that understates it.
-SHAPE_MARGINS = np.where(SHAPE_UNIT_VARIANCES > 1.03, 1.2, 1.0)
+# A periodic job selects a shape with a short correlation time, but has more power at a pulse's width.
+SHAPE_MARGINS = np.array([1.0, 1.0, 1.0, 1.0, 1.2, 1.2, 1.7, 1.2, 1.6, 1.2, 1.2, 1.2, 1.2])
 # Prior precision of an unconstrained coefficient; it keeps collinear designs solvable.
 FREE_PRECISION = 1e-10
 # Variance of an unknown level. A larger one would cancel to a negative value in the filter.
