@@ -45,3 +45,18 @@ store contract, and a change of etcd's leader resets them.
 No process then knows the offset, while disconnected agents still use it. Jumping past the end of all saved
 rounds would be safe, but would move schedules by up to a round for good. Instead the new leader starts a new
 timeline, and no lease is granted for a round of an earlier one. This costs the rest of one round.
+
+## A wrong wall clock on the first node back
+
+Above speed 1, a skewed clock moved service time by 200 hours after a restart of all nodes. That formula is not used at speed 1,
+but another defect was: the median counted workers, and did not wait. A node whose clock was ahead won if it started 3.5 s before the
+others, or had more workers up. Such a jump is permanent, and expires the pushes and holds that count against `max_pushes_per_day`
+and the weekly hold budget.
+
+| option | result |
+| --- | --- |
+| Never count an outage | Not built: displayed times would lag by the sum of all outages. |
+| Always wait for a second node | Not built: with an external etcd, one node must be able to serve alone. |
+| **One vote per node; one clock alone adds at most 10 minutes, after a minute of waiting** | Chosen. In virtual time, four workers that are a day ahead and 30 s earlier than one correct worker leave an error below 1 s. |
+
+A new cluster and a single-node cluster still trust one clock. The jump above speed 1 remains; it affects only tests.
