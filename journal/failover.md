@@ -27,7 +27,7 @@ an agent that is rebalanced toward a paused node waited 3 to 6 s before it tried
 | **No spread after a ping timeout** | Chosen. Keepalives have already spread those agents over 1.9 s. It saves 0.3 s. |
 | A hedge after 0.5 s, then after 1.5 s, in small fleets | Failed. With one core a node, hedges added to the handshakes in progress: sessions took up to 7.3 and 6.1 s. |
 | **A hedge after 1 s, only after `Rebalance`** | Chosen. The reconnection of a failed node's agents hedges as before. Not measured alone. |
-| A file lock instead of the kernel process; all workers start at once | Start-up took 7.6 to 12 s on separate machines. But the member voted after 1.1 to 3.9 s instead of 1.1 to 2.4 s, because the workers took its cores. |
+| A file lock instead of the kernel process; all workers start at once | Start-up took 7.6 to 12 s on separate machines. But the workers took the cores of the member, which voted after 1.2 to 3.9 s instead of 1.1 s after a power loss. |
 | **The same, but further workers wait up to 4 s for the member's vote** | Chosen. With one core a node, the member votes after 0.6 to 1.5 s, against 1.0 to 3.1 s without the wait. |
 
 ## Separate machines
@@ -68,6 +68,7 @@ Each figure is one run's longest outage, except for the start-up.
 - On pinned cores, 300 to 400 handshakes take 2 to 3 s. A campaign there without restarts before its faults also had sessions
   out for over 5 s in 5 of 12 faults, at most 6.7 s.
 - Reads are measured on every other node, so a node that does not listen yet counts. Start-up is now mostly Python's imports.
+- In the earlier run on separate machines, 3 of 8 learners took 7.3 to 7.8 s to vote. The cause is unknown.
 - If etcd's election exceeds 2.7 s, every worker closes its sessions. An agent that then waits on a starting worker can
   need about 7 s (calculated).
 - The first local run reported outages of 50 s that had not occurred. The message log recorded the closing of an unused second

@@ -109,15 +109,19 @@ async def test_presence_follows_an_agent_and_ends_with_its_node(cluster):
     assert not presence.is_online("a")
 
 
+@pytest.mark.parametrize("accepts_hints", [True, False])
 @run_on_cluster
-async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster):
+async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster, accepts_hints):
     fleet = build_fleet(*(build_loop(f"loop-{index}", "r1") for index in range(296)))
     await cluster.start_fleet(fleet)
-    agents = {loop.id: await cluster.connect_agent(0, loop.id, accepts_hints=True) for loop in fleet.loops}
+    agents = {
+        loop.id: await cluster.connect_agent(0, loop.id, accepts_hints=accepts_hints) for loop in fleet.loops
+    }
     await cluster.save_round("a", delay=2)
     await asyncio.sleep(10)
     assert sum(agent.is_closed for agent in agents.values()) == 100
-    assert all(agent.is_closed == (agent.received[-1] == Rebalance()) for agent in agents.values())
+    for agent in agents.values():
+        assert (Rebalance() in agent.received) == (agent.is_closed and accepts_hints)
     assert not agents["a"].is_closed
 
 
