@@ -238,6 +238,17 @@ async def test_emergency_stop_overrides_the_dwell_time_after_a_start_without_a_m
 
 
 @use_virtual_time
+async def test_restarted_agent_names_its_stops_to_the_next_node():
+    harness = await start_harness()
+    harness.service.send_message(StopState(("stop-1",)))
+    await sleep_until(1)
+    harness.agent.terminate()
+    await harness.start_agent()
+    await sleep_until(2)
+    assert [hello.stop_ids for hello in harness.service.list_messages(Hello)] == [(), ("stop-1",)]
+
+
+@use_virtual_time
 async def test_first_trial_after_a_crash_waits_for_the_dwell_time_of_the_restore():
     harness = await start_push(replace(LOOP, min_dwell_seconds=60))
     harness.agent.terminate()

@@ -96,6 +96,21 @@ async def test_stop_without_quorum_is_partial_durable_and_forwarded(cluster):
 
 
 @run_on_cluster
+async def test_partial_stop_binds_a_loop_on_another_node_until_it_is_cleared(cluster):
+    await cluster.start_fleet()
+    cluster.links[0].connected.clear()
+    await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")
+    moved, other = await cluster.connect_agent(1, "a", stop_ids=("s1",)), await cluster.connect_agent(1, "b")
+    await asyncio.sleep(30)
+    assert (set(moved.list_messages(StopState)), get_stop_ids(other)) == ({StopState(("s1",))}, ())
+
+    await cluster.nodes[2].stops.create_stop(None, "", "operator", "s1")
+    await cluster.nodes[2].stops.clear_stop("s1", "operator")
+    late = await cluster.connect_agent(1, "c", stop_ids=("s1", "invalid/id"))
+    assert get_stop_ids(moved) == get_stop_ids(late) == ()
+
+
+@run_on_cluster
 async def test_late_copy_does_not_bring_back_a_cleared_stop(cluster):
     await cluster.start_fleet()
     cluster.links[0].connected.clear()

@@ -101,7 +101,7 @@ class AgentMachine:
             return
         self._configure_loop(marker.loop, marker.settings)
         self._incarnations = (*marker.incarnations, self.incarnation)[-MAX_INCARNATION_COUNT:]
-        self._epoch = marker.epoch
+        self._epoch, self.stop_ids = marker.epoch, marker.stop_ids
         self.sender.pulse_times, self.sender.highest_token = marker.pulse_times, marker.highest_token
         self.recovery.adopt_marker(marker)
         if push := marker.push:
@@ -118,7 +118,10 @@ class AgentMachine:
     def build_hello(self) -> messages.Hello:
         round_ids = {*(hold.round_id for hold in self.holds), *self.neighbors.list_unfinished_rounds()}
         return messages.Hello(
-            self.context.configuration.loop.id, self.incarnation, round_ids=tuple(sorted(round_ids))
+            self.context.configuration.loop.id,
+            self.incarnation,
+            round_ids=tuple(sorted(round_ids)),
+            stop_ids=self.stop_ids,
         )
 
     def handle_disconnect(self) -> None:
@@ -394,6 +397,7 @@ class AgentMachine:
             pulse_times=self.sender.list_reserved_pulse_times(),
             highest_token=self.sender.highest_token,
             epoch=self._epoch,
+            stop_ids=self.stop_ids,
         )
 
     def _send_reports(self) -> None:

@@ -39,6 +39,7 @@ class Marker(msgspec.Struct, frozen=True):
     pulse_times: tuple[float, ...] = ()  # Service times counted against `max_pushes_per_day`.
     highest_token: int = 0
     epoch: int = 0
+    stop_ids: tuple[str, ...] = ()
     format_version: Literal[1] = 1
 
 

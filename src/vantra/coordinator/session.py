@@ -37,6 +37,7 @@ from vantra.store.interface import StoreError
 logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 64
+MAX_CARRIED_STOP_COUNT = 64
 MAX_RETRANSMIT_FACTOR = 8
 # Experiments start at multiples of a trial, in a large fleet up to hundreds at once.
 MIN_SPREAD_LOOP_COUNT = 2000
@@ -88,6 +89,8 @@ class Session:
         self._acknowledged_version = 0
         self._stop_state: messages.StopState | None = None  # The last one sent.
         self._confirmed_stop_ids: tuple[str, ...] | None = None
+        # Stops that the agent knows and this node does not. They bind only this loop.
+        self._carried_stop_ids = set(hello.stop_ids[:MAX_CARRIED_STOP_COUNT])
         self._assigned_round_ids = set(hello.round_ids)
         self._round_messages: dict[int, messages.Assignment | messages.CancelRound] = {}
         self._requests: set[tuple[type, object]] = set()
@@ -109,6 +112,8 @@ class Session:
             assignments = [self._queue_round(index) for index in services.plans.list_rounds()]
             if any(assignment and assignment.experiments for assignment in assignments):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
+            if self._carried_stop_ids:
+                self._start_recovery(self._follow_carried_stops)
             if self.hello.round_ids:
                 self._start_recovery(self._cancel_removed_rounds)
         self.send_unacknowledged()
@@ -264,6 +269,21 @@ class Session:
                 self._round_messages[round_id] = messages.CancelRound(round_id)
                 self.send_unacknowledged()
 
+    async def _follow_carried_stops(self) -> None:
+        for stop_id in sorted(self._carried_stop_ids):
+            has_warned = False
+            while stop_id in self._carried_stop_ids and not await self._services.stops.is_stop_cleared(
+                stop_id
+            ):
+                if not has_warned:
+                    logger.warning(
+                        "Loop %s is bound by stop_id=%r, which this node lacks", self.hello.loop, stop_id
+                    )
+                has_warned = True
+                await asyncio.sleep(MAX_RETRANSMIT_FACTOR * self._services.timing.retransmit_seconds)
+            self._carried_stop_ids.discard(stop_id)
+            self.send_unacknowledged()
+
     def _queue_round(self, index: RoundIndex) -> messages.Assignment | None:
         services, round_id = self._services, index.plan.id
         if services.clock.get_time() >= index.plan.end:
@@ -296,10 +316,11 @@ class Session:
             self._timer = asyncio.get_running_loop().call_later(delay_seconds, self.send_unacknowledged)
 
     def _get_unconfirmed_stop_ids(self) -> tuple[str, ...] | None:
-        topology = self._services.plans.topology
-        stop_ids = self._services.stops.list_stop_ids(
-            topology.loops.get(self.hello.loop) if topology else None
-        )
+        topology, stops = self._services.plans.topology, self._services.stops
+        stop_ids = stops.list_stop_ids(topology.loops.get(self.hello.loop) if topology else None)
+        if self._carried_stop_ids:
+            self._carried_stop_ids.difference_update(stop.id for stop in stops.list_stops())
+            stop_ids = tuple(sorted(self._carried_stop_ids.union(stop_ids)))
         # A node without a quorum may not know every stop, so it never reports that there is none.
         is_known = stop_ids or (self.welcome and self._services.election.has_quorum)
         return stop_ids if is_known and stop_ids != self._confirmed_stop_ids else None

@@ -152,6 +152,10 @@ class Stops(Observable[[]]):
         ]
         await self._store.commit([], operations)
 
+    async def is_stop_cleared(self, stop_id: str) -> bool:
+        """Also true for a `stop_id` that no stop can have."""
+        return not _STOP_ID.fullmatch(stop_id) or await self._store.get(CLEARED_PREFIX + stop_id) is not None
+
     async def list_statuses(self) -> list[StopStatus]:
         """Return the stops in force. Without a quorum, return what this node knows."""
         try:

@@ -29,6 +29,8 @@ class Hello(Message, frozen=True):
     # A watchdog only proves neutral. It gets no assignments, and the loop does not count as online.
     is_watchdog: bool = False
     accepts_hints: bool = False  # Whether the agent can decode `NotReady` and `Rebalance`.
+    # Stops that bind the agent. Another node may have the only copy, so each holds until it is cleared.
+    stop_ids: tuple[str, ...] = ()
 
 
 class WelcomeReceived(Message, frozen=True):
