@@ -51,9 +51,16 @@ COLUMNS = (
 )
 
 
-def run_fleet(kind: SignalKind, rate: float, loop_count: int, is_null: bool, seed: int) -> Counter[str]:
+def run_fleet(
+    kind: SignalKind,
+    rate: float,
+    loop_count: int,
+    is_null: bool,
+    seed: int,
+    coupled_fraction: float = COUPLED_FRACTION,
+) -> Counter[str]:
     settings, started_at = Settings(false_alarm_rate=rate), time.process_time()
-    fraction = 1.0 if is_null else COUPLED_FRACTION
+    fraction = 1.0 if is_null else coupled_fraction
     scenario = build_uniform_scenario(
         kind, settings, loop_count, fraction, (3 if is_null else 1) * settings.min_effect, seed
     )

@@ -53,27 +53,65 @@ Every remaining excess came from an overestimated noise unit, which enlarges `mi
 | --- | --- | --- | --- |
 | `rds_cpu_utilization_cc0c53` | A quarter of the trace is 2.7 times as noisy, partly from a term that alternates between trials. | The lower bound leaves out a significant alternating part. | 12.4% to 4.8% |
 | 30% of pairs at 10 to 500 units | An unscreened neighbour distorted the fit, and its edges entered the quiet readings' residuals. | Such a hold is fitted again without the exposed readings. | 26% to 5.9% |
-| The same, with a lag of 30 s | Strong neighbours also distorted the own lag. | Joint fit; their transients are modelled. | 42% to 19% cleared; still above the bound |
+| The same, with a lag of 30 s | Strong neighbours also distorted the own lag. | Joint fit; their transients are modelled. | 42% to 19% cleared; see below for the rest |
 | `max_held_fraction` 0.4 | Weak neighbours never all hold. | The unit is lowered by a tenth, for 13% more hold time. | 10.8% to 5.8% |
+| The same with 12 loops, a quarter of the pairs coupled | Four or more weak neighbours add more than a tenth. | Their exploration variance is estimated and subtracted, for 7% more hold time. | 12.7% to 6.8% cleared; more couplings end as `held_fraction` |
 
 Treating senders with an imprecise estimate as unscreened changed neither case with strong neighbours.
 
-### Strong neighbours on a lagged channel: two changes that are not adopted yet
+### Strong neighbours on a lagged channel
 
-The misses come from an inflated noise unit, 2 to 5 times the true one, and from errors that are understated beside a
-strong pulse. Over 20 fleets of `strong_lagged_neighbors`, with 380 couplings of `min_effect`:
+`strong_lagged_neighbors` cleared 22% of its couplings, some of them strong. Comparing each estimate with the truth
+located the cause: its error was 0.8 to 1.0 standard errors if all strong neighbours held or were known, and 1.1 to 2.5
+if one explored that was not screened yet. No rule within one hold can know that, so the evidence is discarded later.
 
-| change in `detection/measurement.py` | couplings cleared | of them strong | on channels with an inflated unit |
+Each row leaves out one change. 16 fleets of 20 loops, 304 couplings, standard error 1.3 points. The second signal has a
+lag of 40 s and an own response of only 60 noise units.
+
+| | cleared | held hours per loop | second signal: cleared | held hours |
+| --- | --- | --- | --- | --- |
+| Before | 26.3% | 43.5 | 23.7% | 71.4 |
+| All changes | 3.3% | 11.6 | 4.3% | 22.5 |
+| Without the restart | 6.2% | 10.6 | 6.9% | 20.8 |
+| Without holding the unscreened senders | 6.9% | 11.1 | 4.9% | 19.3 |
+| Learning the lag while strong neighbours explore | 3.3% | 16.4 | 4.6% | 43.9 |
+| Without added variance on the slopes of strong responses | 4.3% | 13.9 | 2.6% | 21.7 |
+| Confirming without the weights for exploring neighbours | 3.3% | 15.2 | 4.9% | 24.9 |
+| **Without a restart when the own lag is revised** | 3.0% | 11.8 | 4.6% | 18.5 |
+
+The last change gained nothing, and cost 47% at a lag of 60 s plus a delay, so it was removed. Other attempts:
+
+- Restarting from 8 noise units cost 11% on ordinary fleets, and 16% with the unscreened senders held. It is not needed:
+  with 30% of the pairs at 6, 10, 15 or 22 units and no restart, 5.7 to 6.9% were cleared, against 6.5% with none.
+- Leaving the readings after a neighbour's start of hold out of the noise unit helped before the restart existed
+  (69 to 50 of 380), and not after it.
+- Fitting the lag to the quiet part of a hold that ended one reading into an own pulse replaced 45 s by a pure delay.
+  A whole pulse must now be quiet.
+
+## Combinations of signals
+
+Every benchmark signal had one difficulty, and all passed. 400 random combinations on 14 loops cleared 7.9% on average,
+but their outliers repeated on new seeds and showed four defects. Each figure has 360 to 1,500 couplings.
+
+| combination | cause | change | cleared |
 | --- | --- | --- | --- |
-| None | 83 | 10 | 55 |
-| A: the second fit adds the variance of (k x time constant x slope of the fitted responses), with k the larger of 0.03 and twice `lag_error` | 69 | 1 | 23 |
-| A, and B: readings within 6 own time constants after an unscreened or suspect neighbour starts to hold do not count toward the unit | 50 | 0 | 7 |
-| A with k at least 0.06, and B | 50 | 0 | 11 |
-| A with k at least 0.12, and B | 39 | 0 | 8 |
+| A time constant of 0.4 trials | The search fitted the first reading with a tiny time constant and a delay, which was rounded to no lag. | Short time constants are searched again before rounding. | 14 to 33%, to 5 to 13% |
+| A delay of 20 s and mixed trial periods | Rounding to whole trials put readings on the wrong side of an edge. | Own pulses narrow a range of delays. | 18 to 26%, to 2 to 7% |
+| Mild autocorrelation or a slow walk | Standard errors were 10% too small between two noise shapes, and 16% in the first holds. | See below. | 11 to 13%, to 6 to 9% |
+| A job every 200 s, with a cap of 600 s | It has more power at a pulse's width than the shape that fits it. | Those shapes' variances are raised by 60 to 70%, for 1% on harsh fleets. | 14.6% to 8.5%; with a delay, 13.8% to 10.6% |
 
-B alone gave 36 against 41, on 8 of the fleets. With k at 0.06, three ordinary fleets cost 1,778 loop-hours against 1,777.
-The best row is still at 10%, on the seeds that chose it. Both changes affect every lagged channel, and have not been
-through the error-rate benchmark, the fault schedules or the history check.
+Options for the third row. Costs are relative to 1,835 loop-hours on three ordinary fleets.
+
+| option | cleared, 14 loops | cleared, 6 loops | cost |
+| --- | --- | --- | --- |
+| Add half the posterior standard deviation of the variance | 9.4 to 11.7% | | +3.3% |
+| Add all of it | 7.4 to 9.5% | | +6.7% |
+| Triple `v` for the two mildly correlated shapes | 8.2 to 11.7% | | +1.6% |
+| Raise the variance of all correlated shapes by 20% | 9.2 to 9.5% | 5.7 to 10.4% | +4.7% |
+| **The same, and weight the shapes by their variances** | | 6.2 to 8.6% | +7.5% |
+
+The last option leaves slack, and its second part vanishes as the shape becomes known. With the true shape given, the
+walk still cleared 8.5%. Never lowering a hold's variance for small residuals changed nothing under the periodic job.
 
 ## Sensors
 
