@@ -28,10 +28,16 @@ Batches of new seeds, each on the code of its time:
 | over 5,700 (from 30,000, stopped early), ee335d5 | 1 |
 | over 5,100 (from 0, stopped early), bd9bff6 | 3 |
 | 10,000 (from 0), d173bf3 | 2, of which 1 in the check |
+| 4,000 (from 100,000), 83c09ee and aef8017 | 0 |
+| 3,000 (from 104,000), 81ccc56 | 2 |
+| 3,000 (from 107,000), 7401817 | 0 |
+| 2,500 with more clock and actuator faults and more equipment limits, 7e0d191 | 2 |
+| 3,000 (from 110,000), 5e5bc09 | 2 |
+| 3,500 (from 113,000), 5878648 | 2 |
+| 2,500 more of that harder mix, 5878648 | 0 |
 
 Seeds 94 and 5123 ran out of experiments on a channel whose lag is only bounded, so that limit is now 120 instead
-of 60. Seeds 9840 and 35736 still leave pairs undecided as `unknown_lag`. Both have a receiver with 5 s trials, for
-which the detector judges screening under the lag bound infeasible. Why it does is not established.
+of 60. Seeds 9840 and 35736 left pairs undecided as `unknown_lag`. [lag-bound.md](lag-bound.md) has the cause.
 
 ## Defects that they found
 
@@ -47,6 +53,11 @@ which the detector judges screening under the lag bound infeasible. Why it does 
 | Guardrails | Readings paused for two trials at the start of a hold, and were not reported after a clock step. |
 | Guardrails, stops | A cancelled or expired push that waited for its dwell time ignored both. |
 | Stops | A stalled watch delayed a stop by 130 s; workers now also poll. A reordered message overrode a newer stop state. Refused rounds used up the retry limit in minutes. |
+| P2 | A node whose clock had stepped forward granted 133 s instead of 90. The agent now also bounds the lease on its own clock. |
+| P5 | A reading taken 50 ms before the write, within the clock error, was a push's only reading. |
+| P7 | A watchdog moved a partly restored loop back to neutral. A delayed ramp step split a hold in two. |
+| Limits, stops | A backward clock step stalled a ramp during a stop. A ramp resumed with a double step beside the watchdog's. |
+| Stops | A loop confirmed a partial stop, moved to a node that lacked it, and pushed again. Agents now carry their stops. Listing no loop as confirmed would have passed the check, but left the push. |
 | Completion | A node missed the deletion of its presence record, because the write and the deletion were compacted together. Its loops stayed offline. Seen once in 3,000 schedules. |
 | Verdicts | An uncoupled verdict had a NaN threshold. Several retry loops never converged. |
 
