@@ -79,7 +79,8 @@ lag of 40 s and an own response of only 60 noise units.
 | Confirming without the weights for exploring neighbours | 3.3% | 15.2 | 4.9% | 24.9 |
 | **Without a restart when the own lag is revised** | 3.0% | 11.8 | 4.6% | 18.5 |
 
-The last change gained nothing, and cost 47% at a lag of 60 s plus a delay, so it was removed. Other attempts:
+The last change gained nothing, and cost 47% at a lag of 60 s plus a delay, so it was removed. One part of it had to
+return: a bound that stems from mismatches with a wrong own lag is discarded, or it stalls a whole fleet. Other attempts:
 
 - Restarting from 8 noise units cost 11% on ordinary fleets, and 16% with the unscreened senders held. It is not needed:
   with 30% of the pairs at 6, 10, 15 or 22 units and no restart, 5.7 to 6.9% were cleared, against 6.5% with none.

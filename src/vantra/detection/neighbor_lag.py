@@ -16,6 +16,7 @@ from vantra.detection.lag_model import (
     PLAUSIBLE_LAG_RATIO,
     get_lag_bound,
     get_likely_lag,
+    get_own_lag,
     is_lag_longer,
 )
 from vantra.detection.noise import MIN_VARIANCE, add_fit, compute_shape_weights
@@ -130,6 +131,16 @@ def record_lag_mismatch(model: ChannelModel, sender: str, probe: int, lag: Lag) 
             bound = max(PLAUSIBLE_LAG_RATIO * bound, MIN_DEFAULT_BOUND_SECONDS)
         model.neighbor_lag, model.observed_lag_bound, model.is_bound_infeasible = lag, bound, False
         model.invalidate_evidence()
+
+
+def discard_outdated_mismatches(model: ChannelModel, previous_lag: Lag, trial_seconds: float) -> None:
+    """Discard the mismatches and their bound if the own lag has moved far from `previous_lag`."""
+    shorter, longer = sorted((previous_lag.effective_seconds, get_own_lag(model).effective_seconds))
+    if is_lag_longer(longer, shorter, trial_seconds):
+        model.lag_mismatch_counts = {}
+        if model.observed_lag_bound:
+            model.observed_lag_bound = model.neighbor_lag = None
+            model.invalidate_evidence()
 
 
 def discount_lag_mismatches(model: ChannelModel, probes: Sequence[tuple[CompletedPush, int]]) -> None:

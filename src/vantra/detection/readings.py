@@ -10,6 +10,7 @@ from vantra.detection.design import find_ambiguous_readings, mark_intervals
 from vantra.detection.evidence import ChannelModel
 from vantra.detection.lag_estimation import OwnPulses, is_lag_final, learn_from_pulses, learn_from_settling
 from vantra.detection.lag_model import SETTLING_TIME_CONSTANTS, get_likely_lag, get_own_lag
+from vantra.detection.neighbor_lag import discard_outdated_mismatches
 from vantra.detection.phases import CompletedPush, Push
 from vantra.experiment.lag import FloatArray
 from vantra.protocol.records import Observation
@@ -77,6 +78,7 @@ def select_readings(
             )
         elif is_quiet_start and not own:
             learn_from_settling(model, elapsed, values[selection], trial_seconds)
+        discard_outdated_mismatches(model, lag, trial_seconds)
     delay = get_own_lag(model).delay
     # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
     guard = delay + trial_seconds / 2 if delay > trial_seconds / 4 else 0.0
