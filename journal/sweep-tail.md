@@ -36,3 +36,11 @@ pulses to be the cause, because a crash narrows them although it does not depend
 
 One further run left an uncoupled pair undecided. Each repeated train of a hold had started and failed its own
 attempt, which used up the pair's 8 attempts. A hold now has at most one failed attempt per pair.
+
+## Result
+
+Whole sweeps took 134 hours on seed 804, and 92, 96 and 157 on the new seeds 811 to 813. After later detector changes,
+804 took 133 hours and 813 took 159, so the margin to a week is small. Seed 813 spent its last 59 hours on 15 pairs.
+
+Its pulses were narrowed to less than half of the lag, so we tried that floor again on 90 two-loop fleets with such
+faults: 44 ± 3 hours at 0.25, and 42 ± 3 at 0.5. Two and three of those fleets left a pair undecided.
