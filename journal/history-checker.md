@@ -42,7 +42,9 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
 | One machine at load average 55, 33aff1c, without the two double failures below | 28 | 2.6 | 3.7 | 8.0 | 12 |
 | Separate machines, 9ab55b1, after fix 5 | 24 | 3.4 | 3.3 | 4.2 | 0 (1 before the checker's last change, below) |
 | Separate machines, 086fac8, with a planner process; abandoned in mid-sweep for a detector fix | 16 | 4.95 | 2.7 | 4.94 | 0 |
-| Separate machines, 690481d | 24 | 4.89 | 3.2 | 5.02 | 1 (finding 6, open) |
+| Separate machines, 690481d | 24 | 4.89 | 3.2 | 5.02 | 1 (finding 6) |
+| Separate machines, 455af4a, after fix 6; ended after the last fault, for a detector fix | 24 | 1.7 | 3.0 | 3.3 | 0 |
+| Separate machines, 50ba36a | 24 | 1.9 | 3.3 | 3.4 | 0 |
 
 1. **Reconnections were spread over 2 s.** The spread is now 0.4 s. That this was the whole cause was a wrong guess:
    320 TLS sessions take up to 1.9 s anyway, and 5 s on an overloaded machine.
@@ -62,18 +64,26 @@ All runs have 400 loops and 3 nodes; times are the longest outage after one node
    traffic capture. The supervisor now resets the streams of a member that lags behind a quorum, which makes the
    leader drop its queue. At 800 Mbit/s, over 38 pauses each, the longest catch-up fell from 6.1 s (2 bursts) to 3.3 s
    (7 bursts). The reset bounds a burst; it does not prevent one.
-6. **A starting node accepts agents that it cannot serve. Not fixed.** The schedule cuts a node's power 12 s after the
+6. **A starting node accepts agents that it cannot serve.** The schedule cuts a node's power 12 s after the
    previous one restarts. That was enough at 9ab55b1 with 2 workers. At 690481d with 3 workers and a planner, on other
    machines, the member voted after 4 s, the workers started after 7 to 9 s and listened after 11.5 to 15 s. The next
    power loss took the leader, and the starting node answered 503 for 4.8 s more, probably until a new leader gave it the
    service time. The third node served reads again after about 1 s. Agents that chose it had a session within 2.5 s; those
-   that chose the starting node waited there for 2.7 to 3.4 s. The check and the schedule were left unchanged. A worker that is
-   not ready could close a session once it has sent the stops.
+   that chose the starting node waited there for 2.7 to 3.4 s. The check and the schedule were left unchanged. The fix is in
+   [failover.md](failover.md).
 
-In that run service time also jumped by 200 hours when all coordinators restarted: above speed 1, the outage is the
+At 690481d service time also jumped by 200 hours when all coordinators restarted: above speed 1, the outage is the
 difference of two wall clocks times the speed, and the last leader's was 2 hours behind. No check depends on it.
+Both later runs had the same jump, after a power loss of all nodes.
 
-No loop's round was cancelled in those two runs. That check was exercised on one machine: a complete 12-loop sweep with 18
+The last two runs repeat the schedule of 690481d, rebuilt from its records. Those did not show the direction of the one-way
+partitions, so two drop a node's outbound packets and one its inbound packets. The read rate was inferred from the request times.
+The second half of the schedule starts when the replaced node is ready, which was about 30 s earlier.
+
+Filling all disks within 0.1 s races with the check for free space. At 690481d writes were refused with status 507. In both later
+runs etcd members exited, and at 455af4a the answer was 503 until about 3.5 s after space was freed. No write was lost.
+
+No loop's round was cancelled in the last four runs. That check was exercised on one machine: a complete 12-loop sweep with 18
 crashes and pauses of tuners had 23 cancellation receipts and no violation. An attempt before it was lost, because a paused
 tuner process was killed by SIGHUP when the shell that had started the campaign exited.
 
@@ -92,7 +102,7 @@ select trains. Measured on uncoupled channels, as detections over the sum of the
 | A burst of noise during the lease voids the train, which is retried at no cost | **3.7** |
 | The same if the void ends the attempt, as it does since 7b94ab1 | 0.09 |
 
-The 1.09 (periodic noise, 4 cells, 79% voided) is a real excess: a lease spans only the first to the last pulse, so faults favor
+The 1.09 (periodic noise, 4 cells, 79% voided) was a real excess: until 9c60e4b a lease spanned only the first to the last pulse, so faults favored
 compact schedules. The levels of whole sweeps summed to at most 0.87 of the budget, which covers it in these cases.
 
 ## Review of changed fault tests
@@ -121,6 +131,9 @@ version before it.
 | 38af8df | The shared test fleets declared `max_lag_seconds=0`, and one lag test went from 12 to 8 loops. | Weaker: four tests failed on the old fleets. The defaults and the 12 loops are restored. |
 | 4ce0cf8 | Those four keep the declaration. Two also run without it, and accept undecided pairs. | Weaker in completion: a 300 s cap or frequent level shifts now leave pairs with an unmeasurable lag undecided, and one sweep takes 27.6 h against the test's 24. None gives a wrong verdict. |
 | 07a333b | A delayed ramp step after a stop is not a later pulse, unless a target follows. | As strict. |
+| 68f1bd3 | The message log records a connection at its first message. | As strict: an outage still ends at the next `Welcome`. |
+| 6d590e6 | Session shedding is tested with and without hints. | Stricter. For some commits before it, only agents with hints were tested. |
+| a4f1c52 | The miss rate at a held fraction of 0.4 is tested on 20 loops. On the old 12, a receiver with four or more couplings may leave them undecided. | Weaker, but the old test was wrong: at 83c09ee it failed on 13 of 15 seeds. The new one accepts a change: of 495 couplings on those seeds, 259 are found instead of 294, and 36 wrongly cleared instead of 54. On 20 loops, 4.6% are missed. |
 
 The history checker changed three times after a failure. Healthy workers began to shed sessions, and it had counted those
 from the failure of another node. It now counts them from their own disconnection. None of the traced failures
