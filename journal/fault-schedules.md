@@ -35,6 +35,7 @@ Batches of new seeds, each on the code of its time:
 | 3,000 (from 110,000), 5e5bc09 | 2 |
 | 3,500 (from 113,000), 5878648 | 2 |
 | 2,500 more of that harder mix, 5878648 | 0 |
+| 10,000 (from 0), at 455af4a and again at 50ba36a | 0 |
 
 Seeds 94 and 5123 ran out of experiments on a channel whose lag is only bounded, so that limit is now 120 instead
 of 60. Seeds 9840 and 35736 left pairs undecided as `unknown_lag`. [lag-bound.md](lag-bound.md) has the cause.
