@@ -246,9 +246,7 @@ class _HoldAnalyzer:
 
     def _are_required_loops_held(self, channel: int, push: CompletedPush, train: TrainDesign) -> bool:
         """Return whether every loop that could relay the push to the channel held throughout."""
-        train_end = (
-            train.start + train.cell_count * train.cell_seconds + self.ledger.settings.trial_seconds / 2
-        )
+        train_end = train.end + self.ledger.settings.trial_seconds / 2
         for sender in np.flatnonzero(self.is_required[channel]).tolist():
             loop_id = self.ledger.evidence.pairs[sender].sender
             start, end = self.context.reported_holds.get(loop_id, (math.inf, -math.inf))

@@ -50,8 +50,7 @@ class LagRevision:
         else:
             return False
         model.max_lag_seconds = seconds
-        self._restart_tests(channel, is_outdated)
-        self._decisions.reopen_pairs(np.unique(tests["sender"][is_outdated]).tolist(), model.configuration.id)
+        self._decisions.reopen_pairs(self._restart_tests(channel, is_outdated), model.configuration.id)
         return bool(is_outdated.any())
 
     def record_measurement(self, channel: int) -> None:
@@ -102,9 +101,9 @@ class LagRevision:
                 self.discard_outdated_evidence(channel)
         self._decisions.close_cleared_pairs()
 
-    def _restart_tests(self, channel: int, selection: NDArray[np.bool_]) -> None:
-        """Discard the selected evidence. False-alarm budgets and effort counts remain."""
+    def _restart_tests(self, channel: int, selection: NDArray[np.bool_]) -> list[int]:
+        """Discard the selected evidence and return its sender indexes. Budgets and effort counts remain."""
         ledger, tests = self._ledger, self._ledger.tests
         if get_lag_bound(ledger.evidence.channels[channel]):  # Suspects hold until they are screened again.
             tests["was_coupled"] |= selection & screening.find_suspects(tests, ledger.min_effects)
-        screening.restart_tests(tests, selection)
+        return screening.restart_tests(tests, selection)

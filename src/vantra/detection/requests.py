@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from vantra.detection import noise, screening
+from vantra.detection import noise, screening, sensor
 from vantra.detection.budget import compute_next_level
 from vantra.detection.evidence import ChannelModel
 from vantra.detection.lag_model import (
@@ -74,8 +74,7 @@ def _describe_pulse(ledger: Ledger, model: ChannelModel, lag: Lag) -> tuple[floa
     variances = _compute_pulse_variances(trials, round(time_constant / trial_seconds, 1))
     min_effect = ledger.settings.min_effect
     if model.configuration.min_effect_absolute and noise.is_calibrated(model.noise):
-        unit = max(model.noise.unit_lower_bound, model.quantum / math.sqrt(12))
-        min_effect = model.configuration.min_effect_absolute / unit
+        min_effect = model.configuration.min_effect_absolute / sensor.compute_unit_lower_bound(model)
     information = min_effect**2 * float(noise.compute_shape_weights(model.noise) @ (1 / variances))
     return trials * trial_seconds, time_constant, information / (trials * trial_seconds - time_constant)
 

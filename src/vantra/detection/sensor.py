@@ -90,6 +90,11 @@ def find_stale_readings(
     return np.isin(runs, runs[is_pushed]) & is_displaced & ~is_pushed
 
 
+def compute_unit_lower_bound(model: ChannelModel) -> float:
+    """Return the lower bound on the noise unit, which is at least the sensor's rounding noise."""
+    return max(model.noise.unit_lower_bound, model.quantum / math.sqrt(12))
+
+
 def compute_min_effect(model: ChannelModel, settings: Settings) -> float:
     """Return the smallest effect of interest in the channel's unit, or NaN if it is not known yet."""
     if not is_calibrated(model.noise):

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection import noise, screening
+from vantra.detection import noise, screening, sensor
 from vantra.detection.evidence import INITIAL_LAG_ERROR, ChannelModel, NoiseModel
 from vantra.detection.exposure import STRONG_EFFECT
 from vantra.detection.lag_model import get_coupling_lag
@@ -20,7 +20,7 @@ from vantra.protocol.rounds import Hold
 
 
 def _compute_strong_effect(model: ChannelModel) -> float:
-    return STRONG_EFFECT * max(model.noise.unit_lower_bound, model.quantum / math.sqrt(12))
+    return STRONG_EFFECT * sensor.compute_unit_lower_bound(model)
 
 
 def find_quiet_interval(
