@@ -114,6 +114,11 @@ Options for the third row. Costs are relative to 1,835 loop-hours on three ordin
 The last option leaves slack, and its second part vanishes as the shape becomes known. With the true shape given, the
 walk still cleared 8.5%. Never lowering a hold's variance for small residuals changed nothing under the periodic job.
 
+The margin for periodic jobs also reaches lagged mixed channels, which set the end of a sweep. With all margins, six
+`--mixed-channels` fleets take 98 to 149 h; three of them averaged 88 h before. Factors of 1.2 and 1.8 for the two shapes,
+instead of 1.7 and 1.6, shortened two fleets from 147 and 109 h to 120 and 106 h. They left the periodic job at 10.0 and
+11.1% cleared, so they were not adopted. With 1.3 and 1.9 it cleared 9.6 and 9.4%; that pair's cost is not measured.
+
 ## Sensors
 
 - A suspect that waited for its confirmation was charged for every other experiment that it heard. On a coarse
