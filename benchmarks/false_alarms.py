@@ -19,7 +19,7 @@ from threadpoolctl import threadpool_limits
 
 from vantra.detection.analysis import compile_detector
 from vantra.fleet.model import Settings
-from vantra.planning.round_planner import compile_planner
+from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.scenario import load_trace
 from vantra.simulation.scoring import exceeds_rate

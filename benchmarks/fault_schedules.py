@@ -13,7 +13,7 @@ from threadpoolctl import threadpool_limits
 
 from vantra.detection.analysis import compile_detector
 from vantra.fleet.model import Settings
-from vantra.planning.round_planner import compile_planner
+from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.faults.invariants import Violation
 from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import generate_schedule

@@ -24,10 +24,9 @@ import msgspec
 import numpy as np
 from fixed_blocks import compute_rooflines, measure_fixed_blocks
 
-from vantra.coordinator.lease_repository import LeaseRepository
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
-from vantra.planning.estimate import estimate_sweep
+from vantra.planning.sweeps.estimate import estimate_sweep
 from vantra.protocol.records import LeaseState
 from vantra.simulation.fault_injector import FaultInjector
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
@@ -37,6 +36,7 @@ from vantra.simulation.timeline import Timeline
 from vantra.simulation.variations import mutate_couplings
 from vantra.simulation.virtual import runner
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
+from vantra.store.leases import LeaseRepository
 from vantra.store.pair_codes import decode_pair_code
 from vantra.store.receivers import ReceiverRepository
 from vantra.store.rounds import PLAN_CODEC, ROUND_COUNTER_KEY, ROUND_PREFIX, RoundRepository

@@ -26,7 +26,7 @@ from vantra.cluster.local import LocalCluster
 from vantra.coordinator.node import Coordinator
 from vantra.detection.analysis import compile_detector
 from vantra.detection.receiver import summarize_demand
-from vantra.planning.round_planner import compile_planner
+from vantra.planning.rounds.planner import compile_planner
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import CouplingFilter
 from vantra.simulation.generator import GeneratorOptions, generate_scenario

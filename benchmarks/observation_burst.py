@@ -19,19 +19,19 @@ from msgspec.structs import replace
 from vantra.api.server import GC_THRESHOLDS, THREAD_SWITCH_SECONDS
 from vantra.clock import MonotonicClock
 from vantra.cluster.local import LocalCluster
-from vantra.coordinator.analysis_process import AnalysisProcess
-from vantra.coordinator.lease_repository import LeaseRepository
+from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.statistics import VERDICT_SAVE
 from vantra.detection.analysis import compile_detector
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.leasing.rules import grant_lease
-from vantra.planning.round_planner import RoundPlanner, RoundRequest
+from vantra.planning.rounds.planner import RoundPlanner, RoundRequest
 from vantra.protocol import messages
 from vantra.protocol.records import AppliedPulse, LeaseState, Observation
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
+from vantra.store.leases import LeaseRepository
 
 GRANT_INTERVAL_SECONDS = 0.04
 

@@ -14,7 +14,7 @@ from threadpoolctl import threadpool_limits
 
 from vantra.detection.analysis import compile_detector
 from vantra.fleet.model import Settings
-from vantra.planning.round_planner import compile_planner
+from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.scenario import ChannelModel, Disturbance
 from vantra.simulation.signal_kinds import SignalKind
 

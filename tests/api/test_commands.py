@@ -14,7 +14,7 @@ import yaml
 from tests.api.harness import create_credential, serve_api
 from tests.api.sample_map import FLEET, MARKUP_OWNER, TOKEN, archive_map, build_loop, save_verdicts
 from vantra.api.credentials import Role
-from vantra.coordinator.restore import start_new_epoch
+from vantra.coordinator.safety.restore import start_new_epoch
 
 
 @pytest.fixture

@@ -26,7 +26,7 @@ from tests.api.sample_map import (
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 from vantra.api.routes.export import INCOMPLETE_MARKER, write_chunks
-from vantra.coordinator.map_export import CONCURRENT_READS, STATES_PER_READ, MapExporter
+from vantra.coordinator.maps.export import CONCURRENT_READS, STATES_PER_READ, MapExporter
 from vantra.store.interface import StoreUnavailableError
 
 PARSERS = {

@@ -13,7 +13,7 @@ from vantra.api.client import ApiClient
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
 from vantra.cluster.process import reserve_port
-from vantra.coordinator.election import CoordinatorRole
+from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.protocol.messages import AGENT_PATH, Hello, StopState, decode_coordinator_message, encode_message
 
 

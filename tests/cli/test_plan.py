@@ -11,7 +11,7 @@ from msgspec.structs import replace
 from tests.coordinator.sweep_harness import SweepHarness, build_fleet, build_loop
 from vantra.fleet.model import Channel, Parameter
 from vantra.fleet.topology import Topology
-from vantra.planning.sweep_review import build_sweep_plan
+from vantra.planning.sweeps.review import build_sweep_plan
 from vantra.protocol.sweeps import ConflictError, SweepPlan
 from vantra.protocol.verdicts import UndecidedReason
 

@@ -9,10 +9,10 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 import psutil
 
 from vantra.cluster.config import ClusterConfig
-from vantra.cluster.etcd_admin import MemberClient
+from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.initialization import initialize_cluster
 from vantra.cluster.local import allocate_addresses
-from vantra.cluster.member_disk import MemberDisk
 from vantra.cluster.process import ManagedProcess
 from vantra.store.etcd import EtcdStore
 from vantra.store.etcd_gateway import EtcdGateway

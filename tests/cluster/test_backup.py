@@ -13,7 +13,7 @@ from vantra.api.errors import ApiError
 from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
-from vantra.coordinator.election import EPOCH_CODEC, EPOCH_KEY
+from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore

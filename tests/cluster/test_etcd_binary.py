@@ -2,7 +2,7 @@
 
 import pytest
 
-from vantra.cluster.etcd_binary import EtcdNotFoundError, locate_etcd
+from vantra.cluster.etcd.binary import EtcdNotFoundError, locate_etcd
 
 
 def create_executable(path, version):

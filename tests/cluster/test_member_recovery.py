@@ -5,11 +5,11 @@ import shutil
 import pytest
 
 from tests.cluster.harness import create_node_cluster, wait_until
+from vantra.cluster.etcd.membership import register_learner
+from vantra.cluster.etcd.raft_log import read_log_state
+from vantra.cluster.etcd.recovery_rules import NodeReport
+from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.local import LocalCluster
-from vantra.cluster.membership import register_learner
-from vantra.cluster.raft_log import read_log_state
-from vantra.cluster.recovery_rules import NodeReport
-from vantra.cluster.reports import ReportExchange
 from vantra.store.interface import Put
 
 

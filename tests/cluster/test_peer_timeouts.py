@@ -8,7 +8,7 @@ from contextlib import contextmanager
 
 import pytest
 
-from vantra.cluster.peer_timeouts import TIMEOUT_MILLISECONDS, reset_peer_streams, set_peer_timeouts
+from vantra.cluster.etcd.peer_timeouts import TIMEOUT_MILLISECONDS, reset_peer_streams, set_peer_timeouts
 
 
 @contextmanager

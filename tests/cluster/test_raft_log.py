@@ -1,9 +1,9 @@
 """The log reader agrees with the installed etcd."""
 
 from tests.cluster.harness import wait_until
-from vantra.cluster.etcd_admin import MemberClient
+from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.raft_log import read_log_state
 from vantra.cluster.local import LocalCluster
-from vantra.cluster.raft_log import read_log_state
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import Put
 

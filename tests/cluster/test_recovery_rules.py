@@ -5,8 +5,8 @@ from itertools import combinations
 from hypothesis import given
 from hypothesis import strategies as st
 
-from vantra.cluster.raft_log import LogPosition
-from vantra.cluster.recovery_rules import (
+from vantra.cluster.etcd.raft_log import LogPosition
+from vantra.cluster.etcd.recovery_rules import (
     MemberRole,
     MemberState,
     NodeReport,

@@ -7,7 +7,7 @@ from contextlib import suppress
 import pytest
 
 from tests.cluster.harness import create_node_cluster, wait_until
-from vantra.cluster.compaction import INTERVAL_SECONDS, Compactor
+from vantra.cluster.etcd.compaction import INTERVAL_SECONDS, Compactor
 from vantra.store.interface import CompactedError, Delete, Put, StoreFullError, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 

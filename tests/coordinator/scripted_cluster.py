@@ -6,15 +6,15 @@ import itertools
 import random
 from collections import defaultdict
 
-from vantra.coordinator.lease_repository import LeaseRepository
 from vantra.coordinator.node import Coordinator
-from vantra.coordinator.stop_storage import MemoryStopStorage
+from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.protocol import messages
 from vantra.protocol.records import AppliedPulse
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 from vantra.simulation.virtual.event_loop import VirtualEventLoop
 from vantra.store.interface import Put, StoreFullError, StoreUnavailableError
+from vantra.store.leases import LeaseRepository
 from vantra.store.memory import MemoryStore
 from vantra.store.rounds import RoundRepository
 

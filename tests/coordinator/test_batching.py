@@ -3,12 +3,12 @@ import signal
 
 import pytest
 
-from vantra.coordinator.analysis_process import AnalysisProcess, Priority
-from vantra.coordinator.batching import BatchingStore
+from vantra.coordinator.analysis.process import AnalysisProcess, Priority
 from vantra.detection.analysis import analyze_hold
 from vantra.fleet.model import Settings
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
+from vantra.store.batching import BatchingStore
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.memory import MemoryStore
 from vantra.store.receivers import prepare_write

@@ -6,8 +6,8 @@ import itertools
 import pytest
 
 from tests.coordinator.scripted_cluster import SkewedClock, run_on_cluster
-from vantra.coordinator.election import CoordinatorRole
-from vantra.coordinator.wall_clock_vote import MAX_UNCONFIRMED_OUTAGE_SECONDS, WallClockVote
+from vantra.coordinator.membership.election import CoordinatorRole
+from vantra.coordinator.membership.wall_clock_vote import MAX_UNCONFIRMED_OUTAGE_SECONDS, WallClockVote
 from vantra.protocol.messages import CancelRound, LeaseDenied
 from vantra.store.interface import Put
 

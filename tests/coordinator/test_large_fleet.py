@@ -6,8 +6,8 @@ from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import build_fleet, build_loop, run_on_cluster
 from vantra.agent.push import ACQUIRE_LEAD_TRIALS
-from vantra.coordinator.leases import MIN_MERGING_LOOP_COUNT
-from vantra.coordinator.outcomes import REPORT_PREFIX
+from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
+from vantra.coordinator.safety.leases import MIN_MERGING_LOOP_COUNT
 from vantra.fleet.model import Resource
 from vantra.protocol.messages import LeaseGranted, RenewLease, Welcome
 from vantra.protocol.records import LeaseState

@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
-from vantra.coordinator.restore import start_new_epoch
+from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.protocol.messages import (
     LeaseClosed,
     LeaseDenied,

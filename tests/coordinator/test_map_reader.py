@@ -12,8 +12,8 @@ from vantra.api.export_process import EncoderPool
 from vantra.api.routes.export import encode_live_map
 from vantra.clock import MonotonicClock
 from vantra.coordinator.audit import AuditLog
-from vantra.coordinator.map_export import MapExporter
-from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.maps.export import MapExporter
+from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import ConflictError, PairScope, Sweep, SweepPolicy, SweepState

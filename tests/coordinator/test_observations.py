@@ -8,12 +8,12 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import run_on_cluster
-from vantra.coordinator.hold_context import HoldContextReader
-from vantra.coordinator.lease_repository import LOCK_PREFIX
+from vantra.coordinator.analysis.hold_context import HoldContextReader
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.protocol.messages import HoldProgress, ObservationProcessed, SubmitObservation
 from vantra.protocol.records import LeaseState, Observation, VoidReason
+from vantra.store.leases import LOCK_PREFIX
 from vantra.store.receivers import ReceiverRepository
 
 

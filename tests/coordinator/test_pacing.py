@@ -4,7 +4,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.agent.harness import use_virtual_time
-from vantra.coordinator.pacing import AnalysisPacer
+from vantra.coordinator.analysis.pacing import AnalysisPacer
 
 BATCH_SIZE = 4
 

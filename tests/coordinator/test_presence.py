@@ -3,8 +3,8 @@
 import asyncio
 
 from tests.coordinator.scripted_cluster import run_on_cluster
-from vantra.coordinator.election import PRESENCE_PREFIX
-from vantra.coordinator.presence import Presence
+from vantra.coordinator.membership.election import PRESENCE_PREFIX
+from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.interface import Delete
 from vantra.store.memory import MemoryStore

@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.coordinator.scripted_cluster import ScriptedCluster, run_on_cluster
-from vantra.coordinator.stop_storage import DirectoryStopStorage
+from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
 from vantra.protocol.messages import LeaseDenied, LeaseGranted, RevokeLease, StopConfirmed, StopState
 from vantra.protocol.records import VoidReason
 from vantra.store.interface import StoreError

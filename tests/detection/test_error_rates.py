@@ -13,7 +13,7 @@ from vantra.detection.cfar import Steps, evaluate_edges
 from vantra.experiment.demand import compute_held_limit
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings
-from vantra.planning.round_planner import LoopConstraint
+from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.plant import Plant

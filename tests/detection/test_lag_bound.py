@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from vantra.fleet.model import Settings
-from vantra.planning.round_planner import LoopConstraint
+from vantra.planning.rounds.planner import LoopConstraint
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scenario import ChannelModel, Coupling, Scenario
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario

@@ -5,7 +5,7 @@ import pytest
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.fleet.topology import Topology
-from vantra.planning.round_futility import FutilityTracker
+from vantra.planning.rounds.futility import FutilityTracker
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan, TrainDesign
 
 

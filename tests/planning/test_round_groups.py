@@ -5,10 +5,10 @@ import pytest
 
 from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
-from vantra.planning.round_demand import Requests, RoundDemand
-from vantra.planning.round_fleet import FleetArrays
-from vantra.planning.round_groups import MAX_SCREENING_SENDERS, group_requests, select_due_requests
-from vantra.planning.round_request import RoundRequest
+from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.groups import MAX_SCREENING_SENDERS, group_requests, select_due_requests
+from vantra.planning.rounds.request import RoundRequest
 from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
 
 FLEET = FleetArrays(Topology(build_uniform_scenario(SignalKind(), Settings(), 60, 0, 0, 0).fleet))

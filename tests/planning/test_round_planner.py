@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from vantra.detection.receiver import summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
-from vantra.planning.round_planner import LoopConstraint, RoundPlanner, RoundRequest
+from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scenario import ChannelModel, Coupling, PlantModel, Scenario
 from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario

@@ -3,7 +3,7 @@ from datetime import datetime
 
 import pytest
 
-from vantra.planning.sweep_calendar import SweepCalendar
+from vantra.planning.sweeps.calendar import SweepCalendar
 from vantra.protocol.sweeps import Blackout, SweepPolicy, WeeklySchedule
 
 

@@ -2,8 +2,8 @@ import pytest
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from vantra.fleet.topology import Topology
-from vantra.planning.sweep_ledger import LoopUsage, RoundUsage, SweepLedger
-from vantra.planning.sweep_rules import MAX_BACKOFF_SECONDS, FleetConditions, SweepRules
+from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage, SweepLedger
+from vantra.planning.sweeps.rules import MAX_BACKOFF_SECONDS, FleetConditions, SweepRules
 from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason

@@ -4,7 +4,7 @@ from tests.coordinator.sweep_harness import build_fleet, build_loop
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Channel, Parameter
 from vantra.fleet.topology import Topology
-from vantra.planning.sweep_scope import compute_fleet_digest, list_changed_pairs, split_components
+from vantra.planning.sweeps.scope import compute_fleet_digest, list_changed_pairs, split_components
 
 LOOPS = [build_loop("a"), build_loop("b"), build_loop("c", "water"), build_loop("d", "spine")]
 

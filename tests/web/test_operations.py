@@ -8,7 +8,7 @@ from tests.api.harness import create_credential, serve_api
 from tests.web.browser import start_session
 from tests.web.seeded_map import apply_loops, build_loop
 from vantra.api.credentials import Role
-from vantra.coordinator.restore import start_new_epoch
+from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.protocol.rounds import Hold, RoundPlan
 from vantra.store.rounds import RoundRepository
 

@@ -35,13 +35,13 @@ from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings, TlsFiles
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
-from vantra.coordinator.analysis_process import AnalysisProcess, Priority
-from vantra.coordinator.election import CoordinatorRole
+from vantra.coordinator.analysis.process import AnalysisProcess, Priority
+from vantra.coordinator.membership.election import CoordinatorRole
+from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.node import Coordinator
-from vantra.coordinator.stop_storage import DirectoryStopStorage
-from vantra.coordinator.wall_clock_vote import WallClockVote
+from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
 from vantra.detection.analysis import compile_detector
-from vantra.planning.round_planner import compile_planner
+from vantra.planning.rounds.planner import compile_planner
 from vantra.store.etcd import EtcdStore
 from vantra.store.interface import Store
 

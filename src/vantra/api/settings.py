@@ -5,7 +5,7 @@ import ssl
 import msgspec
 
 from vantra.agent.endpoints import is_loopback_host
-from vantra.coordinator.election import CoordinatorRole
+from vantra.coordinator.membership.election import CoordinatorRole
 
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

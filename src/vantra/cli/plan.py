@@ -34,7 +34,7 @@ def plan_sweep(
 
     from vantra.fleet.loading import FleetError, load_fleet
     from vantra.fleet.topology import Topology
-    from vantra.planning.sweep_review import build_sweep_plan
+    from vantra.planning.sweeps.review import build_sweep_plan
 
     try:
         topology = Topology(load_fleet(fleet_path))

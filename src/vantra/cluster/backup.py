@@ -14,7 +14,7 @@ import msgspec
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
-from vantra.coordinator.restore import start_new_epoch
+from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,

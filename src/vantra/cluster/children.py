@@ -9,7 +9,7 @@ import msgspec
 
 from vantra.api.settings import ServerSettings
 from vantra.cluster.config import NodeConfig
-from vantra.cluster.etcd_binary import read_etcd_version
+from vantra.cluster.etcd.binary import read_etcd_version
 from vantra.cluster.process import ManagedProcess
 from vantra.store.etcd import DEFAULT_PROGRESS_SECONDS
 

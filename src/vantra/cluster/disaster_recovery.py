@@ -13,13 +13,13 @@ from vantra.cluster.backup import load_backup, verify_backup, write_backup
 from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.etcd_admin import MemberClient
-from vantra.cluster.etcd_binary import locate_etcd
+from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.binary import locate_etcd
+from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
+from vantra.cluster.etcd.raft_log import read_log_state
 from vantra.cluster.key_rotation import compute_key_digest, replace_signing_key
 from vantra.cluster.local import allocate_addresses
-from vantra.cluster.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.process import POLL_SECONDS
-from vantra.cluster.raft_log import read_log_state
 from vantra.files import open_atomically, write_atomically
 from vantra.store.etcd_gateway import EtcdGateway
 

@@ -13,12 +13,12 @@ import msgspec
 
 from vantra.api.credentials import Role, issue_credential
 from vantra.cluster.children import compile_kernels, create_member_process, create_worker_process
-from vantra.cluster.compaction import compact_periodically
 from vantra.cluster.config import ClusterConfig, NodeAddress, NodeConfig
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.etcd_binary import locate_etcd
+from vantra.cluster.etcd.binary import locate_etcd
+from vantra.cluster.etcd.compaction import compact_periodically
+from vantra.cluster.etcd.peer_proxy import PROXIED_HOST, start_peer_proxy
 from vantra.cluster.initialization import PORTS_PER_NODE, initialize_cluster
-from vantra.cluster.peer_proxy import PROXIED_HOST, start_peer_proxy
 from vantra.cluster.process import POLL_SECONDS, ManagedProcess, reserve_port
 from vantra.store.etcd import EtcdStore
 from vantra.store.interface import StoreError

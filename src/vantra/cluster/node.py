@@ -10,20 +10,20 @@ from contextlib import AsyncExitStack, suppress
 
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
 from vantra.cluster.children import create_worker_process
-from vantra.cluster.compaction import compact_periodically
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.disaster_recovery import get_staged_backup_path, read_staged_key_digests
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.etcd_binary import RECOMMENDED_VERSION, locate_etcd, read_etcd_version
+from vantra.cluster.etcd.binary import RECOMMENDED_VERSION, locate_etcd, read_etcd_version
+from vantra.cluster.etcd.compaction import compact_periodically
+from vantra.cluster.etcd.maintenance import CHECK_INTERVAL_SECONDS
+from vantra.cluster.etcd.member import MemberSupervisor
+from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
+from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
+from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import check_signing_key
-from vantra.cluster.maintenance import CHECK_INTERVAL_SECONDS
-from vantra.cluster.member import MemberSupervisor
-from vantra.cluster.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.process import ManagedProcess
-from vantra.cluster.recovery_rules import MemberState, NodeReport
-from vantra.cluster.reports import ReportExchange
 from vantra.cluster.store_format import FORMAT_VERSION, initialize_format, read_format
-from vantra.coordinator.election import CoordinatorRole
+from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
 from vantra.store.interface import Store, StoreError
 

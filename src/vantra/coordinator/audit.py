@@ -4,7 +4,7 @@ import random
 
 import msgspec
 
-from vantra.coordinator.service_clock import ServiceClock
+from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.store.codec import Codec
 from vantra.store.interface import Put, Store
 

@@ -5,21 +5,21 @@ from collections.abc import AsyncIterator
 from contextlib import suppress
 
 from vantra.clock import sleep_for
-from vantra.coordinator.election import Leadership
-from vantra.coordinator.hold_context import CONTAMINATION_SECONDS, HOLD_PREFIX
-from vantra.coordinator.lease_repository import (
+from vantra.coordinator.analysis.hold_context import CONTAMINATION_SECONDS, HOLD_PREFIX
+from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
+from vantra.coordinator.membership.election import Leadership
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.plans import Plans
+from vantra.coordinator.safety.leases import Leases
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
+from vantra.store.leases import (
     INCIDENT_PREFIX,
     LEASE_PREFIX,
     RESTORE_ROUND_ID,
     is_restore_lease,
     parse_round_id,
 )
-from vantra.coordinator.leases import Leases
-from vantra.coordinator.outcomes import REPORT_PREFIX
-from vantra.coordinator.plans import Plans
-from vantra.coordinator.quarantines import Quarantines
-from vantra.coordinator.service_clock import ServiceClock
-from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
 from vantra.store.rounds import RoundRepository
 

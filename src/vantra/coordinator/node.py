@@ -6,29 +6,29 @@ from collections.abc import Callable
 from urllib.parse import quote
 
 from vantra.clock import Clock
-from vantra.coordinator.analysis_process import AnalysisProcess
+from vantra.coordinator.analysis.observations import ObservationRouter
+from vantra.coordinator.analysis.outcomes import Outcomes
+from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.audit import AuditLog
-from vantra.coordinator.connections import AgentConnection, Connections
-from vantra.coordinator.election import CoordinatorRole, Election, Leadership
-from vantra.coordinator.guardrails import Guardrails, ViolationRecorder
-from vantra.coordinator.leases import Leases
 from vantra.coordinator.maintenance import Maintenance
-from vantra.coordinator.observations import ObservationRouter
-from vantra.coordinator.outcomes import Outcomes
+from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
+from vantra.coordinator.membership.presence import Presence
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.plans import Plans
-from vantra.coordinator.presence import Presence
-from vantra.coordinator.quarantines import Quarantines
 from vantra.coordinator.retention import prune_periodically
-from vantra.coordinator.service_clock import ServiceClock
-from vantra.coordinator.session import SessionServices
+from vantra.coordinator.safety.guardrails import Guardrails, ViolationRecorder
+from vantra.coordinator.safety.leases import Leases
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.stop_storage import MemoryStopStorage, StopStorage
+from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.sessions.connections import AgentConnection, Connections
+from vantra.coordinator.sessions.session import SessionServices
 from vantra.coordinator.statistics import Statistics
-from vantra.coordinator.stop_storage import MemoryStopStorage, StopStorage
-from vantra.coordinator.stops import Stops
-from vantra.coordinator.sweep_driver import SweepDriver
 from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline
 from vantra.coordinator.timing import CoordinatorTiming
-from vantra.coordinator.wall_clock_vote import WallClockVote
 from vantra.protocol.messages import CoordinatorMessage
 from vantra.store.interface import Store
 

@@ -1,6 +1,6 @@
 """The fleet and the rounds, as far as leases and sessions depend on them."""
 
-from vantra.coordinator.election import EPOCH_KEY, TIMELINE_KEY, Election
+from vantra.coordinator.membership.election import EPOCH_KEY, TIMELINE_KEY, Election
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology

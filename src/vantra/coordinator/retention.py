@@ -9,7 +9,7 @@ from contextlib import suppress
 import msgspec
 
 from vantra.coordinator.audit import AUDIT_PREFIX
-from vantra.coordinator.stops import CLEARED_PREFIX, CONFIRMED_PREFIX
+from vantra.coordinator.safety.stops import CLEARED_PREFIX, CONFIRMED_PREFIX
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
 

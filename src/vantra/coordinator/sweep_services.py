@@ -2,15 +2,15 @@
 
 import asyncio
 
-from vantra.coordinator.amplitudes import Amplitudes
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.fleet_registry import FleetRegistry
-from vantra.coordinator.map_reader import MapReader
-from vantra.coordinator.map_snapshots import MapSnapshots
+from vantra.coordinator.maps.reader import MapReader
+from vantra.coordinator.maps.snapshots import MapSnapshots
+from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import RoundFeed
-from vantra.coordinator.service_clock import ServiceClock
-from vantra.coordinator.sweep_opening import share_sweep_opening
-from vantra.coordinator.sweep_operations import SweepService
+from vantra.coordinator.safety.amplitudes import Amplitudes
+from vantra.coordinator.sweeps.opening import share_sweep_opening
+from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.tasks import RunBlocking, run_inline
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Store

@@ -14,7 +14,7 @@ from vantra.detection.analysis import HoldContext, analyze_hold
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
-from vantra.planning.round_planner import LoopConstraint, RoundPlanner, RoundRequest
+from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 from vantra.protocol.verdicts import ReceiverState, Verdict

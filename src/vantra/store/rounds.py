@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
-from vantra.planning.sweep_ledger import RoundUsage
+from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.protocol.rounds import Experiment, Hold, RoundPlan
 from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
 from vantra.store.codec import Codec, Record

@@ -5,7 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
-from vantra.planning.sweep_rules import ComponentEffort, LoopLimit
+from vantra.planning.sweeps.rules import ComponentEffort, LoopLimit
 from vantra.protocol.sweeps import PairScope, Sweep, SweepPolicy, SweepProgress
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec

@@ -15,7 +15,7 @@ from vantra.api.export_formats import ROW_ENCODERS, CsvEncoder, encode_csv, enco
 from vantra.api.export_process import EncoderPool
 from vantra.api.routing import READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
-from vantra.coordinator.map_export import map_in_order
+from vantra.coordinator.maps.export import map_in_order
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView, build_verdict_row
 from vantra.store.chunks import is_inline

@@ -11,10 +11,10 @@ from vantra.api.errors import ApiError
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, ListPage, PageQuery, Reason
 from vantra.api.stop_forwarder import FORWARD_PATH
-from vantra.coordinator.amplitudes import ReducedAmplitude
 from vantra.coordinator.audit import AuditRecord
-from vantra.coordinator.quarantines import Quarantine
-from vantra.coordinator.stops import StopStatus
+from vantra.coordinator.safety.amplitudes import ReducedAmplitude
+from vantra.coordinator.safety.quarantines import Quarantine
+from vantra.coordinator.safety.stops import StopStatus
 
 routes = RouteTable()
 

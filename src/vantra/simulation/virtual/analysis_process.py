@@ -7,16 +7,16 @@ from collections.abc import Sequence
 
 import msgspec
 
-from vantra.coordinator.analysis_process import (
+from vantra.coordinator.analysis.process import (
     CHILD_COMMAND,
     AnalysisArguments,
     AnalysisProcess,
     EncodedAnalysis,
 )
-from vantra.coordinator.batching import BATCH_SIZE
 from vantra.coordinator.child_pipes import read_frame, write_frame
 from vantra.simulation.cores import count_cores
 from vantra.simulation.virtual.event_loop import SimulationError
+from vantra.store.batching import BATCH_SIZE
 
 # The virtual duration of a batch, whatever its real one. The simulation runs on meanwhile.
 # A full batch indicates a backlog, which a long duration would let grow.

@@ -6,7 +6,7 @@ from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
 from vantra.coordinator.node import Coordinator
-from vantra.coordinator.restore import start_new_epoch
+from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.sweeps import ConflictError, Sweep
 from vantra.protocol.views import VerdictRow

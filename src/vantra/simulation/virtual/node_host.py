@@ -4,7 +4,7 @@ import random
 from collections.abc import Callable
 
 from vantra.coordinator.node import Coordinator
-from vantra.coordinator.stop_storage import MemoryStopStorage
+from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess

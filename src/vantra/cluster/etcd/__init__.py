@@ -1,0 +1,1 @@
+"""A node's etcd member: its executable, membership, log and recovery."""

@@ -1,0 +1,87 @@
+"""A node's copies of the etcd data, and the evidence that its current copy was not rolled back."""
+
+import fcntl
+import hashlib
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+import msgspec
+
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.raft_log import LogState
+from vantra.files import write_atomically
+
+# A memory file system: it is cleared at boot, and is in no disk snapshot or backup.
+_VOLATILE_DIRECTORY = Path("/dev/shm")
+_RESERVE_BYTES = 4 * 1024**2
+
+
+@contextmanager
+def lock_data_directory(directory: Path) -> Iterator[None]:
+    directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+    with (directory / "lock").open("a") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise ClusterError(f"data directory {directory} is in use; stop its node first") from None
+        yield
+
+
+class MemberDisk:
+    """Copies are the directories `etcd-N`. The file `member` names the current one."""
+
+    def __init__(self, config: NodeConfig) -> None:
+        self._directory = config.data_directory
+        self._min_free_bytes = config.settings.min_free_bytes
+        self._pointer_path = self._directory / "member"
+        digest = hashlib.sha256(os.fsencode(f"{config.cluster.id}:{self._directory.resolve()}")).hexdigest()
+        self.shutdown_record_path = _VOLATILE_DIRECTORY / f"vantra-{digest[:32]}"
+
+    def get_current_copy(self) -> Path:
+        return self._directory / (self._pointer_path.read_text() if self._pointer_path.exists() else "etcd-0")
+
+    def has_free_space(self, additional_bytes: int = 0) -> bool:
+        return shutil.disk_usage(self._directory).free >= self._min_free_bytes + additional_bytes
+
+    def update_reserve(self) -> None:
+        """Keep a file that is deleted when the disk fills, so that emergency stops can still be saved."""
+        path = self._directory / "reserve"
+        with suppress(OSError):
+            if shutil.disk_usage(self._directory).free < _RESERVE_BYTES:
+                path.unlink(missing_ok=True)
+            elif not path.exists() and self.has_free_space(2 * _RESERVE_BYTES):
+                write_atomically(path, os.urandom(_RESERVE_BYTES))  # Incompressible.
+
+    def get_unused_copy(self) -> Path:
+        return self._directory / f"etcd-{max(self._list_copies(), default=0) + 1}"
+
+    def select_copy(self, copy: Path) -> None:
+        write_atomically(self._pointer_path, copy.name.encode())
+
+    def delete_other_copies(self) -> None:
+        for path in self._list_copies().values():
+            if path != self.get_current_copy():
+                shutil.rmtree(path)
+
+    def save_shutdown_record(self, log_state: LogState) -> None:
+        """Record the log of an up-to-date member that has exited. Without a record, it is rebuilt."""
+        with suppress(OSError):
+            write_atomically(self.shutdown_record_path, msgspec.json.encode(log_state))
+
+    def consume_shutdown_record(self, log_state: LogState | None) -> bool:
+        """Delete the record, and return whether `log_state` is exactly what the member last wrote."""
+        try:
+            is_owned = self.shutdown_record_path.lstat().st_uid == os.geteuid()
+            is_equal = is_owned and self.shutdown_record_path.read_bytes() == msgspec.json.encode(log_state)
+            self.shutdown_record_path.unlink()
+        except OSError:
+            return False
+        return is_equal
+
+    def _list_copies(self) -> dict[int, Path]:
+        suffixes = {path.name.removeprefix("etcd-"): path for path in self._directory.glob("etcd-*")}
+        return {int(suffix): path for suffix, path in suffixes.items() if suffix.isdigit()}

@@ -1,0 +1,63 @@
+"""Replace a node's voting member with a learner, and promote the learner once it has caught up.
+
+At most one node is absent from the voters at a time. The configured count is odd, so the size of a quorum
+never changes, which `recovery_rules` relies on.
+"""
+
+import asyncio
+from collections.abc import Callable
+
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.process import ManagedProcess
+from vantra.store.interface import StoreError
+
+POLL_SECONDS = 0.1
+QUORUM_TIMEOUT_SECONDS = 10.0
+
+
+async def register_learner(config: NodeConfig, peer: MemberClient) -> int:
+    """Return the id of a new learner at this node's peer URL."""
+    members = {url: member for member in await peer.list_members() for url in member.peer_urls}
+    for node in config.peers:
+        member = members.get(node.etcd_peer_url)
+        if member is None or member.is_learner:
+            # That node failed while it rejoined. A voter that never starts represents it until it returns.
+            if member:
+                await peer.remove_member(member.id)
+            await peer.add_member(node.etcd_peer_url, is_learner=False)
+    if member := members.get(config.address.etcd_peer_url):
+        await peer.remove_member(member.id)
+    return (await peer.add_member(config.address.etcd_peer_url, is_learner=True)).id
+
+
+async def promote_learner(
+    learner_id: int,
+    process: ManagedProcess,
+    learner: MemberClient,
+    peer: MemberClient,
+    on_caught_up: Callable[[], None],
+) -> None:
+    """Return once the learner is a voter. The transfer may take any time while `peer` has a quorum."""
+    loop = asyncio.get_running_loop()
+    deadline = loop.time() + QUORUM_TIMEOUT_SECONDS
+    target_index = 0
+    while process.is_running:
+        try:
+            members = {member.id: member for member in await peer.list_members()}
+            deadline = loop.time() + QUORUM_TIMEOUT_SECONDS
+            if learner_id not in members:
+                raise ClusterError(f"learner {learner_id:x} was removed by another node")
+            if not members[learner_id].is_learner:
+                return
+            target_index = target_index or (await peer.get_status()).raft_index
+            if (await learner.get_status()).raft_applied_index >= target_index:
+                on_caught_up()
+                await peer.promote_member(learner_id)
+                return
+        except StoreError:
+            if loop.time() > deadline:
+                raise
+        await asyncio.sleep(POLL_SECONDS)
+    raise ClusterError(f"the learner exited with code {process.exit_code}")

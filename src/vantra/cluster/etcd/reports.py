@@ -1,0 +1,86 @@
+"""Exchange `NodeReport`s between supervisors over mutual TLS, independently of etcd's quorum."""
+
+import asyncio
+import ssl
+from typing import Self
+
+import aiohttp
+import msgspec
+from aiohttp import web
+
+from vantra.cluster.config import NodeAddress, NodeConfig, create_mutual_context
+from vantra.cluster.etcd.recovery_rules import MemberRole, NodeReport
+from vantra.store.etcd_gateway import Reply
+
+REPORT_TIMEOUT_SECONDS = 1.5
+
+
+class _PeerMember(msgspec.Struct, rename={"peer_urls": "peerURLs", "is_learner": "isLearner"}):
+    id: int
+    peer_urls: list[str]
+    is_learner: bool = False
+
+
+class ReportExchange:
+    """Serves `local` while the context is open."""
+
+    def __init__(self, config: NodeConfig, local: NodeReport) -> None:
+        self.local = local
+        self._config = config
+        application = web.Application()
+        application.router.add_get(f"/v1/reports/{config.name}", self._handle_request)
+        self._runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
+        self._session = aiohttp.ClientSession(
+            connector=aiohttp.TCPConnector(ssl=create_mutual_context(config.tls)),
+            timeout=aiohttp.ClientTimeout(total=REPORT_TIMEOUT_SECONDS),
+            raise_for_status=True,
+        )
+
+    async def __aenter__(self) -> Self:
+        config = self._config
+        context = create_mutual_context(config.tls, ssl.Purpose.CLIENT_AUTH)
+        try:
+            await self._runner.setup()
+            host, port = config.settings.listen_host, config.address.recovery_port
+            await web.TCPSite(self._runner, host, port, ssl_context=context).start()
+        except BaseException:
+            await self.__aexit__()
+            raise
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self._session.close()
+        await self._runner.cleanup()
+
+    async def collect_reports(self) -> dict[str, NodeReport | None]:
+        """Return each node's report in configuration order, with None for an unreachable node."""
+        nodes = self._config.cluster.nodes
+        reports = await asyncio.gather(*map(self._fetch_report, nodes))
+        return {node.name: report for node, report in zip(nodes, reports, strict=True)}
+
+    async def fetch_local_members(self) -> dict[str, MemberRole] | None:
+        """Return the local member's view by node name. etcd's peer port serves it without a quorum."""
+        members = await self._fetch_json(f"{self._config.address.etcd_peer_url}/members", list[_PeerMember])
+        return {
+            node.name: MemberRole(member.id, member.is_learner)
+            for node in self._config.cluster.nodes
+            for member in members or ()
+            if node.etcd_peer_url in member.peer_urls
+        } or None
+
+    async def _fetch_report(self, node: NodeAddress) -> NodeReport | None:
+        if node.name == self._config.name:
+            return self.local
+        return await self._fetch_json(
+            f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}", NodeReport
+        )
+
+    async def _fetch_json(self, url: str, reply_type: type[Reply]) -> Reply | None:
+        try:
+            async with self._session.get(url) as response:
+                return msgspec.json.decode(await response.read(), type=reply_type)
+        except (aiohttp.ClientError, OSError, msgspec.DecodeError):
+            return None
+
+    async def _handle_request(self, request: web.Request) -> web.Response:
+        return web.Response(body=msgspec.json.encode(self.local), content_type="application/json")

@@ -1,0 +1,1 @@
+"""Routes observations to the detector, and saves its results."""

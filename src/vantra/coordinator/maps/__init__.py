@@ -1,0 +1,1 @@
+"""Queries on the live map and on archived maps."""

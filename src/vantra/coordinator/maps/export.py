@@ -1,0 +1,121 @@
+"""Streams every verdict of one snapshot."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
+from contextlib import aclosing
+from typing import Any, TypeVar
+
+from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.protocol.verdicts import Verdict
+from vantra.protocol.views import VerdictRow, build_verdict_row
+from vantra.store.interface import Entry, Store
+from vantra.store.receivers import RECEIVER_PREFIX
+
+ROWS_PER_BATCH = 200  # The consumer can yield to the event loop only between batches.
+STATES_PER_READ = 64
+CONCURRENT_READS = 4
+MAX_BUFFERED_BYTES = 384 * 2**20  # For all exports of one process.
+
+Item = TypeVar("Item")
+Result = TypeVar("Result")
+
+
+async def map_in_order(
+    function: Callable[[Item], Coroutine[Any, Any, Result]],
+    items: AsyncGenerator[Item, None],
+    concurrency: int,
+) -> AsyncGenerator[Result, None]:
+    """Yield the result for each item, with up to `concurrency` calls in progress. Closes `items`."""
+    tasks: deque[asyncio.Task[Result]] = deque()
+    async with aclosing(items):
+        try:
+            async for item in items:
+                tasks.append(asyncio.create_task(function(item)))
+                if len(tasks) == concurrency:
+                    yield await tasks.popleft()
+            while tasks:
+                yield await tasks.popleft()
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
+
+
+class MapExporter:
+    """Reads compressed states ahead of the client, which could otherwise outlast the store's history."""
+
+    def __init__(self, store: Store, max_buffered_bytes: int = MAX_BUFFERED_BYTES) -> None:
+        self.buffered_bytes = 0
+        self.active_count = 0
+        self._store = store
+        self._max_buffered_bytes = max_buffered_bytes
+
+    async def export_rows(
+        self, snapshot: MapSnapshot, coupled_only: bool
+    ) -> AsyncGenerator[list[VerdictRow], None]:
+        batch: list[VerdictRow] = []
+        async with aclosing(self._iterate_verdicts(snapshot, coupled_only)) as rows:
+            async for verdicts in rows:
+                batch += map(build_verdict_row, verdicts)
+                if len(batch) >= ROWS_PER_BATCH:
+                    yield batch
+                    batch = []
+        if batch:
+            yield batch
+
+    async def iterate_entries(self, snapshot: MapSnapshot) -> AsyncGenerator[list[Entry], None]:
+        """Yield the stored states of the live map's receivers, in batches."""
+        queue = asyncio.Queue[list[Entry] | None]()
+        reader = asyncio.create_task(self._read_entries(queue, snapshot))
+        self.active_count += 1
+        try:
+            while entries := await queue.get():
+                self.buffered_bytes -= _count_bytes(entries)
+                queue.task_done()
+                yield entries
+            await reader
+        finally:
+            self.active_count -= 1
+            reader.cancel()
+            while not queue.empty() and (entries := queue.get_nowait()):
+                self.buffered_bytes -= _count_bytes(entries)
+            await asyncio.gather(reader, return_exceptions=True)
+
+    async def _iterate_verdicts(
+        self, snapshot: MapSnapshot, coupled_only: bool
+    ) -> AsyncGenerator[Iterable[Verdict], None]:
+        if coupled_only or not snapshot.is_live:
+            for _, row in sorted(snapshot.view_couplings().copy_rows().items()):
+                yield row.values()
+            return
+        async with aclosing(self.iterate_entries(snapshot)) as batches:
+            async for entries in batches:
+                for entry in entries:
+                    yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
+
+    async def _read_entries(self, queue: asyncio.Queue[list[Entry] | None], snapshot: MapSnapshot) -> None:
+        """Fill `queue` while earlier entries are encoded. None marks the end, also after a failure."""
+
+        async def iterate_keys() -> AsyncGenerator[list[str], None]:
+            loop_ids = list(snapshot.fleet.topology.loops)
+            for start in range(0, len(loop_ids), STATES_PER_READ):
+                yield [RECEIVER_PREFIX + loop_id for loop_id in loop_ids[start : start + STATES_PER_READ]]
+
+        async def read_keys(keys: list[str]) -> list[Entry]:
+            return [entry for entry in await self._store.get_many(keys, revision=snapshot.revision) if entry]
+
+        try:
+            async with aclosing(map_in_order(read_keys, iterate_keys(), CONCURRENT_READS)) as batches:
+                async for entries in batches:
+                    if entries:
+                        self.buffered_bytes += _count_bytes(entries)
+                        queue.put_nowait(entries)
+                    if self.buffered_bytes > self._max_buffered_bytes:
+                        await queue.join()
+        finally:
+            queue.put_nowait(None)
+
+
+def _count_bytes(entries: list[Entry]) -> int:
+    return sum(len(entry.value) for entry in entries)

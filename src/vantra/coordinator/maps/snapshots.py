@@ -1,0 +1,215 @@
+"""The live map at one revision, or an archived map, behind one interface."""
+
+import asyncio
+from collections import OrderedDict
+from collections.abc import AsyncIterator, Sequence
+from dataclasses import dataclass
+
+from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
+from vantra.coordinator.maps.heads import HeadReader
+from vantra.coordinator.maps.index import CouplingIndex, CouplingView
+from vantra.coordinator.tasks import RunBlocking
+from vantra.protocol.verdicts import Verdict
+from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
+from vantra.store.history import (
+    ARCHIVE_CODEC,
+    ArchivedMap,
+    HistoryRecord,
+    HistoryRepository,
+    compute_shard_count,
+    find_shard_index,
+    list_shard_receivers,
+)
+from vantra.store.interface import Store, StoreError, StoreUnavailableError
+from vantra.store.mirror import RETRY_SECONDS, iterate_pages
+from vantra.store.pair_codes import NOT_MEASURED_CODE
+from vantra.store.receivers import COUPLING_HEAD_KEY, COUPLING_PREFIX, ReceiverRepository, decode_couplings
+from vantra.store.sweeps import SweepRepository
+
+MAX_CACHED_ARCHIVES = 2
+RECEIVERS_PER_READ = 128
+SYNCHRONIZATION_TIMEOUT_SECONDS = 3.0
+
+
+@dataclass(frozen=True)
+class MapSnapshot:
+    revision: int
+    fleet: FleetVersion
+    index: CouplingIndex
+    receivers: ReceiverRepository
+    archived_codes: dict[str, bytes] | None = None  # None for the live map.
+
+    @property
+    def is_live(self) -> bool:
+        return self.archived_codes is None
+
+    def view_couplings(self) -> CouplingView:
+        return CouplingView(self.index, self.revision)
+
+    async def iterate_pair_codes(
+        self, receiver_ids: Sequence[str]
+    ) -> AsyncIterator[tuple[str, dict[str, int]]]:
+        """Yield each receiver with its codes by sender. A pair without a code is not measured."""
+        for start in range(0, len(receiver_ids), RECEIVERS_PER_READ):
+            batch = receiver_ids[start : start + RECEIVERS_PER_READ]
+            if self.archived_codes is None:
+                rows = await self.receivers.load_pair_codes(batch, revision=self.revision)
+            else:
+                await asyncio.sleep(0)
+                list_senders = self.fleet.topology.list_senders
+                rows = [dict(zip(list_senders(x), self.archived_codes[x], strict=True)) for x in batch]
+            for item in zip(batch, rows, strict=True):
+                yield item
+
+
+class MapSnapshots:
+    """Mirrors the live couplings. A read asks the store for their last revision, and waits for the mirror."""
+
+    def __init__(self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking) -> None:
+        self.heads = HeadReader(store)
+        self._store = store
+        self._fleets = fleets
+        self._run_blocking = run_blocking
+        self._receivers = ReceiverRepository(store)
+        self._history = HistoryRepository(store)
+        self._index = CouplingIndex([], 0)
+        self._next_update = asyncio.Event()
+        self._archives: OrderedDict[int, MapSnapshot] = OrderedDict()
+        self._archive_lock = asyncio.Lock()
+        # Keeps the version in the registry's weak cache, because consecutive maps often share it.
+        self._archived_fleet: FleetVersion | None = None
+
+    async def run(self) -> None:
+        while True:
+            try:
+                async for changes in self._store.watch(COUPLING_PREFIX, await self._load_index()):
+                    for change in changes:
+                        if change.key != COUPLING_HEAD_KEY:
+                            couplings = decode_couplings(change.value) if change.value else []
+                            receiver = change.key.removeprefix(COUPLING_PREFIX)
+                            self._index.replace_row(receiver, couplings, change.revision)
+                    self._notify_readers()
+            except StoreError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def open_couplings(self, sweep_id: int | None, revision: int = 0) -> MapSnapshot:
+        """Return a snapshot for reading couplings only, which takes one request to the store.
+
+        Its revision is that of the last change to the couplings or the fleet, which may be compacted.
+        """
+        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision)):
+            return archive
+        fleet_entry, coupling_entry = await self.heads.read_heads()
+        if revision and fleet_entry and fleet_entry.revision > revision:
+            fleet_entry = await self._store.get(FLEET_HEAD_KEY, revision=revision)
+        head, guard = decode_fleet_head(fleet_entry)
+        fleet = await self._fleets.resolve_head(head, guard)
+        coupling_revision = coupling_entry.revision if coupling_entry else 0
+        if self._index.revision < coupling_revision:
+            await self._wait_for_index(coupling_revision)
+        return MapSnapshot(
+            revision or max(guard.revision, coupling_revision), fleet, self._index, self._receivers
+        )
+
+    async def open_map(
+        self, sweep_id: int | None, revision: int = 0, *, receiver: str | None = None
+    ) -> MapSnapshot:
+        """Return the map of a finished sweep, or else the live map at `revision` (default: now).
+
+        With `receiver`, the snapshot may lack the pairs of other receivers.
+        """
+        if sweep_id is not None and (archive := await self._open_archive(sweep_id, revision, receiver)):
+            return archive
+        return await self.open_couplings(
+            None, revision or (await self._store.get_range(COUPLING_HEAD_KEY)).revision
+        )
+
+    async def find_current_archive(self) -> int | None:
+        """Return the id of the finished sweep whose archive equals the live map, if there is one."""
+        fleet = await self._fleets.load_current()
+        sweep = (await SweepRepository(self._store).load_control())[0].sweep
+        return (
+            sweep.id if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version else None
+        )
+
+    async def encode_archive(self) -> list[bytes]:
+        """Return the live map as encoded `ArchivedMap` shards. No receiver may change meanwhile."""
+        snapshot = await self.open_couplings(None)
+        topology, rows = snapshot.fleet.topology, snapshot.view_couplings().copy_rows()
+        # Revision 0 reads the current values, which a compaction cannot interrupt.
+        current = MapSnapshot(0, snapshot.fleet, snapshot.index, self._receivers)
+        shards, shard_count = [], compute_shard_count(topology)
+        for shard_index in range(shard_count):
+            receivers = list_shard_receivers(topology, shard_index, shard_count)
+            pair_codes = [
+                bytes([codes.get(sender, NOT_MEASURED_CODE) for sender in topology.list_senders(receiver)])
+                async for receiver, codes in current.iterate_pair_codes(receivers)
+            ]
+            couplings = [verdict for receiver in receivers for verdict in rows.get(receiver, {}).values()]
+            shards.append(ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings)))
+        return shards
+
+    async def _load_index(self) -> int:
+        """Return the revision after which to watch."""
+        couplings: list[Verdict] = []
+        revision = head_revision = 0
+        async for page in iterate_pages(self._store, COUPLING_PREFIX):
+            revision = page.revision
+            for entry in page.entries:
+                if entry.key == COUPLING_HEAD_KEY:
+                    head_revision = entry.revision
+                else:
+                    couplings += decode_couplings(entry.value)
+        self._index = await self._run_blocking(CouplingIndex, couplings, head_revision)
+        self._notify_readers()
+        return revision
+
+    def _notify_readers(self) -> None:
+        self._next_update.set()
+        self._next_update = asyncio.Event()
+
+    async def _wait_for_index(self, revision: int) -> None:
+        try:
+            async with asyncio.timeout(SYNCHRONIZATION_TIMEOUT_SECONDS):
+                while self._index.revision < revision:
+                    await self._next_update.wait()
+        except TimeoutError:
+            raise StoreUnavailableError(
+                f"this node's map is at revision {self._index.revision}, behind revision {revision}"
+            ) from None
+
+    async def _open_archive(
+        self, sweep_id: int, cursor_revision: int, receiver: str | None = None
+    ) -> MapSnapshot | None:
+        """Return None for the active sweep, and for a cursor from the time when it was active."""
+        control, _ = await SweepRepository(self._store).load_control()
+        if control.active_sweep and control.active_sweep.id == sweep_id:
+            return None
+        record, revision = await self._history.load_record(sweep_id)
+        if cursor_revision not in (0, revision):
+            return None
+        if sweep_id not in self._archives:
+            if receiver is not None:
+                return await self._load_archive(record, revision, receiver)
+            async with self._archive_lock:
+                if sweep_id not in self._archives:
+                    self._archives[sweep_id] = await self._load_archive(record, revision)
+                    if len(self._archives) > MAX_CACHED_ARCHIVES:
+                        self._archives.popitem(last=False)
+        self._archives.move_to_end(sweep_id)
+        return self._archives[sweep_id]
+
+    async def _load_archive(
+        self, record: HistoryRecord, revision: int, receiver: str | None = None
+    ) -> MapSnapshot:
+        """Load the shard of `receiver`, or with None all shards."""
+        fleet = self._archived_fleet = await self._fleets.load_version(record.sweep.fleet_version)
+        topology, count = fleet.topology, record.shard_count
+        codes: dict[str, bytes] = {}
+        couplings: list[Verdict] = []
+        for index in range(count) if receiver is None else [find_shard_index(topology, receiver, count)]:
+            shard = await self._history.load_shard(record.sweep.id, index)
+            codes.update(zip(list_shard_receivers(topology, index, count), shard.pair_codes, strict=True))
+            couplings += shard.couplings
+        coupling_index = await self._run_blocking(CouplingIndex, couplings, revision)
+        return MapSnapshot(revision, fleet, coupling_index, self._receivers, codes)

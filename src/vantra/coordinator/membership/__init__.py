@@ -1,0 +1,1 @@
+"""Leader election, service time and the presence of loops."""

@@ -1,0 +1,1 @@
+"""Leases, quarantines, guardrails, emergency stops and reduced amplitudes."""

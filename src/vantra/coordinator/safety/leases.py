@@ -1,0 +1,329 @@
+"""Serves lease requests with the rules of `vantra.leasing.rules`.
+
+A grant, a renewal and a release each take one store transaction. A grant is decided on this node's
+mirrors, which may lag; its transaction compares the revisions of the round, the stops, the epoch
+and the timeline, so a decision on outdated state never commits. A fleet change first cancels the
+rounds that it affects.
+"""
+
+import asyncio
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.plans import Plans
+from vantra.coordinator.safety.guardrails import Guardrails
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.statistics import LEASE_GRANT, Statistics
+from vantra.coordinator.tasks import Observable
+from vantra.leasing import rules
+from vantra.protocol.messages import (
+    AcquireLease,
+    LeaseClosed,
+    LeaseDenied,
+    LeaseGranted,
+    ProveNeutral,
+    ReleaseLease,
+    RenewLease,
+    RevokeLease,
+)
+from vantra.protocol.records import Lease, LeaseState, VoidReason
+from vantra.protocol.rounds import Experiment
+from vantra.store.batching import BatchingStore, BatchTimer
+from vantra.store.interface import Store, StoreFullError
+from vantra.store.leases import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
+
+# The store's cost is per transaction, so a fleet of this size merges concurrent renewals and releases.
+MIN_MERGING_LOOP_COUNT = 2000
+# There, renewals wait for up to the shorter of these intervals.
+RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
+RENEWAL_INTERVAL_LEASES = 0.075
+
+
+@dataclass(slots=True)
+class _LocalLease:
+    """An active lease of a loop that is connected to this node."""
+
+    record: LeaseRecord
+    objection: VoidReason | None = None  # Once set, the lease is revoked.
+
+
+class Leases(Observable[[str]]):
+    """Listeners get the id of each sender whose lease has to be revoked."""
+
+    def __init__(
+        self,
+        store: Store,
+        plans: Plans,
+        election: Election,
+        stops: Stops,
+        quarantines: Quarantines,
+        guardrails: Guardrails,
+        clock: ServiceClock,
+        statistics: Statistics,
+    ) -> None:
+        super().__init__()
+        self.repository = LeaseRepository(store)
+        self._merging_store = BatchingStore(store)
+        self._renewal_timer = BatchTimer()
+        self._plans = plans
+        self._election = election
+        self._stops = stops
+        self._quarantines = quarantines
+        self._guardrails = guardrails
+        self._clock = clock
+        self._statistics = statistics
+        self._local_leases: dict[str, _LocalLease] = {}  # By sender.
+        self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
+
+    async def run(self) -> None:
+        await self._merging_store.run()
+
+    async def acquire_lease(
+        self, sender: str, incarnation: str, request: AcquireLease
+    ) -> LeaseGranted | LeaseDenied:
+        started_at = asyncio.get_running_loop().time()
+        experiment = self._find_experiment(sender, request.experiment_id)
+        if experiment is None:  # This node may not have received the round yet.
+            return LeaseDenied(request.experiment_id, is_retryable=True)
+        record = self._get_local_record(sender, experiment.id)
+        reason = None
+        if record is None:
+            result = await self._create_lease(experiment, incarnation)
+            if isinstance(result, LeaseRecord):
+                record = result
+                self._statistics.record_latency(LEASE_GRANT, asyncio.get_running_loop().time() - started_at)
+                self._statistics.counters["leases_granted"] += 1
+            else:  # An earlier copy of the request may have been granted.
+                record, reason = await self.repository.read_record(experiment.id), result
+            self._remember_record(record)
+        if reason and record is None:
+            self._statistics.counters["leases_denied"] += 1
+            if reason is not VoidReason.LATE_GRANT:
+                self._denials[sender] = (experiment.id, reason)
+            is_final = reason in (VoidReason.LATE_GRANT, VoidReason.CANCELLED, VoidReason.STORE_FULL)
+            return LeaseDenied(experiment.id, is_retryable=not is_final)
+        return self._build_reply(experiment.id, record, incarnation)
+
+    async def renew_lease(
+        self, sender: str, incarnation: str, request: RenewLease
+    ) -> LeaseGranted | LeaseDenied:
+        experiment = self._find_experiment(sender, request.experiment_id)
+
+        def apply_renewal(lease: Lease) -> Lease:
+            index = self._plans.get_round(parse_round_id(lease.experiment_id))
+            is_holder = (lease.incarnation, lease.token) == (incarnation, request.token)
+            if not (is_holder and index and experiment) or self._find_objection(lease):
+                return lease
+            return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_synchronized_time())
+
+        if self._merges_updates():
+            lease_seconds = self._plans.fleets.topology.settings.lease_seconds / self._clock.speed
+            await self._renewal_timer.wait_for_batch(
+                min(RENEWAL_INTERVAL_SECONDS, RENEWAL_INTERVAL_LEASES * lease_seconds)
+            )
+        record = await self._update_lease(sender, request.experiment_id, apply_renewal)
+        if record and record.lease.token != request.token:
+            record = None
+        return self._build_reply(request.experiment_id, record, incarnation)
+
+    async def release_lease(self, sender: str, incarnation: str, request: ReleaseLease) -> LeaseClosed:
+        experiment = self._find_experiment(sender, request.experiment_id)
+
+        def apply_release(lease: Lease) -> Lease:
+            now, error = self._clock.get_synchronized_time()
+            objection = self._find_objection(lease)
+            index = self._plans.get_round(parse_round_id(lease.experiment_id))
+            if not (
+                experiment and index and rules.matches_plan(request.pulses, experiment, index.topology, now)
+            ):
+                objection = objection or VoidReason.LATE_PUSH
+            return rules.release_lease(lease, request, incarnation, objection, now, error)
+
+        while not await self._update_lease(sender, request.experiment_id, apply_release) and experiment:
+            denied_id, reason = self._denials.get(sender, ("", VoidReason.NOT_STARTED))
+            if denied_id != experiment.id:
+                reason = request.void_reason or VoidReason.NOT_STARTED
+            tombstone = rules.cancel_experiment(experiment, reason, self._clock.get_time())
+            if await self.repository.create_tombstones([tombstone]):
+                break
+        return LeaseClosed(request.experiment_id)
+
+    async def expire_if_due(self, record: LeaseRecord) -> LeaseRecord:
+        """Quarantine an expired lease. If another write wins the race, `record` is returned."""
+        if record.lease.state is not LeaseState.ACTIVE or self._clock.get_time() < record.lease.expires_at:
+            return record
+        expired_record = await self.repository.replace_lease(record, rules.expire_lease(record.lease))
+        if expired_record:
+            self._count_transition(expired_record)
+        return expired_record or record
+
+    async def list_open_leases(self) -> list[Lease]:
+        """Return every granted lease without proof of neutral."""
+        records = await self.repository.read_records(await self.repository.list_open_experiment_ids())
+        return [record.lease for record in records if rules.is_open(record.lease)]
+
+    async def adopt_lease(self, sender: str) -> None:
+        """Supervise the lease that a newly connected loop may have acquired elsewhere."""
+        if record := await self.repository.read_open_record(sender):
+            self._remember_record(record)
+            self.revoke_unsafe_leases()
+            self._notify_listeners(sender)
+
+    def forget_sender(self, sender: str) -> None:
+        self._local_leases.pop(sender, None)
+        self._denials.pop(sender, None)
+
+    def revoke_unsafe_leases(self) -> None:
+        for sender, local in list(self._local_leases.items()):
+            if not local.objection and (objection := self._find_objection(local.record.lease)):
+                local.objection = objection
+                self._statistics.counters["leases_revoked"] += 1
+                self._notify_listeners(sender)
+        revoked = [local.record.lease for local in self._local_leases.values() if local.objection]
+        for lease in (*revoked, *self._quarantines.list_leases()):
+            if self._find_urgent_reason(lease):
+                self._notify_listeners(lease.sender)
+
+    def list_proof_requests(self, sender: str, incarnation: str | None) -> list[RevokeLease | ProveNeutral]:
+        """Return what a session of `sender` is asked to prove; `incarnation` is None for a watchdog."""
+        reasons = [
+            (lease, VoidReason.LEASE_EXPIRED) for lease in self._quarantines.list_sender_leases(sender)
+        ]
+        local = self._local_leases.get(sender)
+        if local and self._clock.get_time() < local.record.lease.expires_at:
+            if incarnation not in (None, local.record.lease.incarnation):
+                reasons.append((local.record.lease, VoidReason.AGENT_RESTARTED))
+            elif local.objection:
+                reasons.append((local.record.lease, local.objection))
+        return [
+            ProveNeutral(lease.token)
+            if is_restore_lease(lease)
+            else RevokeLease(
+                lease.experiment_id, lease.token, lease.incarnation, self._find_urgent_reason(lease) or reason
+            )
+            for lease, reason in reasons
+        ]
+
+    async def _create_lease(self, experiment: Experiment, incarnation: str) -> LeaseRecord | VoidReason:
+        round_id, now = parse_round_id(experiment.id), self._clock.get_time()
+        index, epoch = self._plans.get_round(round_id), self._election.epoch
+        if not (index and epoch and self._plans.is_active(round_id)):
+            return VoidReason.CANCELLED
+        topology = index.topology
+        lease = rules.grant_lease(experiment, topology, incarnation, now)
+        earliest_time, latest_time = rules.compute_grant_window(experiment, topology.settings)
+        if now > latest_time:
+            return VoidReason.LATE_GRANT
+        if objection := self._find_objection(lease, is_granted=False):
+            return objection
+        if now < earliest_time or self._quarantines.is_blocked(lease.locks):
+            return VoidReason.LEASE_DENIED
+        # A sender that is unproven since a restore may be pushing, but holds no concurrency lock.
+        push_limit = topology.settings.max_concurrent_pushes
+        if push_limit and self._quarantines.restore_count + (experiment.concurrency_index or 0) >= push_limit:
+            return VoidReason.LEASE_DENIED
+        fences = [*self._plans.list_fences(round_id), self._stops.fence]
+        try:
+            record = await self.repository.create_lease(lease, experiment, epoch.token_offset, fences)
+        except StoreFullError:
+            return VoidReason.STORE_FULL
+        return record or VoidReason.LEASE_DENIED
+
+    def _merges_updates(self) -> bool:
+        return len(self._plans.fleets.topology.loops) >= MIN_MERGING_LOOP_COUNT
+
+    async def _update_lease(
+        self, sender: str, experiment_id: str, transition: Callable[[Lease], Lease]
+    ) -> LeaseRecord | None:
+        parse_round_id(experiment_id)
+        repository = LeaseRepository(self._merging_store) if self._merges_updates() else self.repository
+        record = self._get_local_record(sender, experiment_id)
+        while record := record or await self.repository.read_record(experiment_id):
+            if record.lease.sender != sender:
+                raise ValueError(f"experiment_id={experiment_id!r} does not belong to loop {sender!r}")
+            lease = transition(record.lease)
+            if lease != record.lease and (record := await repository.replace_lease(record, lease)):
+                self._count_transition(record)
+            if record:
+                self._remember_record(record)
+                return record
+        return None
+
+    def _find_objection(self, lease: Lease, *, is_granted: bool = True) -> VoidReason | None:
+        """Return why the lease's push must not start or go on, if it must not."""
+        local = self._local_leases.get(lease.sender)
+        if local and local.objection and local.record.lease.experiment_id == lease.experiment_id:
+            return local.objection
+        index = self._plans.get_round(parse_round_id(lease.experiment_id))
+        loop = index.topology.loops[lease.sender] if index else None
+        if self._stops.list_stop_ids(loop):
+            return VoidReason.EMERGENCY_STOP
+        if not (index and loop and self._plans.is_active(index.plan.id)):
+            return VoidReason.CANCELLED
+        if not self._election.has_quorum and self._guardrails.is_guarded(loop.resources):
+            return VoidReason.GUARDRAIL_STALE
+        experiment = index.experiments[lease.experiment_id]
+        return self._guardrails.find_objection(
+            loop.resources, lease.granted_at, experiment.start, is_granted=is_granted
+        )
+
+    def _find_urgent_reason(self, lease: Lease) -> VoidReason | None:
+        """Return the alarm for which a revoked or expired push must stop waiting for its dwell time."""
+        topology = self._plans.topology
+        loop = topology.loops.get(lease.sender) if topology else None
+        if not (loop and loop.min_dwell_seconds) or is_restore_lease(lease):
+            return None
+        return self._guardrails.find_objection(
+            loop.resources, lease.granted_at, lease.granted_at, is_granted=True
+        )
+
+    def _find_experiment(self, sender: str, experiment_id: str) -> Experiment | None:
+        index = self._plans.get_round(parse_round_id(experiment_id))
+        experiment = index.experiments.get(experiment_id) if index else None
+        if experiment and experiment.sender != sender:
+            raise ValueError(f"experiment_id={experiment_id!r} does not belong to loop {sender!r}")
+        return experiment
+
+    def _build_reply(
+        self, experiment_id: str, record: LeaseRecord | None, incarnation: str
+    ) -> LeaseGranted | LeaseDenied:
+        if (
+            record
+            and record.lease.incarnation == incarnation
+            and rules.is_valid(record.lease, *self._clock.get_synchronized_time())
+        ):
+            if not (objection := self._find_objection(record.lease)):
+                lease, index = record.lease, self._plans.get_round(parse_round_id(experiment_id))
+                closing_seconds = index.get_closing_seconds(lease.sender) if index else 0.0
+                return LeaseGranted(experiment_id, lease.token, lease.expires_at, closing_seconds)
+            if local := self._local_leases.get(record.lease.sender):
+                local.objection = objection
+                self._notify_listeners(record.lease.sender)
+        return LeaseDenied(experiment_id, is_retryable=False)
+
+    def _get_local_record(self, sender: str, experiment_id: str) -> LeaseRecord | None:
+        local = self._local_leases.get(sender)
+        return local.record if local and local.record.lease.experiment_id == experiment_id else None
+
+    def _remember_record(self, record: LeaseRecord | None) -> None:
+        if record is None:
+            return
+        sender = record.lease.sender
+        local = self._local_leases.get(sender)
+        if local and local.record.revision > record.revision:
+            return
+        if local and local.record.lease.experiment_id == record.lease.experiment_id:
+            local.record = record
+            if record.lease.state is not LeaseState.ACTIVE:
+                del self._local_leases[sender]
+        elif record.lease.state is LeaseState.ACTIVE:
+            self._local_leases[sender] = _LocalLease(record)
+
+    def _count_transition(self, record: LeaseRecord) -> None:
+        state = record.lease.state
+        self._statistics.counters["leases_renewed" if state is LeaseState.ACTIVE else f"leases_{state}"] += 1
+        if state is LeaseState.QUARANTINED:
+            self._quarantines.log_alert(record)

@@ -1,0 +1,198 @@
+"""Quarantined and recently voided leases: alerts, proofs from outside the lease, contamination."""
+
+import logging
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.tasks import Observable
+from vantra.fleet.topology import Topology
+from vantra.leasing import rules
+from vantra.leasing.tokens import raise_token_offset
+from vantra.protocol.records import Lease, LeaseState, VoidReason
+from vantra.store.interface import Compare, Put, Store
+from vantra.store.leases import (
+    INCIDENT_PREFIX,
+    INCIDENT_VERSION_KEY,
+    RECORD_CODEC,
+    LeaseRecord,
+    LeaseRepository,
+    format_restore_id,
+    is_restore_lease,
+)
+from vantra.store.mirror import Mirror
+
+logger = logging.getLogger(__name__)
+
+
+class Quarantine(msgspec.Struct, frozen=True):
+    loop: str
+    experiment_id: str
+    token: int
+    resources: tuple[str, ...]
+    # The parameter values that may still be in force: one mapping per probe of the experiment.
+    values: tuple[dict[str, float], ...]
+    reason: VoidReason
+    since: float
+    age_seconds: float
+
+
+class Quarantines(Observable[[str]]):
+    """Listeners get the id of each sender whose lease was quarantined or voided."""
+
+    def __init__(
+        self,
+        store: Store,
+        get_topology: Callable[[], Topology | None],
+        audit: AuditLog,
+        clock: ServiceClock,
+    ) -> None:
+        super().__init__()
+        self.mirror: Mirror[LeaseRecord | None] = Mirror(
+            store,
+            INCIDENT_PREFIX,
+            lambda value: RECORD_CODEC.decode(value) if value else None,
+            self._apply_change,
+        )
+        self.restore_count = 0  # Senders that have not proven neutral since a restore.
+        self._store = store
+        self._repository = LeaseRepository(store)
+        self._get_topology = get_topology
+        self._audit = audit
+        self._clock = clock
+        # The inner dictionaries are indexed by experiment id.
+        self._incidents_by_lock: dict[str, dict[str, Lease]] = {}
+        self._quarantined_by_sender: dict[str, dict[str, LeaseRecord]] = {}
+
+    def list_sender_leases(self, sender: str) -> list[Lease]:
+        """Return the quarantined leases of `sender`."""
+        return [record.lease for record in self._quarantined_by_sender.get(sender, {}).values()]
+
+    def list_leases(self) -> list[Lease]:
+        """Return all quarantined leases."""
+        return [record.lease for record in self._list_records()]
+
+    def list_incidents(self, locks: Iterable[str]) -> list[Lease]:
+        """Return the quarantined and recently voided leases that cover one of `locks`."""
+        leases: dict[str, Lease] = {}
+        for lock in locks:
+            leases.update(self._incidents_by_lock.get(lock, {}))
+        return list(leases.values())
+
+    def is_blocked(self, locks: Iterable[str]) -> bool:
+        return any(lease.state is LeaseState.QUARANTINED for lease in self.list_incidents(locks))
+
+    def list_blocked_resources(self) -> frozenset[str]:
+        """Return the locks of quarantined leases, and the resources in an exclusion group with one."""
+        locks = {lock for record in self._list_records() for lock in record.lease.locks}
+        topology = self._get_topology()
+        groups = topology.settings.exclusion_groups if topology else ()
+        return frozenset(locks.union(*(group for group in groups if locks.intersection(group))))
+
+    def list_alerts(self) -> list[Quarantine]:
+        """Return the quarantines that this node knows, oldest first; this needs no quorum."""
+        return sorted(map(self._build_alert, self._list_records()), key=lambda alert: alert.since)
+
+    async def list_quarantines(self) -> list[Quarantine]:
+        """Return all quarantines, oldest first."""
+        if version := await self._store.get(INCIDENT_VERSION_KEY):
+            await self.mirror.wait_for_revision(version.revision)
+        return self.list_alerts()
+
+    async def release_quarantine(self, loop: str, actor: str, reason: str) -> None:
+        """Free a loop's resources if an operator asserts that it is neutral and its process has exited."""
+        if not reason.strip():
+            raise ValueError(f"reason must say how neutral was verified, got {reason!r}")
+        records = await self._read_quarantined_records(loop)
+        if not records:
+            raise LookupError(f"loop={loop!r} is not quarantined")
+        while records:
+            for record in records:
+                target = f"{loop} token={record.lease.token}"
+                await self._close_lease(
+                    record, self._audit.build_put(actor, "release_quarantine", target, reason)
+                )
+            records = await self._read_quarantined_records(loop)
+
+    async def accept_restore_proof(self, loop: str, epoch_id: int, highest_token: int) -> None:
+        """End the quarantine that a restore put on a loop; later tokens exceed `highest_token`."""
+        record = await self._repository.read_record(format_restore_id(loop))
+        if record is None or not rules.is_open(record.lease) or record.lease.token != epoch_id:
+            return
+        while highest_token > epoch_id:
+            page = await self._store.get_range(EPOCH_KEY)
+            entry = page.entries[0]
+            epoch = EPOCH_CODEC.decode(entry.value)
+            raised_epoch = raise_token_offset(epoch, highest_token, page.revision)
+            put = Put(EPOCH_KEY, EPOCH_CODEC.encode(raised_epoch))
+            if raised_epoch == epoch or await self._store.commit([Compare(EPOCH_KEY, entry.revision)], [put]):
+                break
+        await self._close_lease(record)
+
+    async def _close_lease(self, record: LeaseRecord, *extra_puts: Put) -> None:
+        lease = rules.void_lease(
+            record.lease, VoidReason.LEASE_EXPIRED, sum(self._clock.get_synchronized_time())
+        )
+        await self._repository.replace_lease(record, lease, extra_puts)
+
+    async def _read_quarantined_records(self, loop: str) -> list[LeaseRecord]:
+        records = [
+            await self._repository.read_open_record(loop),
+            await self._repository.read_record(format_restore_id(loop)),
+        ]
+        now, _ = self._clock.get_synchronized_time()
+        return [r for r in records if r and rules.is_open(r.lease) and not rules.is_valid(r.lease, now, 0.0)]
+
+    def _list_records(self) -> list[LeaseRecord]:
+        return [record for records in self._quarantined_by_sender.values() for record in records.values()]
+
+    def _build_alert(self, record: LeaseRecord) -> Quarantine:
+        lease, topology = record.lease, self._get_topology()
+        loop = topology.loops.get(lease.sender) if topology else None
+        values = tuple(
+            loop.compute_push_values(index, record.amplitude)
+            for index in record.probe_indices
+            if loop and index < loop.probe_count
+        )
+        return Quarantine(
+            lease.sender,
+            lease.experiment_id,
+            lease.token,
+            loop.resources if loop else lease.locks,
+            values,
+            lease.void_reason or VoidReason.LEASE_EXPIRED,
+            lease.expires_at,
+            max(0.0, self._clock.get_time() - lease.expires_at),
+        )
+
+    def log_alert(self, record: LeaseRecord) -> None:
+        alert = self._build_alert(record)
+        logger.warning(
+            "Quarantine: loop=%s token=%d resources=%s values=%s age_seconds=%.0f",
+            alert.loop,
+            alert.token,
+            alert.resources,
+            alert.values,
+            alert.age_seconds,
+        )
+
+    def _apply_change(self, name: str, old_record: LeaseRecord | None, record: LeaseRecord | None) -> None:
+        for change, item in ((-1, old_record), (1, record)):
+            if item and item.lease.state is LeaseState.QUARANTINED and is_restore_lease(item.lease):
+                self.restore_count += change
+        if old_record:
+            for lock in old_record.lease.locks:
+                del self._incidents_by_lock[lock][name]
+            records = self._quarantined_by_sender.get(old_record.lease.sender, {})
+            if records.pop(name, None) and not records:
+                del self._quarantined_by_sender[old_record.lease.sender]
+        if record:
+            for lock in record.lease.locks:
+                self._incidents_by_lock.setdefault(lock, {})[name] = record.lease
+            if record.lease.state is LeaseState.QUARANTINED:
+                self._quarantined_by_sender.setdefault(record.lease.sender, {})[name] = record
+        if changed_record := record or old_record:
+            self._notify_listeners(changed_record.lease.sender)

@@ -1,0 +1,67 @@
+"""Prepares a store that was loaded from a backup."""
+
+from msgspec.structs import replace
+
+from vantra.coordinator.membership import election
+from vantra.fleet.topology import Topology
+from vantra.leasing.tokens import Epoch, create_epoch
+from vantra.protocol.records import Lease, LeaseState, VoidReason
+from vantra.store.fleets import FleetRepository
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Store
+from vantra.store.leases import (
+    INCIDENT_PREFIX,
+    LEASE_PREFIX,
+    LOCK_PREFIX,
+    RECORD_CODEC,
+    LeaseRecord,
+    format_restore_id,
+)
+
+
+async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
+    """Start a token epoch in which every sender is quarantined until it proves that it is neutral.
+
+    No coordinator may run until this returns. If it is interrupted, it must be called again.
+    Raises `ValueError` if `unix_time` is earlier than the backup.
+    """
+    page = await store.get_range(election.STATE_PREFIX)
+    state = {entry.key: entry.value for entry in page.entries}
+    highest_token, operations = -1, []
+    if election.TIME_KEY in state:
+        record = election.TIME_CODEC.decode(state[election.TIME_KEY])
+        previous = election.EPOCH_CODEC.decode(state[election.EPOCH_KEY])
+        highest_token = max(previous.id, previous.token_offset + record.store_revision)
+        record = replace(record, leader="", receipts={}, store_revision=page.revision)
+        operations.append(Put(election.TIME_KEY, election.TIME_CODEC.encode(record)))
+    epoch = create_epoch(unix_time, page.revision, highest_token)
+    operations.append(Put(election.EPOCH_KEY, election.EPOCH_CODEC.encode(epoch)))
+    prefixes = (LEASE_PREFIX, LOCK_PREFIX, INCIDENT_PREFIX, election.NODE_PREFIX, election.PRESENCE_PREFIX)
+    await store.commit([], [*operations, *(Delete(prefix, is_prefix=True) for prefix in prefixes)])
+
+    fleets = FleetRepository(store)
+    head, _ = await fleets.load_head()
+    if head.version:
+        puts = _list_quarantine_puts(
+            Topology((await fleets.load_version(head.version)).fleet), epoch, unix_time
+        )
+        for start in range(0, len(puts), MAX_TRANSACTION_OPERATIONS):
+            await store.commit([], puts[start : start + MAX_TRANSACTION_OPERATIONS])
+    return epoch
+
+
+def _list_quarantine_puts(topology: Topology, epoch: Epoch, unix_time: float) -> list[Put]:
+    puts = []
+    for loop in topology.loops.values():
+        if loop.parameters:
+            lease = Lease(
+                format_restore_id(loop.id),
+                loop.id,
+                LeaseState.QUARANTINED,
+                token=epoch.id,
+                locks=tuple(topology.list_locks(loop.id)),
+                expires_at=unix_time,
+                void_reason=VoidReason.RESTORED,
+            )
+            value = RECORD_CODEC.encode(LeaseRecord(lease, tuple(range(loop.probe_count))))
+            puts += [Put(prefix + lease.experiment_id, value) for prefix in (LEASE_PREFIX, INCIDENT_PREFIX)]
+    return puts

@@ -1,0 +1,1 @@
+"""Agents' connections and sessions."""

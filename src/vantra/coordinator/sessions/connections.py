@@ -1,0 +1,238 @@
+"""The handshake with agents, and the delivery of changes to their sessions."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+
+from vantra.coordinator.analysis.observations import MIN_PACED_HOLD_COUNT
+from vantra.coordinator.safety.guardrails import has_guardrail
+from vantra.coordinator.sessions.session import Session, SessionServices
+from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.validation import is_valid_identifier
+from vantra.protocol.messages import (
+    PROTOCOL_VERSION,
+    AgentMessage,
+    CoordinatorMessage,
+    Hello,
+    NotReady,
+    Rebalance,
+    Rejected,
+)
+
+logger = logging.getLogger(__name__)
+
+MAX_INCARNATION_LENGTH = 128
+MAX_HELLO_ROUNDS = 64
+MAX_CONNECTIONS_PER_LOOP = 8
+# Delivering a round yields to lease requests after this many sessions.
+DELIVERY_BATCH_SIZE = 8
+# All nodes deliver at once, so a large round is spread over this fraction of the time until its start.
+DELIVERY_LEAD_FRACTION = 0.35
+MAX_DELIVERY_SECONDS = 5.0  # Event-loop time.
+# Agents stay where they are after a failover, so a worker this far above the mean sheds some.
+MAX_LOAD_RATIO = 1.2
+MIN_EXCESS_SESSIONS = 100
+# Event-loop time between two disconnections, and around an experiment in which there is none.
+SHED_INTERVAL_SECONDS = 0.02
+RECONNECT_SECONDS = 3.0
+
+
+def _validate_hello(hello: Hello, authorized_loop: str | None) -> None:
+    if hello.protocol_version != PROTOCOL_VERSION:
+        raise ValueError(f"protocol_version must be {PROTOCOL_VERSION}, got {hello.protocol_version}")
+    if not is_valid_identifier(hello.loop):
+        raise ValueError(f"loop={hello.loop[:130]!r} is not a valid loop id")
+    if authorized_loop not in (None, hello.loop):
+        raise ValueError(f"loop={hello.loop!r} does not match the credential of loop {authorized_loop!r}")
+    if not 0 < len(hello.incarnation) <= MAX_INCARNATION_LENGTH:
+        raise ValueError(
+            f"incarnation must have 1 to {MAX_INCARNATION_LENGTH} characters, got {len(hello.incarnation)}"
+        )
+    if len(hello.round_ids) > MAX_HELLO_ROUNDS:
+        raise ValueError(f"round_ids may have {MAX_HELLO_ROUNDS} items, got {len(hello.round_ids)}")
+
+
+class AgentConnection:
+    """What a transport drives: `handle_message` for each message, and `close` at the end."""
+
+    def __init__(
+        self,
+        connections: "Connections",
+        send: Callable[[CoordinatorMessage], None],
+        close: Callable[[], None],
+        authorized_loop: str | None,
+    ) -> None:
+        self.session: Session | None = None
+        self._connections = connections
+        self._send = send
+        self._close_transport = close
+        self._authorized_loop = authorized_loop
+        self._is_closed = False
+
+    def handle_message(self, message: AgentMessage) -> None:
+        if self._is_closed:
+            return
+        try:
+            if isinstance(message, Hello):
+                self._handle_hello(message)
+            elif self.session:  # Otherwise it overtook `Hello`, and the agent will repeat it.
+                self.session.handle_message(message)
+        except ValueError as error:
+            self.reject(str(error))
+
+    def send_message(self, message: CoordinatorMessage) -> None:
+        if not self._is_closed:
+            self._send(message)
+
+    def send_hint(self, hint: NotReady | Rebalance) -> None:
+        if self.session and self.session.hello.accepts_hints:
+            self.send_message(hint)
+
+    def reject(self, reason: str) -> None:
+        logger.warning("Rejected an agent: %s", reason)
+        self.send_message(Rejected(reason))
+        self.disconnect()
+
+    def disconnect(self) -> None:
+        if not self._is_closed:
+            self.close()
+            self._close_transport()
+
+    def close(self) -> None:
+        """End the session. This never ends a lease."""
+        if not self._is_closed:
+            self._is_closed = True
+            if self.session:
+                self._connections.remove_session(self.session)
+
+    def _handle_hello(self, hello: Hello) -> None:
+        _validate_hello(hello, self._authorized_loop)
+        if self.session is None:
+            self._connections.add_session(self, hello)
+        elif (hello.loop, hello.incarnation) != (self.session.hello.loop, self.session.hello.incarnation):
+            raise ValueError(
+                f"loop={hello.loop!r}, incarnation={hello.incarnation!r} differ from the first Hello"
+            )
+        else:
+            self.session.send_unacknowledged()
+
+
+class Connections:
+    def __init__(self, services: SessionServices, is_ready: Callable[[], bool]) -> None:
+        self._services = services
+        self._is_ready = is_ready
+        self._connections: dict[Session, AgentConnection] = {}
+        self._sessions_by_loop: dict[str, list[Session]] = {}
+        services.plans.fleets.add_listener(self.refresh_sessions)
+        services.plans.feed.add_listener(lambda active_round: self._start_delivery(active_round.index))
+        services.stops.add_listener(self._notify_all_loops)
+        services.leases.add_listener(self._notify_loop)
+        services.quarantines.add_listener(self._notify_loop)
+
+    @property
+    def session_count(self) -> int:
+        return len(self._connections)
+
+    def add_session(self, connection: AgentConnection, hello: Hello) -> None:
+        session = connection.session = Session(hello, connection.send_message, self._services)
+        self._connections[session] = connection
+        sessions = self._sessions_by_loop.setdefault(hello.loop, [])
+        sessions.append(session)
+        if len(sessions) > MAX_CONNECTIONS_PER_LOOP:
+            self._connections[sessions[0]].disconnect()
+        if self._is_ready():
+            self._configure_session(session)
+        else:
+            session.send_unacknowledged()
+            connection.send_hint(NotReady())
+
+    def remove_session(self, session: Session) -> None:
+        session.close()
+        del self._connections[session]
+        loop_id = session.hello.loop
+        sessions = self._sessions_by_loop[loop_id]
+        sessions.remove(session)
+        if not any(other.welcome and not other.hello.is_watchdog for other in sessions):
+            self._services.presence.set_local_presence(loop_id, None)
+            self._services.leases.forget_sender(loop_id)
+        if not sessions:
+            del self._sessions_by_loop[loop_id]
+
+    def close_sessions(self) -> None:
+        for connection in list(self._connections.values()):
+            connection.disconnect()
+
+    def refresh_sessions(self) -> None:
+        """Apply a change of the fleet or of this node's readiness."""
+        for session, connection in list(self._connections.items()):
+            if self._is_ready():
+                self._configure_session(session)
+            elif session.welcome:  # The agent moves to another node; here it could only get stops.
+                connection.disconnect()
+
+    def _configure_session(self, session: Session) -> None:
+        topology, epoch = self._services.plans.topology, self._services.election.epoch
+        if topology and epoch and (loop := topology.loops.get(session.hello.loop)):
+            session.configure(loop, topology, epoch.id)
+        else:
+            self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
+
+    def _notify_loop(self, loop_id: str) -> None:
+        for session in tuple(self._sessions_by_loop.get(loop_id, ())):
+            session.send_unacknowledged()
+
+    def _notify_all_loops(self) -> None:
+        for session in list(self._connections):
+            session.send_unacknowledged()
+
+    def _start_delivery(self, index: RoundIndex) -> None:
+        self._services.tasks.start_task(self._deliver_round(index))
+
+    async def _deliver_round(self, index: RoundIndex) -> None:
+        # Listing the affected loops of a large round would take longer than offering it to every session.
+        is_large = len(index.holds) > len(self._sessions_by_loop)
+        loop_ids = self._sessions_by_loop if is_large else index.list_affected_loops()
+        sessions = [x for loop_id in loop_ids for x in self._sessions_by_loop.get(loop_id, ())]
+        pause_seconds = self._compute_delivery_seconds(index) * DELIVERY_BATCH_SIZE / max(len(sessions), 1)
+        for count, session in enumerate(sessions, start=1):
+            if session in self._connections:
+                session.update_round(index)
+                if self._services.plans.get_round(index.plan.id) is None:
+                    session.forget_round(index.plan.id)
+            if count % DELIVERY_BATCH_SIZE == 0:
+                await asyncio.sleep(pause_seconds)
+        await self._shed_sessions(index, sessions)
+
+    def _compute_delivery_seconds(self, index: RoundIndex) -> float:
+        clock = self._services.clock
+        if len(index.holds) < MIN_PACED_HOLD_COUNT or not self._services.plans.is_active(index.plan.id):
+            return 0.0
+        lead_seconds = max(0.0, index.plan.start - clock.get_time()) / clock.speed
+        return min(DELIVERY_LEAD_FRACTION * lead_seconds, MAX_DELIVERY_SECONDS)
+
+    async def _shed_sessions(self, index: RoundIndex, sessions: list[Session]) -> None:
+        """Disconnect excess agents during a round, when the planner does not look at presence."""
+        services = self._services
+        if not (record := services.election.record) or not record.server_count:
+            return
+        mean = services.presence.online_count / record.server_count
+        limit, margin = (
+            max(MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS),
+            RECONNECT_SECONDS * services.clock.speed,
+        )
+        for session in sessions:
+            now = services.clock.get_time()
+            if self.session_count <= limit or not services.plans.is_active(index.plan.id):
+                return
+            assignment = index.build_assignment(session.hello.loop)
+            if (
+                session in self._connections
+                and assignment
+                and assignment.hold
+                and now + margin < assignment.hold.end
+                and not any(x.start - margin < now < x.end + margin for x in assignment.experiments)
+                and not has_guardrail(index.topology.loops[session.hello.loop])
+            ):
+                self._connections[session].send_hint(Rebalance())
+                self._connections[session].disconnect()
+                await asyncio.sleep(SHED_INTERVAL_SECONDS)

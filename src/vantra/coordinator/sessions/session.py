@@ -1,0 +1,344 @@
+"""One agent's connection, independent of the transport.
+
+Requests are answered at most once, and the agent repeats them. In the other direction the session
+compares what the agent has acknowledged with what it should know, and repeats the difference.
+"""
+
+import asyncio
+import logging
+import math
+import zlib
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
+
+from msgspec.structs import replace
+
+from vantra.coordinator.analysis.observations import ObservationRouter
+from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.presence import Presence
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.plans import Plans
+from vantra.coordinator.safety.guardrail_monitor import GuardrailMonitor
+from vantra.coordinator.safety.guardrails import has_guardrail
+from vantra.coordinator.safety.leases import Leases
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.statistics import Statistics
+from vantra.coordinator.tasks import RequestTasks, retry_store_errors
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.experiment.round_index import RoundIndex
+from vantra.fleet.model import Loop
+from vantra.fleet.topology import Topology
+from vantra.protocol import messages
+from vantra.protocol.messages import AgentMessage, CoordinatorMessage
+from vantra.store.interface import StoreError
+
+logger = logging.getLogger(__name__)
+
+MAX_CONCURRENT_REQUESTS = 64
+MAX_CARRIED_STOP_COUNT = 64
+MAX_RETRANSMIT_FACTOR = 8
+# Experiments start at multiples of a trial, in a large fleet up to hundreds at once.
+MIN_SPREAD_LOOP_COUNT = 2000
+ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
+MAX_ACQUIRE_SPREAD_TRIALS = 0.4
+
+
+def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> float:
+    """Return the plant seconds by which the loop postpones its lease requests."""
+    if len(topology.loops) < MIN_SPREAD_LOOP_COUNT:
+        return 0.0
+    spread_seconds = min(
+        ACQUIRE_SPREAD_SECONDS_PER_LOOP * len(topology.loops) * speed,
+        MAX_ACQUIRE_SPREAD_TRIALS * topology.settings.trial_seconds,
+    )
+    return spread_seconds * zlib.crc32(loop_id.encode()) / 2**32
+
+
+@dataclass(frozen=True, slots=True)
+class SessionServices:
+    clock: ServiceClock
+    election: Election
+    plans: Plans
+    leases: Leases
+    quarantines: Quarantines
+    stops: Stops
+    presence: Presence
+    observations: ObservationRouter
+    statistics: Statistics
+    tasks: RequestTasks
+    timing: CoordinatorTiming
+    # By loop id. A dead connection that is still open must not make its loop look silent.
+    monitors: WeakValueDictionary[str, GuardrailMonitor] = field(default_factory=WeakValueDictionary)
+
+
+class Session:
+    """The state after a valid `Hello`. Until `configure` is called, it only delivers stops."""
+
+    def __init__(
+        self, hello: messages.Hello, send: Callable[[CoordinatorMessage], None], services: SessionServices
+    ) -> None:
+        self.hello = hello
+        self.welcome: messages.Welcome | None = None
+        self._send = send
+        self._services = services
+        self._monitor = services.monitors.setdefault(
+            hello.loop, GuardrailMonitor(hello.loop, services.presence, services.clock)
+        )
+        self._acknowledged_version = 0
+        self._stop_state: messages.StopState | None = None  # The last one sent.
+        self._confirmed_stop_ids: tuple[str, ...] | None = None
+        # Stops that the agent knows and this node does not. They bind only this loop.
+        self._carried_stop_ids = set(hello.stop_ids[:MAX_CARRIED_STOP_COUNT])
+        self._assigned_round_ids = set(hello.round_ids)
+        self._round_messages: dict[int, messages.Assignment | messages.CancelRound] = {}
+        self._requests: set[tuple[type, object]] = set()
+        self._tasks: list[asyncio.Task[None]] = []
+        self._timer: asyncio.TimerHandle | None = None
+
+    def configure(self, loop: Loop, topology: Topology, epoch_id: int) -> None:
+        """Send the loop's configuration if it is new. The first call starts the service."""
+        previous, services = self.welcome, self._services
+        if previous and (previous.loop, previous.settings) == (loop, topology.settings):
+            return
+        delay_seconds = compute_acquire_delay(loop.id, topology, services.clock.speed)
+        self.welcome = messages.Welcome(
+            loop, topology.settings, previous.version + 1 if previous else 1, epoch_id, delay_seconds
+        )
+        if previous is None and not self.hello.is_watchdog:
+            entry = services.presence.get_local_presence(loop.id)
+            services.presence.set_local_presence(loop.id, entry, has_guardrail=has_guardrail(loop))
+            assignments = [self._queue_round(index) for index in services.plans.list_rounds()]
+            if any(assignment and assignment.experiments for assignment in assignments):
+                self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
+            if self._carried_stop_ids:
+                self._start_recovery(self._follow_carried_stops)
+            if self.hello.round_ids:
+                self._start_recovery(self._cancel_removed_rounds)
+        self.send_unacknowledged()
+
+    def update_round(self, index: RoundIndex) -> None:
+        """Deliver a round that is new or has been cancelled."""
+        if self.welcome and not self.hello.is_watchdog:
+            self._queue_round(index)
+            if index.plan.id in self._round_messages:
+                self.send_unacknowledged()
+
+    def forget_round(self, round_id: int) -> None:
+        self._assigned_round_ids.discard(round_id)
+        if isinstance(self._round_messages.get(round_id), messages.Assignment):
+            del self._round_messages[round_id]
+
+    def send_unacknowledged(self, delay_factor: int = 1) -> None:
+        if self._timer:
+            self._timer.cancel()
+        outgoing = self._list_unacknowledged()
+        if outgoing:
+            self._timer = asyncio.get_running_loop().call_later(
+                delay_factor * self._services.timing.retransmit_seconds,
+                self.send_unacknowledged,
+                min(2 * delay_factor, MAX_RETRANSMIT_FACTOR),
+            )
+        for message in outgoing:
+            self._send(message)
+
+    def close(self) -> None:
+        for cancellable in (*self._tasks, self._timer):
+            if cancellable:
+                cancellable.cancel()
+
+    def handle_message(self, message: AgentMessage) -> None:
+        """Raises `ValueError` if the message is invalid."""
+        if isinstance(message, messages.StopConfirmed):
+            if self._stop_state and message.version < self._stop_state.version:
+                return
+            self._confirmed_stop_ids = message.stop_ids
+            if not self.hello.is_watchdog:
+                self._services.stops.record_confirmation(self.hello.loop, message.stop_ids)
+                self._restart_timer()
+        elif self.welcome:
+            if not self.hello.is_watchdog:
+                self._monitor.record_activity()
+            self._dispatch_message(message, self.welcome)
+
+    def _dispatch_message(self, message: AgentMessage, welcome: messages.Welcome) -> None:
+        services, loop_id, incarnation = self._services, self.hello.loop, self.hello.incarnation
+        match message:
+            case messages.ClockRequest(local_time):
+                now, error = services.clock.get_time_and_error()
+                self._send(messages.ClockReply(local_time, now, error, services.clock.timeline))
+            case messages.ReleaseLease(experiment_id):
+                self._start_request(
+                    (messages.ReleaseLease, experiment_id),
+                    lambda: services.leases.release_lease(loop_id, incarnation, message),
+                    messages.LeaseClosed(experiment_id),
+                )
+            case messages.NeutralProven(epoch, highest_token):
+                self._start_request(
+                    (messages.NeutralProven, epoch),
+                    lambda: services.quarantines.accept_restore_proof(loop_id, epoch, highest_token),
+                    None,
+                )
+            case messages.WelcomeReceived(version):
+                self._acknowledged_version = max(self._acknowledged_version, version)
+            case _ if self.hello.is_watchdog:
+                raise ValueError(f"a watchdog must not send {type(message).__name__}")
+            case messages.AcquireLease(experiment_id):
+                self._start_request(
+                    (messages.AcquireLease, experiment_id),
+                    lambda: services.leases.acquire_lease(loop_id, incarnation, message),
+                    messages.LeaseDenied(experiment_id, is_retryable=False),
+                )
+            case messages.RenewLease(experiment_id):
+                self._start_request(
+                    (messages.RenewLease, experiment_id),
+                    lambda: services.leases.renew_lease(loop_id, incarnation, message),
+                    messages.LeaseDenied(experiment_id, is_retryable=False),
+                )
+            case messages.HoldProgress(experiment_id):
+                self._start_request(
+                    (messages.HoldProgress, experiment_id),
+                    lambda: services.observations.process_progress(loop_id, message),
+                    None,
+                )
+            case messages.SubmitObservation(observation):
+                self._start_request(
+                    (messages.SubmitObservation, observation.round_id),
+                    lambda: services.observations.process_observation(loop_id, observation),
+                    messages.ObservationProcessed(observation.round_id),
+                )
+            case messages.RoundReceived(round_id, is_cancelled):
+                if isinstance(self._round_messages.get(round_id), messages.CancelRound) == is_cancelled:
+                    self._round_messages.pop(round_id, None)
+            case messages.Availability(rest_seconds):
+                self._set_availability(rest_seconds)
+            case messages.GuardrailHeartbeat():
+                self._monitor.record_heartbeat(welcome.loop.get_trial_seconds(welcome.settings))
+            case messages.GuardrailViolation():
+                services.statistics.counters["guardrail_violations"] += 1
+                trial_seconds = welcome.loop.get_trial_seconds(welcome.settings)
+                self._monitor.record_violation(message, welcome.loop, trial_seconds)
+
+    def _set_availability(self, rest_seconds: float) -> None:
+        if not math.isfinite(rest_seconds):
+            raise ValueError(f"rest_seconds must be finite, got {rest_seconds!r}")
+        presence, loop_id = self._services.presence, self.hello.loop
+        available_at = self._services.clock.get_time() + rest_seconds if rest_seconds > 0 else 0.0
+        presence.set_local_presence(
+            loop_id, replace(presence.get_local_presence(loop_id), available_at=available_at)
+        )
+
+    def _start_request(
+        self,
+        key: tuple[type, object],
+        handle: Callable[[], Awaitable[CoordinatorMessage | None]],
+        invalid_reply: CoordinatorMessage | None,
+    ) -> None:
+        """Run `handle` unless the same request is in progress. It outlives the connection."""
+
+        async def run_request() -> None:
+            try:
+                reply = await handle()
+            except StoreError:
+                reply = None
+                self._services.statistics.counters["store_errors"] += 1
+            except ValueError as error:
+                reply = invalid_reply
+                self._services.statistics.counters["invalid_messages"] += 1
+                logger.warning("Invalid request from loop %s: %s", self.hello.loop, error)
+            finally:
+                self._requests.remove(key)
+            if reply:
+                self._send(reply)
+
+        if key not in self._requests and len(self._requests) < MAX_CONCURRENT_REQUESTS:
+            self._requests.add(key)
+            self._services.tasks.start_task(run_request())
+
+    def _start_recovery(self, recover: Callable[[], Awaitable[None]]) -> None:
+        services = self._services
+        self._tasks.append(
+            services.tasks.start_task(retry_store_errors(recover, services.timing.retry_seconds))
+        )
+
+    async def _cancel_removed_rounds(self) -> None:
+        plans = self._services.plans
+        for round_id in self.hello.round_ids:
+            if plans.get_round(round_id) is None and await plans.feed.load_round(round_id) is None:
+                self._round_messages[round_id] = messages.CancelRound(round_id)
+                self.send_unacknowledged()
+
+    async def _follow_carried_stops(self) -> None:
+        for stop_id in sorted(self._carried_stop_ids):
+            has_warned = False
+            while stop_id in self._carried_stop_ids and not await self._services.stops.is_stop_cleared(
+                stop_id
+            ):
+                if not has_warned:
+                    logger.warning(
+                        "Loop %s is bound by stop_id=%r, which this node lacks", self.hello.loop, stop_id
+                    )
+                has_warned = True
+                await asyncio.sleep(MAX_RETRANSMIT_FACTOR * self._services.timing.retransmit_seconds)
+            self._carried_stop_ids.discard(stop_id)
+            self.send_unacknowledged()
+
+    def _queue_round(self, index: RoundIndex) -> messages.Assignment | None:
+        services, round_id = self._services, index.plan.id
+        if services.clock.get_time() >= index.plan.end:
+            return None
+        if not services.plans.is_active(round_id):
+            if round_id in self._assigned_round_ids:
+                self._assigned_round_ids.remove(round_id)
+                self._round_messages[round_id] = messages.CancelRound(round_id)
+            return None
+        assignment = index.build_assignment(self.hello.loop)
+        if assignment:
+            self._assigned_round_ids.add(round_id)
+            self._round_messages[round_id] = assignment
+            loop = index.topology.loops[self.hello.loop]
+            if has_guardrail(loop):
+                trial_seconds = loop.get_trial_seconds(index.topology.settings)
+                monitor = self._monitor.expect_reports(
+                    assignment.neighbor_pushes, trial_seconds, lambda: services.plans.is_active(round_id)
+                )
+                self._tasks = [task for task in self._tasks if not task.done()]
+                self._tasks.append(services.tasks.start_task(monitor))
+        return assignment
+
+    def _restart_timer(self) -> None:
+        """Repeat the stop state later if the agent has acted on an outdated one."""
+        if self._get_unconfirmed_stop_ids() is not None:
+            if self._timer:
+                self._timer.cancel()
+            delay_seconds = self._services.timing.retry_seconds
+            self._timer = asyncio.get_running_loop().call_later(delay_seconds, self.send_unacknowledged)
+
+    def _get_unconfirmed_stop_ids(self) -> tuple[str, ...] | None:
+        topology, stops = self._services.plans.topology, self._services.stops
+        stop_ids = stops.list_stop_ids(topology.loops.get(self.hello.loop) if topology else None)
+        if self._carried_stop_ids:
+            self._carried_stop_ids.difference_update(stop.id for stop in stops.list_stops())
+            stop_ids = tuple(sorted(self._carried_stop_ids.union(stop_ids)))
+        # A node without a quorum may not know every stop, so it never reports that there is none.
+        is_known = stop_ids or (self.welcome and self._services.election.has_quorum)
+        return stop_ids if is_known and stop_ids != self._confirmed_stop_ids else None
+
+    def _list_unacknowledged(self) -> list[CoordinatorMessage]:
+        hello = self.hello
+        outgoing: list[CoordinatorMessage] = []
+        if self.welcome and self._acknowledged_version < self.welcome.version:
+            outgoing.append(self.welcome)
+        if not hello.is_watchdog and (stop_ids := self._get_unconfirmed_stop_ids()) is not None:
+            self._confirmed_stop_ids = None
+            if self._stop_state is None:
+                self._stop_state = messages.StopState(stop_ids)
+            elif self._stop_state.stop_ids != stop_ids:
+                self._stop_state = messages.StopState(stop_ids, self._stop_state.version + 1)
+            outgoing.append(self._stop_state)
+        if self.welcome:
+            incarnation = None if hello.is_watchdog else hello.incarnation
+            outgoing += self._services.leases.list_proof_requests(hello.loop, incarnation)
+            outgoing += self._round_messages.values()
+        return outgoing

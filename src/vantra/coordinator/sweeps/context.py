@@ -1,0 +1,53 @@
+"""What the parts of the leader's sweep driver share."""
+
+import asyncio
+from collections.abc import Coroutine
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+from vantra.coordinator.analysis.outcomes import Outcomes
+from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.presence import Presence
+from vantra.coordinator.safety.leases import Leases
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.stops import Stops
+from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.store.fleets import FleetHead
+from vantra.store.interface import Compare
+from vantra.store.sweeps import SweepControl
+
+
+class ClusterState(Protocol):
+    """The services of a `Coordinator` that the driver consults."""
+
+    election: Election
+    leases: Leases
+    outcomes: Outcomes
+    presence: Presence
+    quarantines: Quarantines
+    stops: Stops
+
+
+@dataclass
+class SweepContext:
+    """The stored state on which one step of the driver acts."""
+
+    control: SweepControl
+    head: FleetHead
+    fleet: FleetVersion
+    compares: list[Compare]  # True while this node leads, and `control` and `head` are current.
+    unix_offset: float
+    calendar: SweepCalendar = field(init=False)
+
+    def __post_init__(self) -> None:
+        self.calendar = SweepCalendar(self.control.policy, self.unix_offset)
+
+
+async def run_until_first_returns(*coroutines: Coroutine[Any, Any, object]) -> None:
+    """Run `coroutines` concurrently, and cancel the others when one returns or raises."""
+    async with asyncio.TaskGroup() as group:
+        tasks = [group.create_task(coroutine) for coroutine in coroutines]
+        await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+        for task in tasks:
+            task.cancel()

@@ -1,0 +1,72 @@
+"""The leader's activation of a pending fleet version."""
+
+import asyncio
+
+from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.fleet.difference import compute_difference
+from vantra.fleet.model import Fleet
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.scope import list_neighborhood, list_reconfigured_loops
+from vantra.protocol.records import Lease, LeaseState
+from vantra.store.fleets import FleetRecord
+from vantra.store.sweeps import require_commit
+
+# Event-loop seconds between checks of the open leases; the interval doubles.
+MIN_CHECK_SECONDS = 0.25
+MAX_CHECK_SECONDS = 8.0
+
+
+class FleetChange:
+    """The constructor is CPU-bound."""
+
+    def __init__(self, current: FleetVersion, version: int, fleet: Fleet) -> None:
+        self.version = version
+        self._current = current
+        self._topology = Topology(fleet)
+        self._difference = compute_difference(current.record.fleet, fleet)
+        self._reconfigured_loops = list_reconfigured_loops(current.topology, self._difference)
+        # These loops must not be in a round when the change takes effect.
+        self.affected_loops = list_neighborhood([current.topology, self._topology], self._reconfigured_loops)
+
+    def affects_round(self, active_round: ActiveRound) -> bool:
+        return not self.affected_loops.isdisjoint(active_round.index.holds)
+
+    async def activate_version(
+        self, services: SweepServices, cluster: ClusterState, context: SweepContext
+    ) -> None:
+        """Wait until the affected rounds are finished and the affected leases closed, and then save."""
+        while any(map(self.affects_round, services.rounds.rounds.values())):
+            await services.rounds.wait_for_update()
+        interval_seconds = MIN_CHECK_SECONDS
+        while any(map(self._affects_lease, await cluster.leases.list_open_leases())):
+            await asyncio.sleep(interval_seconds)
+            interval_seconds = min(2 * interval_seconds, MAX_CHECK_SECONDS)
+        old, difference, now = self._current.record, self._difference, services.clock.get_time()
+        record = FleetRecord(
+            self._topology.fleet,
+            self._update_change_times(old.sender_change_times, difference.invalidated_senders, now),
+            self._update_change_times(old.receiver_change_times, difference.invalidated_receivers, now),
+        )
+        repository = services.fleets.repository
+        require_commit(
+            await repository.activate_version(context.head, self.version, record, context.compares)
+        )
+
+    def _affects_lease(self, lease: Lease) -> bool:
+        old, new, sender = self._current.topology, self._topology, lease.sender
+        if sender not in self._reconfigured_loops:
+            return False
+        if lease.state is LeaseState.ACTIVE or old.loops.get(sender) != new.loops.get(sender):
+            return True
+        # Only the settings change. A quarantine, which can last for days, then matters only for its locks.
+        return old.list_locks(sender) != new.list_locks(sender)
+
+    def _update_change_times(
+        self, times: dict[str, float], loop_ids: tuple[str, ...], now: float
+    ) -> dict[str, float]:
+        return {x: time for x, time in times.items() if x in self._topology.loops} | dict.fromkeys(
+            loop_ids, now
+        )

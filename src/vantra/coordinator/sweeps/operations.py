@@ -1,0 +1,238 @@
+"""What an operator can do with sweeps, on any node. The leader's `SweepDriver` carries it out."""
+
+import asyncio
+from bisect import bisect_right
+from contextlib import aclosing
+from weakref import WeakKeyDictionary
+
+import msgspec
+from msgspec.structs import replace
+
+from vantra.coordinator.audit import MAX_TEXT_LENGTH, AuditLog
+from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.round_feed import ActiveRound, RoundFeed
+from vantra.coordinator.tasks import RunBlocking
+from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.planning.sweeps.requests import convert_plan, validate_policy
+from vantra.planning.sweeps.rules import LoopLimit
+from vantra.planning.sweeps.scope import merge_scopes, validate_scope
+from vantra.protocol.sweeps import (
+    ConflictError,
+    PairScope,
+    Sweep,
+    SweepPlan,
+    SweepPolicy,
+    SweepState,
+    SweepStatus,
+)
+from vantra.protocol.views import HeldLoop
+from vantra.store.history import HistoryRepository
+from vantra.store.interface import Compare, Put, Store, StoreError
+from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.sweeps import CONTROL_CODEC, CONTROL_KEY, SweepControl, SweepRepository
+
+MAX_CONTROL_BYTES = 700_000
+
+
+def build_started_control(
+    control: SweepControl,
+    fleet: FleetVersion,
+    now: float,
+    actor: str,
+    scope: PairScope | None = None,
+    has_plan: bool = False,
+) -> SweepControl:
+    """Return `control` with a new sweep: a retest of `scope`, or else a full sweep."""
+    sweep_id = control.sweep.id + 1 if control.sweep else 1
+    sweep = Sweep(
+        sweep_id,
+        "retest" if scope else "full",
+        SweepState.RUNNING,
+        now,
+        actor,
+        fleet.version,
+        scope,
+        has_plan,
+    )
+    return replace(control, sweep=sweep, is_opened=scope is not None, pending_scope=scope)
+
+
+class SweepService:
+    """Raises `ValueError` for invalid input, `LookupError` for an unknown id, and `ConflictError`."""
+
+    def __init__(
+        self,
+        store: Store,
+        fleets: FleetRegistry,
+        rounds: RoundFeed,
+        clock: ServiceClock,
+        audit: AuditLog,
+        run_blocking: RunBlocking,
+    ) -> None:
+        self.repository = SweepRepository(store)
+        self._store = store
+        self._history = HistoryRepository(store)
+        self._fleets = fleets
+        self._rounds = rounds
+        self._clock = clock
+        self._audit = audit
+        self._run_blocking = run_blocking
+        self._hold_times = WeakKeyDictionary[ActiveRound, tuple[list[float], list[float]]]()
+
+    async def start_sweep(self, actor: str = "", plan: SweepPlan | None = None) -> Sweep:
+        while True:
+            control, guard = await self.repository.load_control()
+            if active := control.active_sweep:
+                raise ConflictError(
+                    f"sweep {active.id} is {active.state}: wait for it to finish, or cancel it"
+                )
+            fleet = await self._fleets.load_current()
+            if not fleet.version:
+                raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' first")
+            limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
+            control = build_started_control(control, fleet, self._clock.get_time(), actor, None, bool(plan))
+            detail = plan.fleet_digest if plan else ""
+            audit_put = self._build_audit_put(actor, "start_sweep", control.sweep, detail)
+            if control.sweep and await self._save_control(control, guard, audit_put, limits):
+                return control.sweep
+
+    async def retest_pairs(self, scope: PairScope, actor: str = "") -> Sweep:
+        """Collect fresh evidence for `scope`: in the active sweep, or else in a new one of kind "retest"."""
+        fleet = await self._fleets.load_current()
+        await self._run_blocking(validate_scope, fleet.topology, scope)
+        while True:
+            control, guard = await self.repository.load_control()
+            if (sweep := control.active_sweep) is None:
+                control = build_started_control(control, fleet, self._clock.get_time(), actor, scope)
+            elif sweep.state is SweepState.CANCELLING:
+                raise ConflictError(f"sweep {sweep.id} is cancelling: retest when it has finished")
+            else:
+                sweep = replace(sweep, scope=sweep.scope and merge_scopes(sweep.scope, scope))
+                control = replace(
+                    control, sweep=sweep, pending_scope=merge_scopes(control.pending_scope, scope)
+                )
+            audit_put = self._build_audit_put(actor, "retest_pairs", control.sweep, scope)
+            if control.sweep and await self._save_control(control, guard, audit_put):
+                return control.sweep
+
+    async def pause_sweep(self, actor: str = "") -> Sweep:
+        """End the current holds and pushes, and keep their evidence."""
+        return await self._set_state(SweepState.PAUSED, actor, "pause_sweep")
+
+    async def resume_sweep(self, actor: str = "") -> Sweep:
+        return await self._set_state(SweepState.RUNNING, actor, "resume_sweep")
+
+    async def cancel_sweep(self, actor: str = "") -> Sweep:
+        """End the sweep, and keep its verdicts."""
+        return await self._set_state(SweepState.CANCELLING, actor, "cancel_sweep")
+
+    async def get_policy(self) -> SweepPolicy:
+        return (await self.repository.load_control())[0].policy
+
+    async def set_policy(
+        self, policy: SweepPolicy, actor: str = "", expected: SweepPolicy | None = None
+    ) -> SweepPolicy:
+        """With `expected`, raise `ConflictError` unless that is the policy being replaced."""
+        topology = (await self._fleets.load_current()).topology
+        while True:
+            control, guard = await self.repository.load_control()
+            previous, now = control.policy, self._clock.get_time()
+            if expected not in (None, previous) and policy != previous:
+                raise ConflictError("the schedule has changed since it was read: repeat the command")
+            validate_policy(topology, policy, previous, now)
+            if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
+                control = replace(control, scheduled_after=now)
+            audit_put = self._build_audit_put(actor, "set_schedule", None, policy)
+            if await self._save_control(replace(control, policy=policy), guard, audit_put):
+                return policy
+
+    async def get_sweep(self, sweep_id: int) -> Sweep:
+        control = await self.repository.load_control_with_progress()
+        if control.sweep and control.sweep.id == sweep_id:
+            return control.sweep
+        return (await self._history.load_record(sweep_id))[0].sweep
+
+    async def list_sweeps(self) -> list[Sweep]:
+        """Return the active sweep and the retained ones, newest first."""
+        active = (await self.repository.load_control_with_progress()).active_sweep
+        sweeps = {active.id: active} if active else {}
+        sweeps |= {record.sweep.id: record.sweep for record in await self._history.list_records()}
+        return [sweeps[sweep_id] for sweep_id in sorted(sweeps, reverse=True)]
+
+    async def wait_until_finished(self, sweep_id: int) -> Sweep:
+        while True:
+            try:
+                async with aclosing(follow_prefix(self._store, CONTROL_KEY)) as updates:
+                    async for _ in updates:
+                        if (sweep := await self.get_sweep(sweep_id)).state.is_finished:
+                            return sweep
+            except StoreError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def get_status(self) -> SweepStatus:
+        control = await self.repository.load_control_with_progress()
+        loop_count = len((await self._fleets.load_current()).topology.loops)
+        calendar, now = SweepCalendar(control.policy, self._clock.get_unix_offset()), self._clock.get_time()
+        window_start, _ = calendar.find_window(now) or (now, now)
+        return SweepStatus(
+            now,
+            loop_count,
+            sum(self._count_held_loops(active_round, now) for active_round in self._rounds.rounds.values()),
+            control.sweep,
+            calendar.find_next_start(now),
+            window_start if window_start > now else None,
+        )
+
+    def list_held_loops(self) -> list[HeldLoop]:
+        """Return the holds that the current rounds plan for this moment, by loop id."""
+        now = self._clock.get_time()
+        held_loops = [
+            HeldLoop(hold.loop, round_id, hold.start, hold.end)
+            for round_id, active_round in self._rounds.rounds.items()
+            if not active_round.is_cancelled
+            for hold in active_round.index.plan.holds
+            if hold.start <= now < hold.end
+        ]
+        return sorted(held_loops, key=lambda held_loop: held_loop.loop)
+
+    def _count_held_loops(self, active_round: ActiveRound, now: float) -> int:
+        if active_round.is_cancelled:
+            return 0
+        if active_round not in self._hold_times:
+            holds = active_round.index.plan.holds
+            self._hold_times[active_round] = sorted(x.start for x in holds), sorted(x.end for x in holds)
+        starts, ends = self._hold_times[active_round]
+        return bisect_right(starts, now) - bisect_right(ends, now)
+
+    async def _set_state(self, state: SweepState, actor: str, action: str) -> Sweep:
+        while True:
+            control, guard = await self.repository.load_control()
+            if (sweep := control.active_sweep) is None:
+                raise ConflictError("no sweep is active")
+            if sweep.state is SweepState.CANCELLING and state is not SweepState.CANCELLING:
+                raise ConflictError(f"sweep {sweep.id} is cancelling, so it cannot become {state}")
+            control = replace(control, sweep=replace(sweep, state=state))
+            audit_put = self._build_audit_put(actor, action, sweep, "")
+            if sweep.state is state or await self.repository.save_control(
+                control, [guard], None, [audit_put]
+            ):
+                return replace(sweep, state=state, progress=(await self.get_sweep(sweep.id)).progress)
+
+    def _build_audit_put(self, actor: str, action: str, sweep: Sweep | None, detail: object) -> Put:
+        text = detail if isinstance(detail, str) else msgspec.json.encode(detail).decode()
+        return self._audit.build_put(actor, action, str(sweep.id) if sweep else "", text[:MAX_TEXT_LENGTH])
+
+    async def _save_control(
+        self,
+        control: SweepControl,
+        guard: Compare,
+        audit_put: Put,
+        limits: dict[str, LoopLimit] | None = None,
+    ) -> bool:
+        if (byte_count := len(CONTROL_CODEC.encode(control))) > MAX_CONTROL_BYTES:
+            raise ValueError(
+                f"the ids in the policy and in pending retests take {byte_count:,} bytes: "
+                f"the limit is {MAX_CONTROL_BYTES:,}"
+            )
+        return await self.repository.save_control(control, [guard], limits, [audit_put]) is not None

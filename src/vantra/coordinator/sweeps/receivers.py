@@ -1,0 +1,140 @@
+"""The leader's view of the receivers' demands, and its bulk changes to their states."""
+
+import asyncio
+from collections import defaultdict
+from collections.abc import Collection, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
+from vantra.detection.receiver import abandon_pairs, open_pairs
+from vantra.fleet.difference import compute_difference
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.scope import expand_scope, list_changed_pairs
+from vantra.protocol.sweeps import Sweep, SweepProgress
+from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
+from vantra.store.interface import Compare
+from vantra.store.mirror import Mirror
+from vantra.store.pair_codes import decode_pair_code
+from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
+from vantra.store.sweeps import require_commit
+
+RECEIVERS_PER_READ = 128
+
+
+class SweepReceivers:
+    def __init__(self, services: SweepServices, fence: Compare) -> None:
+        self.has_progress = asyncio.Event()
+        self._services = services
+        self._fence = fence
+        self._updater = ReceiverUpdater(services.store, [fence])
+        self._mirror = Mirror(services.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
+        self.demands = self._mirror.values
+        # By sweep id: the open, coupled, uncoupled and undecided pairs.
+        self._pair_counts: dict[int, list[int]] = defaultdict(lambda: [0, 0, 0, 0])
+
+    async def run(self) -> None:
+        await self._mirror.run()
+
+    async def synchronize_demands(self) -> None:
+        """Wait until `demands` reflects every save that has committed."""
+        revision = await self._services.receivers.write_demand_barrier(self._fence)
+        await self._mirror.wait_for_revision(require_commit(revision))
+
+    def select_open_demands(self, topology: Topology) -> dict[str, ReceiverDemand]:
+        return {x: demand for x in topology.loops if (demand := self.demands.get(x)) and demand.open_count}
+
+    def add_pair_counts(
+        self, progress: SweepProgress, sweep_id: int, scope_size: int | None
+    ) -> SweepProgress:
+        """`scope_size` is a retest's pair count; its receivers also have undecided pairs of other sweeps."""
+        open_count, coupled_count, uncoupled_count, undecided_count = self._pair_counts[sweep_id]
+        if scope_size is not None:
+            undecided_count = max(0, scope_size - open_count - coupled_count - uncoupled_count)
+        return replace(
+            progress,
+            pair_count=open_count + coupled_count + uncoupled_count + undecided_count,
+            open_count=open_count,
+            coupled_count=coupled_count,
+            uncoupled_count=uncoupled_count,
+            undecided_count=undecided_count,
+        )
+
+    async def load_open_senders(self, receiver_ids: Sequence[str]) -> dict[str, list[str]]:
+        senders = {}
+        for start in range(0, len(receiver_ids), RECEIVERS_PER_READ):
+            batch = receiver_ids[start : start + RECEIVERS_PER_READ]
+            for receiver, codes in zip(
+                batch, await self._services.receivers.load_pair_codes(batch), strict=True
+            ):
+                senders[receiver] = [sender for sender, code in codes.items() if decode_pair_code(code)[1]]
+        return senders
+
+    async def open_all_pairs(self, topology: Topology, sweep_id: int) -> None:
+        await self._updater.open_unclaimed_shards(topology, sweep_id)
+        await self.synchronize_demands()
+        remaining = [
+            x for x in topology.loops if x not in self.demands or self.demands[x].sweep_id != sweep_id
+        ]
+        await self._updater.open_receivers(topology, remaining, sweep_id)
+
+    async def reopen_pairs(
+        self, topology: Topology, sweep_id: int, senders: Mapping[str, Collection[str]]
+    ) -> None:
+        await self._update_receivers(
+            topology, sorted(senders), lambda x, state: open_pairs(topology, x, state, sweep_id, senders[x])
+        )
+
+    async def abandon_pairs(
+        self, topology: Topology, reasons: Mapping[str, Mapping[str, UndecidedReason]]
+    ) -> None:
+        await self._update_receivers(
+            topology, list(reasons), lambda x, state: state and abandon_pairs(topology, state, reasons[x])
+        )
+
+    async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
+        await self.synchronize_demands()
+        await self._update_receivers(
+            topology,
+            list(self.select_open_demands(topology)),
+            lambda _, state: (
+                state and abandon_pairs(topology, state, dict.fromkeys(state.open_senders, reason))
+            ),
+        )
+
+    async def reconcile_fleet(self, old: Topology, new: Topology, sweep: Sweep | None) -> None:
+        """Remove the pairs that `new` lacks, and open its new and changed pairs that `sweep` covers."""
+        run_blocking = self._services.run_blocking
+        difference = await run_blocking(compute_difference, old.fleet, new.fleet)
+        changed_pairs = await run_blocking(list_changed_pairs, old, new, difference)
+        scope = await run_blocking(expand_scope, new, sweep.scope) if sweep and sweep.scope else None
+
+        def reconcile_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
+            if receiver not in new.loops:
+                # This tombstone keeps versions increasing if the loop joins again.
+                return state and ReceiverState(
+                    receiver, 0, state.version + 1, state.last_round_id, (), (), {}, b""
+                )
+            if sweep and (scope is None or receiver in scope):
+                senders = changed_pairs[receiver] & scope[receiver] if scope else changed_pairs[receiver]
+                return open_pairs(new, receiver, state, sweep.id, senders)
+            return state and open_pairs(new, receiver, state, state.sweep_id, ())
+
+        await self._update_receivers(new, [*changed_pairs, *difference.removed_loops], reconcile_receiver)
+
+    async def _update_receivers(
+        self, topology: Topology, receiver_ids: Sequence[str], transform: Transform
+    ) -> None:
+        await self._updater.update_receivers(topology, receiver_ids, transform)
+        await self.synchronize_demands()
+
+    def _count_change(self, _: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:
+        for demand, sign in ((old, -1), (new, 1)):
+            if demand:
+                counts = self._pair_counts[demand.sweep_id]
+                counts[0] += sign * demand.open_count
+                counts[1] += sign * demand.coupled_count
+                counts[2] += sign * demand.uncoupled_count
+                counts[3] += sign * demand.undecided_count
+        self.has_progress.set()

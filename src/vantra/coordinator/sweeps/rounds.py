@@ -1,0 +1,177 @@
+"""The leader's side of a round: saving it, waiting for its reports and entering it in the ledger."""
+
+import asyncio
+import math
+from collections import Counter
+
+from vantra.clock import sleep_for
+from vantra.coordinator.analysis.outcomes import RoundOutcome
+from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.sweeps.context import (
+    ClusterState,
+    SweepContext,
+    run_until_first_returns,
+)
+from vantra.coordinator.sweeps.reports import ReportTracker
+from vantra.coordinator.tasks import wait_for_event
+from vantra.planning.rounds.futility import FutilityTracker
+from vantra.planning.sweeps.ledger import (
+    DAY_SECONDS,
+    WEEK_SECONDS,
+    RoundUsage,
+    SweepLedger,
+    summarize_loop_usage,
+)
+from vantra.protocol.rounds import RoundPlan
+from vantra.store.interface import Compare
+from vantra.store.rounds import ROUND_COUNTER_KEY
+from vantra.store.sweeps import require_commit
+
+# Missing reports are awaited for half of the rest, which costs no time, within these bounds.
+MIN_REPORT_TIMEOUT_TRIALS = 4
+MAX_REPORT_TIMEOUT_SECONDS = 600.0
+# Event-loop seconds. The wait is also extended by this much while reports are still arriving.
+REPORT_GRACE_SECONDS = 5.0
+REPORT_GRACE_SECONDS_PER_LOOP = 0.001
+
+
+class SweepRounds:
+    def __init__(self, services: SweepServices, cluster: ClusterState, fence: Compare) -> None:
+        self.ledger = SweepLedger(0)
+        self.reports = ReportTracker(services.store)
+        self.amplitudes = services.amplitudes.create_mirror()
+        self._services = services
+        self._cluster = cluster
+        self._fence = fence
+        self._feed = services.rounds
+        self._repository = services.rounds.repository
+        self._counter_guard = Compare(ROUND_COUNTER_KEY, 0)
+        self._last_round_id = 0
+        self._save_lock = asyncio.Lock()
+        self._finishing_round_ids: set[int] = set()  # Each may be in the stored ledger but not in `ledger`.
+
+    async def claim_rounds(self) -> None:
+        """Make the feed complete: afterwards no earlier `save_round` can still commit."""
+        last_round_id, self._counter_guard = require_commit(await self._repository.claim_counter(self._fence))
+        self._last_round_id = max(self._last_round_id, last_round_id)
+        await self._feed.wait_for_revision(self._counter_guard.revision)
+
+    async def load_ledger(self, sweep_id: int) -> list[ActiveRound]:
+        """Bring `ledger` up to date, and return the rounds that it may lack."""
+        active_rounds = dict(self._feed.rounds)
+        if self.ledger.sweep_id != sweep_id:
+            ledger, horizon = (
+                SweepLedger(sweep_id),
+                self._services.clock.get_time() - WEEK_SECONDS - DAY_SECONDS,
+            )
+            async for usage in self._repository.iterate_usage():
+                if usage.sweep_id != sweep_id and usage.finished_at < horizon:
+                    await self._repository.delete_usage(usage.round_id, self._fence)
+                else:
+                    await self._services.run_blocking(ledger.add_round, usage)
+            self.ledger = ledger
+        for round_id in sorted(self._finishing_round_ids - active_rounds.keys()):
+            if finished_usage := await self._repository.load_usage(round_id):
+                self.ledger.add_round(finished_usage)
+        self._finishing_round_ids = set(active_rounds)
+        return list(active_rounds.values())
+
+    def allocate_round_id(self) -> int:
+        self._last_round_id += 1
+        return self._last_round_id
+
+    async def save_round(self, context: SweepContext, plan: RoundPlan) -> ActiveRound:
+        async with self._save_lock:
+            compares = [*context.compares, self._counter_guard]
+            revision = require_commit(
+                await self._repository.save_round(plan, context.fleet.version, compares, self._last_round_id)
+            )
+            self._counter_guard = Compare(ROUND_COUNTER_KEY, revision)
+        await self._feed.wait_for_revision(revision)
+        return require_commit(self._feed.rounds.get(plan.id))
+
+    async def cancel_round(self, active_round: ActiveRound, is_futile: bool = False) -> None:
+        if not active_round.is_cancelled:
+            round_id, now = active_round.index.plan.id, self._services.clock.get_time()
+            revision = await self._repository.cancel_round(round_id, now, [self._fence], is_futile)
+            await self._feed.wait_for_revision(require_commit(revision))
+
+    async def finish_round(self, active_round: ActiveRound) -> RoundUsage:
+        """Wait for the round's end and reports, and then replace it with its entry in the ledger."""
+        plan = active_round.index.plan
+        self._finishing_round_ids.add(plan.id)
+        outcome = await self._wait_for_outcome(active_round)
+        loops = await self._services.run_blocking(
+            summarize_loop_usage,
+            active_round.index,
+            active_round.cancelled_at,
+            {loop_id for loop_id in outcome.missing_loops if not self._cluster.presence.is_online(loop_id)},
+            outcome.held_seconds,
+            outcome.hold_aborts,
+            outcome.experiment_voids,
+            outcome.pulse_counts,
+            active_round.is_futile,
+        )
+        for loop_id, loop_usage in loops.items():
+            if amplitude := loop_usage.violating_amplitude:
+                sender = active_round.index.topology.loops[loop_id]
+                await self._services.amplitudes.reduce_amplitude(sender, amplitude / 2)
+        voids, now = dict(Counter(outcome.experiment_voids.values())), self._services.clock.get_time()
+        usage = RoundUsage(
+            plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids
+        )
+        if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
+            usage = require_commit(await self._repository.load_usage(plan.id))
+        self.ledger.add_round(usage)
+        self._finishing_round_ids.discard(plan.id)
+        return usage
+
+    async def _wait_for_outcome(self, active_round: ActiveRound) -> RoundOutcome:
+        missing_loops = set(active_round.index.holds)
+        await run_until_first_returns(
+            self._wait_for_reports(active_round, missing_loops),
+            self._wait_for_report_timeout(active_round, missing_loops),
+        )
+        return await self._cluster.outcomes.read_outcome(active_round.index)
+
+    async def _wait_for_reports(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
+        """Release the remaining loops from their holds as soon as they can contribute nothing."""
+        index, clock = active_round.index, self._services.clock
+        tracker = FutilityTracker(index)
+        with self.reports.follow_reports(index.plan.id, missing_loops) as has_changed:
+            while missing_loops:
+                has_changed.clear()
+                now = clock.get_time()
+                check_time = tracker.find_check_time(missing_loops, now)
+                if active_round.is_cancelled or check_time == math.inf:
+                    await has_changed.wait()
+                elif now < check_time:
+                    await wait_for_event(has_changed, (check_time + 1 - now) / clock.speed)
+                else:
+                    await self.cancel_round(active_round, is_futile=True)
+
+    async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
+        clock, plan, settings = (
+            self._services.clock,
+            active_round.index.plan,
+            active_round.index.topology.settings,
+        )
+        min_timeout = max(
+            MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, REPORT_GRACE_SECONDS * clock.speed
+        )
+        timeout = max(min_timeout, min(settings.min_rest_seconds / 2, MAX_REPORT_TIMEOUT_SECONDS))
+        # After an outage, agents need time to reconnect and submit their observations again.
+        deadline = max(plan.end, clock.get_time()) + timeout
+        await run_until_first_returns(clock.sleep_until(deadline), active_round.is_closed.wait())
+        if active_round.cancelled_at is not None:
+            if active_round.cancelled_at < plan.start - min_timeout:
+                return
+            # A loop that is offline counts as held until its planned end, unless it returns meanwhile.
+            await sleep_for(clock, timeout if active_round.is_futile else min_timeout)
+        previous_count = len(missing_loops) + 1
+        while len(missing_loops) < previous_count and any(
+            map(self._cluster.presence.is_online, missing_loops)
+        ):
+            previous_count = len(missing_loops)
+            await asyncio.sleep(REPORT_GRACE_SECONDS + REPORT_GRACE_SECONDS_PER_LOOP * previous_count)

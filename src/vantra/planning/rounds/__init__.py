@@ -1,0 +1,1 @@
+"""Plans one round from the receivers' requests."""

@@ -1,0 +1,45 @@
+"""A topology as arrays. Durations are in cells of the fleet-wide `trial_seconds`."""
+
+import numpy as np
+
+from vantra.experiment.demand import compute_held_limit, compute_layout_checksum
+from vantra.fleet.topology import Topology
+from vantra.planning.rounds.arrays import build_ragged_array, compute_offsets, round_up
+
+
+class FleetArrays:
+    def __init__(self, topology: Topology) -> None:
+        settings, loops = topology.settings, list(topology.loops.values())
+        self.settings = settings
+        self.cell_seconds = settings.trial_seconds
+        self.held_limit = compute_held_limit(topology)
+        self.loop_ids = list(topology.loops)
+        self.loop_indexes = {loop_id: index for index, loop_id in enumerate(self.loop_ids)}
+        locks = [topology.list_locks(loop.id) for loop in loops]
+        self.lock_indexes = {lock: i for i, lock in enumerate(sorted({x for row in locks for x in row}))}
+        self.locks = build_ragged_array([[self.lock_indexes[lock] for lock in row] for row in locks])
+        senders = [topology.list_senders(loop.id) for loop in loops]
+        self.senders = build_ragged_array([[self.loop_indexes[s] for s in row] for row in senders])
+        self.checksums = [
+            compute_layout_checksum(row, (channel.id for channel in loop.channels))
+            for loop, row in zip(loops, senders, strict=True)
+        ]
+        self.channel_offsets = compute_offsets([len(loop.channels) for loop in loops])
+        self.channel_resources = build_ragged_array(
+            [
+                [self.lock_indexes[resource] for resource in loop.get_channel_resources(channel)]
+                for loop in loops
+                for channel in loop.channels
+            ]
+        )
+        self.trial_seconds = np.array([loop.get_trial_seconds(settings) for loop in loops], float)
+        self.max_hold_seconds = np.array([loop.get_max_hold_seconds(settings) for loop in loops], float)
+        ramp_seconds = np.array([loop.compute_ramp_seconds() for loop in loops], float)
+        dwell_seconds = ramp_seconds + [loop.min_dwell_seconds for loop in loops]
+        # What the agent needs around a planned hold to take over from the tuner and to hand back.
+        self.margin_seconds = 2 * (self.trial_seconds + dwell_seconds)
+        # A hold starts this much before a cell boundary, which puts its readings between the edges.
+        self.phase_seconds = np.maximum(self.trial_seconds - self.cell_seconds, 0.0) / 2 % self.cell_seconds
+        self.trial_cells = round_up(self.trial_seconds / self.cell_seconds)
+        self.ramp_cells = round_up(ramp_seconds / self.cell_seconds)
+        self.dwell_cells = round_up(dwell_seconds / self.cell_seconds)

@@ -1,0 +1,125 @@
+"""Who holds for each job, and for how long before and after its start."""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest
+from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.jobs import Jobs, compute_settling_cells
+
+# A train contains its own references, so its receivers need shorter ones around it.
+TRAIN_REFERENCE_FRACTION = 0.5
+
+
+class Participants(NamedTuple):
+    """One row per job and loop. Durations are cells from the job's start."""
+
+    jobs: IntArray
+    loops: IntArray
+    befores: IntArray
+    afters: IntArray
+
+    def select_rows(self, selection: NDArray[np.bool_] | IntArray) -> "Participants":
+        return Participants._make(column[selection] for column in self)
+
+
+def _find_feasible_jobs(demand: RoundDemand, jobs: Jobs, served_jobs: IntArray) -> NDArray[np.bool_]:
+    """Mark the jobs that serve a request and that fit their sender's pulse limit together."""
+    is_feasible = (np.bincount(served_jobs, minlength=len(jobs.senders)) > 0) & (jobs.pulse_counts > 0)
+    pulse_counts = jobs.pulse_counts * is_feasible
+    totals = np.cumsum(pulse_counts)
+    totals -= (totals - pulse_counts)[np.searchsorted(jobs.senders, jobs.senders)]
+    return np.asarray(is_feasible & (totals <= demand.pulse_limits[jobs.senders]))
+
+
+def _list_receivers(
+    fleet: FleetArrays,
+    demand: RoundDemand,
+    requests: Requests,
+    request_jobs: IntArray,
+    jobs: Jobs,
+    settling: IntArray,
+) -> Participants:
+    """Return one row per request, with reference windows as far as the receiver's cap allows."""
+    lengths = jobs.lengths[request_jobs]
+    spare = np.maximum(demand.cap_cells[requests.receivers] - settling - lengths - 1, 0) // 2
+    # A request assumes references as long as its pulse; more push time lets them be shorter.
+    push_cells = (jobs.width_cells * jobs.pulse_counts / jobs.probe_counts).clip(min=1)
+    push_cells = push_cells[request_jobs]
+    needed = np.minimum(np.minimum(requests.cells, demand.pulse_cells[requests.channels]), push_cells)
+    fractions = np.where(jobs.train_cell_counts > 0, TRAIN_REFERENCE_FRACTION, 1.0)
+    references = round_nearest(fractions[request_jobs] / (3 / needed - 2 / push_cells))
+    references = np.maximum(references, fleet.trial_cells[requests.receivers])
+    lags = round_nearest(demand.lag_cells)[requests.channels]
+    befores = settling + 1 + (references - lags - jobs.lead_cells[request_jobs] - 1).clip(0, spare)
+    afters = lengths + (references + lags - jobs.gap_cells[request_jobs]).clip(0, spare)
+    return Participants(request_jobs, requests.receivers, befores, afters)
+
+
+def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Participants) -> Participants:
+    """Return one row per job, which covers the mean reference windows of its screening `receivers`.
+
+    A sender's exploration during them would shift the reference toward a one-sided effect.
+    """
+    job_count, dwells = len(jobs.senders), fleet.dwell_cells[jobs.senders]
+    counts = np.bincount(receivers.jobs, minlength=job_count).clip(min=1)
+    befores, afters = (
+        round_nearest(np.bincount(receivers.jobs, cells, job_count) / counts)
+        for cells in (receivers.befores, receivers.afters)
+    )
+    afters = np.maximum(np.minimum(afters, caps[jobs.senders] - 1 - dwells), jobs.lengths + dwells)
+    return Participants(np.arange(job_count), jobs.senders, np.maximum(befores, 1 + dwells), afters)
+
+
+def _merge_participants(fleet: FleetArrays, caps: IntArray, parts: list[Participants]) -> Participants:
+    """Return one sorted row per job and loop. Past the held limit, the last of `parts` is left out."""
+    rows = Participants._make(map(np.concatenate, zip(*parts, strict=True)))
+    keys, first_rows, inverse = np.unique(
+        rows.jobs * len(caps) + rows.loops, return_index=True, return_inverse=True
+    )
+    jobs, loops = np.divmod(keys, len(caps))
+    afters = reduce_groups(np.maximum, inverse, rows.afters, np.zeros_like(keys))
+    befores = reduce_groups(np.maximum, inverse, rows.befores, np.zeros_like(keys))
+    merged = Participants(jobs, loops, np.minimum(befores, caps[loops] - afters), afters)
+    if fleet.held_limit == len(caps):
+        return merged
+    ranks = np.arange(len(keys)) - np.searchsorted(jobs, jobs)
+    return merged.select_rows(np.sort(np.lexsort((first_rows, jobs))[ranks < fleet.held_limit]))
+
+
+def list_participants(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
+) -> Participants:
+    """Return each feasible job's sender, its receivers, and the neighbors that must hold for them."""
+    caps, lengths = demand.cap_cells, jobs.lengths[request_jobs]
+    settling = compute_settling_cells(demand, requests)
+    receivers = _list_receivers(fleet, demand, requests, request_jobs, jobs, settling)
+    is_served = receivers.befores + receivers.afters <= caps[receivers.loops]
+    trains = np.flatnonzero(requests.cell_counts)
+    owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
+    required_rows = trains[owners]
+    is_served[required_rows[caps[required] <= lengths[required_rows]]] = False
+    is_feasible = _find_feasible_jobs(demand, jobs, request_jobs[is_served])
+    is_served &= is_feasible[request_jobs]
+
+    noisy_rows, noisy = gather_rows(demand.noisy_neighbors, requests.channels)
+    rows, loops = np.concatenate([required_rows, noisy_rows]), np.concatenate([required, noisy])
+    afters = np.minimum(receivers.afters[rows], caps[loops] - 1)
+    # A neighbor's exploration is far smaller than the receiver's own, so it needs less settling.
+    references = receivers._replace(befores=receivers.befores - settling * 2 // 3)
+    neighbors = Participants(
+        request_jobs[rows], loops, np.minimum(references.befores[rows], caps[loops] - afters), afters
+    )
+    senders = _list_senders(
+        fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0))
+    )
+    is_held = is_served[rows] & (caps[loops] > lengths[rows]) & (loops != requests.senders[rows])
+    parts = [
+        senders.select_rows(is_feasible),
+        receivers.select_rows(is_served),
+        neighbors.select_rows(is_held),
+    ]
+    return _merge_participants(fleet, caps, parts)

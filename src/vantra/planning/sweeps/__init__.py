@@ -1,0 +1,1 @@
+"""The rules, calendar, scope and cost estimate of a sweep."""
