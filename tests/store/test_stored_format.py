@@ -53,8 +53,9 @@ def describe_type(node, definitions):
 def describe_layout():
     record_types = [Evidence, demand.DemandPayload]
     for package in ("api", "coordinator", "store"):
-        for module in pkgutil.iter_modules([str(Path(vantra.__file__).with_name(package))]):
-            values = vars(importlib.import_module(f"vantra.{package}.{module.name}")).values()
+        directory = Path(vantra.__file__).with_name(package)
+        for module in pkgutil.walk_packages([str(directory)], f"vantra.{package}."):
+            values = vars(importlib.import_module(module.name)).values()
             record_types += (value.record_type for value in values if isinstance(value, Codec))
     dtypes = TEST_DTYPE, demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE
     definitions = {dtype: [str(dtype.descr)] for dtype in dtypes}

@@ -4,7 +4,7 @@ from typing import Literal
 
 import msgspec
 
-Level = Literal["low", "neutral", "high"]
+from vantra.fleet.probes import Level, list_default_probes
 
 
 class _Configuration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
@@ -86,12 +86,14 @@ class Loop(_Configuration, frozen=True):
 
     @property
     def probe_count(self) -> int:
-        return (len(self.probes) or 2) if self.parameters else 0
+        return len(self.list_probes())
 
     def list_probes(self) -> tuple[dict[str, Level], ...]:
         if self.probes or not self.parameters:
             return self.probes
-        return dict.fromkeys(self.parameters, "high"), dict.fromkeys(self.parameters, "low")
+        return list_default_probes(
+            tuple((name, p.high != p.neutral, p.low != p.neutral) for name, p in self.parameters.items())
+        )
 
     def get_neutral_values(self) -> dict[str, float]:
         return {name: parameter.neutral for name, parameter in self.parameters.items()}

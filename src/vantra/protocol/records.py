@@ -79,3 +79,16 @@ class Observation(msgspec.Struct, frozen=True):
     time_errors: list[float]
     readings: dict[str, list[float]]  # By channel id, one per time; NaN if missing.
     abort_reason: VoidReason | None = None  # Why the hold was refused or ended early.
+
+
+class TrialLog(msgspec.Struct, frozen=True):
+    """The parameters that were in force on one loop from `times[0]` to `end`, apart from its pushes.
+
+    Each entry lasts until the next, and a hold is an entry at neutral.
+    """
+
+    loop: str
+    end: float
+    times: list[float]
+    # By parameter, one per time: -1 at `low`, 0 at `neutral` and 1 at `high`; NaN if unknown.
+    positions: dict[str, list[float]]

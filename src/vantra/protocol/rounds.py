@@ -72,6 +72,10 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     confirmations: tuple[str, ...] = ()
     # Loops whose reported holds the detector needs for those tests.
     required_loops: tuple[str, ...] = ()
+    # Neighbors whose `TrialLog` over this hold the detector subtracts or tests.
+    covariate_loops: tuple[str, ...] = ()
+    # Neighbors that could not be held, because they are offline or excluded.
+    unavailable_loops: tuple[str, ...] = ()
 
 
 class RoundPlan(msgspec.Struct, frozen=True):

@@ -1,6 +1,7 @@
 """What the detector produces: verdicts, their evidence and the work that remains."""
 
 from enum import StrEnum
+from typing import Literal
 
 import msgspec
 
@@ -27,6 +28,28 @@ class UndecidedReason(StrEnum):
     BLACKOUT = "blackout"
     UNKNOWN_LAG = "unknown_lag"
     COARSE_SENSOR = "coarse_sensor"
+    DEADLINE = "deadline"
+
+
+class Effect(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The steady-state change of one channel under one probe, in the channel's unit."""
+
+    channel: str
+    probe_index: int
+    effect: float
+    effect_error: float  # Standard error of `effect`.
+    baseline: float  # The channel's level at neutral.
+    lag_seconds: float | None = None  # Fitted time constant plus delay; None if not recorded.
+    # For "variance", `effect` is a change of the standard deviation, and an increase is always harmful.
+    moment: Literal["mean", "variance"] = "mean"
+
+
+class ChannelBound(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The smallest effect on a channel that the evidence excludes, for lags of up to `lag_seconds`."""
+
+    channel: str
+    ruled_out_effect: float
+    lag_seconds: float
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -52,6 +75,18 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     decided_at: float  # Service time.
     # The longest lag on `channel` for which `ruled_out_effect` holds. None if coupled or not recorded.
     ruled_out_lag_seconds: float | None = None
+    # The remaining fields are absent from verdicts of format 1, which claim correspondingly less.
+    effects: tuple[Effect, ...] = ()  # If coupled, every effect found; the first is the confirmed one.
+    bounds: tuple[ChannelBound, ...] = ()  # One for each reached channel without an effect.
+    probe_count: int | None = None  # The verdict covers this many of the sender's probes.
+    # Loops that could not be held. A coupled verdict claims an effect directly or through one of them.
+    unheld_loops: tuple[str, ...] = ()
+
+    def list_effects(self) -> tuple[Effect, ...]:
+        """Return `effects`, or the single effect of a coupled verdict of format 1."""
+        if self.effects or not self.coupled:
+            return self.effects
+        return (Effect(self.channel, self.probe_index, self.effect, self.effect_error, self.baseline),)
 
     @property
     def token(self) -> int:
@@ -59,7 +94,7 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class EvidenceTrace(msgspec.Struct, frozen=True):
-    """The readings of the confirmation behind a coupled verdict."""
+    """The readings of every train behind a coupled verdict, in the order of time."""
 
     sender: str
     receiver: str
@@ -68,6 +103,13 @@ class EvidenceTrace(msgspec.Struct, frozen=True):
     times: list[float]
     readings: list[float]
     push_windows: list[tuple[float, float]]
+    # The remaining fields are empty in traces of format 1.
+    # `readings` less drift and settling, around the baseline.
+    adjusted_readings: list[float] = msgspec.field(default_factory=list)
+    # The baseline plus the fitted response, one per time.
+    fitted_readings: list[float] = msgspec.field(default_factory=list)
+    # The index in `times` of each train's first reading.
+    train_start_indexes: list[int] = msgspec.field(default_factory=list)
 
 
 class ReceiverState(msgspec.Struct, frozen=True):
@@ -81,6 +123,8 @@ class ReceiverState(msgspec.Struct, frozen=True):
     open_senders: tuple[str, ...]  # Pairs that this sweep still works on.
     undecided: dict[str, UndecidedReason]  # Pairs that this sweep stopped working on.
     evidence: bytes  # Pooled statistics and error budgets; only `vantra.detection` decodes them.
+    # For undecided pairs with any evidence, the bounds reached.
+    undecided_bounds: dict[str, tuple[ChannelBound, ...]] = msgspec.field(default_factory=dict)
 
 
 class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):

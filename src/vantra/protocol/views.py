@@ -62,7 +62,10 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
 
 
 def build_verdict_row(verdict: Verdict) -> VerdictRow:
-    fields: tuple[Any, ...] = (*astuple(verdict), max(verdict.tokens))
+    fields: tuple[Any, ...] = (
+        *astuple(verdict)[: len(VerdictRow.__struct_fields__) - 1],
+        max(verdict.tokens),
+    )
     return VerdictRow(*fields)
 
 

@@ -18,6 +18,7 @@ from vantra.protocol.views import (
     PairSummary,
     ResourceSummary,
     VerdictView,
+    build_verdict_row,
 )
 from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
 
@@ -40,7 +41,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
     has_new_receiver = record.receiver_change_times.get(receiver.id, -math.inf) >= verdict.decided_at
     has_level = abs(verdict.baseline) > verdict.threshold
     fields: tuple[Any, ...] = (
-        *astuple(verdict),
+        *astuple(build_verdict_row(verdict))[:-1],
         verdict.token,
         sender.owner,
         receiver.owner,
