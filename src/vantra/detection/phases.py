@@ -9,7 +9,7 @@ import numpy as np
 
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.round_index import RoundIndex
-from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, VoidReason
+from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, TrialLog, VoidReason
 from vantra.protocol.rounds import Experiment
 
 MIN_PHASE_TRIALS = 0.55
@@ -23,6 +23,8 @@ class HoldContext(msgspec.Struct, frozen=True):
     leases: Sequence[Lease]
     # The reported (start, end) of those of `Hold.required_loops` that reported.
     reported_holds: Mapping[str, tuple[float, float]]
+    # The logs of those of `Hold.covariate_loops` that reported.
+    trial_logs: Mapping[str, TrialLog] = msgspec.field(default_factory=dict)
 
 
 class Push(msgspec.Struct, frozen=True):

@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Collection, Mapping
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,11 +16,13 @@ from vantra.detection.evidence import (
     decode_evidence,
     encode_evidence,
 )
-from vantra.detection.lag_model import create_channel_model
+from vantra.detection.lag_model import create_channel_model, get_own_lag
 from vantra.detection.ledger import Ledger
 from vantra.detection.noise import carry_over_noise
 from vantra.detection.requests import build_payload
-from vantra.fleet.model import Loop
+from vantra.detection.sensor import compute_min_effect
+from vantra.experiment.lag import Lag
+from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
 
@@ -159,3 +162,21 @@ def summarize_demand(
         undecided_count=len(state.undecided),
         payload=build_payload(ledger or Ledger(topology, state)) if open_senders else b"",
     )
+
+
+class ChannelSummary(NamedTuple):
+    noise_unit: float
+    min_effect: float  # In the channel's unit.
+    own_lag: Lag
+
+
+def summarize_channels(state: ReceiverState, loop: Loop, settings: Settings) -> dict[str, ChannelSummary]:
+    """Return what is known about each of the loop's channels whose noise was measured, by channel id."""
+    channel_ids = {channel.id for channel in loop.channels}
+    return {
+        model.configuration.id: ChannelSummary(
+            model.noise.unit_variance**0.5, compute_min_effect(model, settings), get_own_lag(model)
+        )
+        for model in decode_evidence(state.evidence)[0].channels
+        if model.configuration.id in channel_ids and model.noise.unit_variance
+    }
