@@ -106,7 +106,7 @@ class ScriptedService:
     """Grants every lease and acknowledges every report. Times in its interface are relative."""
 
     def __init__(self, loop=LOOP, settings=SETTINGS, get_time=get_time):
-        self.welcome = messages.Welcome(loop, settings)
+        self.welcome = messages.Welcome(loop, settings, accepts_trials=True)
         self.get_time = get_time
         self.is_reachable = True
         self.received = []
@@ -132,7 +132,7 @@ class ScriptedService:
         self.connection.deliver_message(message)
 
     def assign_round(
-        self, *pulse_lists, round_id=1, hold=(HOLD_START, HOLD_END), neighbors=(), amplitude=1.0
+        self, *pulse_lists, round_id=1, hold=(HOLD_START, HOLD_END), neighbors=(), amplitude=1.0, report=None
     ):
         experiments = tuple(
             Experiment(
@@ -148,7 +148,10 @@ class ScriptedService:
         )
         plan = hold and Hold(LOOP.id, hold[0] + SERVICE_OFFSET, hold[1] + SERVICE_OFFSET)
         windows = tuple((start + SERVICE_OFFSET, end + SERVICE_OFFSET) for start, end in neighbors)
-        self.send_message(messages.Assignment(round_id, plan, experiments, windows))
+        report_window = report and (report[0] + SERVICE_OFFSET, report[1] + SERVICE_OFFSET)
+        self.send_message(
+            messages.Assignment(round_id, plan, experiments, windows, report_window=report_window)
+        )
 
     def list_messages(self, message_type):
         return [message for _, message in self.received if isinstance(message, message_type)]

@@ -16,7 +16,7 @@ from vantra.agent.callbacks import (
 )
 from vantra.agent.check import CheckResult, check_wiring
 from vantra.agent.context import CallKind
-from vantra.agent.driver import Driver, ScheduleSilentCall
+from vantra.agent.driver import Driver
 from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.limits import OwnerLimits, Values
@@ -59,12 +59,12 @@ class AsyncAgent:
         limits: `(minimum, maximum)` by parameter. If set, the agent applies nothing outside them.
         max_hold_seconds: A local cap on one hold. The lower of this and the fleet's applies.
         max_apply_seconds: The time after which a write that failed can no longer take effect.
+        reports_trials: False keeps the parameters of trials private. The loop is then held more often.
         credential: The loop's credential. Default: `VANTRA_CREDENTIAL` or `VANTRA_CREDENTIAL_FILE`.
         ca_file: The cluster's CA certificate. Default: `VANTRA_CA_FILE`, else the system's.
         state_directory: Holds the durable marker and the lock. Default: `VANTRA_STATE_DIRECTORY`,
             else `$XDG_STATE_HOME/vantra/agents`.
         clock, connector, marker_storage, rng: Replace the operating system's, for simulations.
-        schedule_silent_call: Lets a simulation batch the timers that only record a reading.
     """
 
     def __init__(
@@ -79,6 +79,7 @@ class AsyncAgent:
         limits: Mapping[str, tuple[float, float]] | None = None,
         max_hold_seconds: float | None = None,
         max_apply_seconds: float | None = None,
+        reports_trials: bool = True,
         credential: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         state_directory: str | os.PathLike[str] | None = None,
@@ -86,7 +87,6 @@ class AsyncAgent:
         connector: Connector | None = None,
         marker_storage: MarkerStorage | None = None,
         rng: random.Random | None = None,
-        schedule_silent_call: ScheduleSilentCall | None = None,
     ) -> None:
         if not isinstance(loop_id, str) or not loop_id:
             raise ValueError(f"loop_id must be a non-empty string, got {loop_id!r}")
@@ -113,7 +113,7 @@ class AsyncAgent:
         self._machine = AgentMachine(
             loop_id, incarnation, self._limits, frozenset(self._callbacks), self._clock.speed
         )
-        self._schedule_silent_call = schedule_silent_call
+        self._machine.reports_trials = reports_trials
         self._driver: Driver | None = None
         self._session_task: asyncio.Task[None] | None = None
 
@@ -148,7 +148,7 @@ class AsyncAgent:
             raise RuntimeError(f"the agent of loop {self.loop_id!r} was already started")
         machine = self._machine
         self._storage.acquire_lock()
-        driver = self._driver = Driver(machine, self._callbacks, self._clock, self._schedule_silent_call)
+        driver = self._driver = self._create_driver()
         try:
             machine.context.now = self._clock.get_time()
             machine.start(self._storage.load_marker())
@@ -217,16 +217,20 @@ class AsyncAgent:
         if machine.blocks_trials or machine.recovery.is_state_unknown:
             self._advance_machine()
 
-    def record_parameters(self, values: Mapping[str, float]) -> None:
-        """Report values that the tuner has applied, so that the agent restores them after a hold.
+    def record_parameters(self, values: Mapping[str, float], *, restores: bool = True) -> None:
+        """Report values that the tuner has just applied. Optional with `read_parameters`.
 
-        Not needed with `read_parameters`.
+        The service subtracts their effect on the neighbors, which spares this loop holds. With
+        `restores`, the agent also returns to them after a hold.
         """
-        tuner = self._machine.tuner
+        tuner, history = self._machine.tuner, self._machine.trial_reporter.history
         if self._machine.actuator.move and not tuner.running_trial_count:
             return  # A call from within `apply`: a push must never become the values to restore.
-        tuner.values = (tuner.values or {}) | convert_parameters(values)
-        tuner.values_changed_at = self._clock.get_time()
+        converted, now = convert_parameters(values), self._clock.get_time()
+        history.is_reported_by_tuner = True
+        history.append_entry(now, converted)
+        if restores:
+            tuner.values, tuner.values_changed_at = (tuner.values or {}) | converted, now
 
     def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
         """Use `values`, such as the best known parameters, as neutral in later holds. None resets them."""
@@ -264,6 +268,9 @@ class AsyncAgent:
             owner_limits=self._limits,
             connector=self._connector,
         )
+
+    def _create_driver(self) -> Driver:
+        return Driver(self._machine, self._callbacks, self._clock)
 
     def _advance_machine(self) -> None:
         if self._driver:

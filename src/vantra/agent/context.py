@@ -54,7 +54,6 @@ class Context:
         self.clock_verified_at = -math.inf
         self.now = -math.inf
         self.wakeup_time = math.inf
-        self.silent_until = -math.inf  # A wake-up before this time only records a reading.
         self.messages: list[AgentMessage] = []
         self.calls: list[Call] = []
         self.abandoned_calls: list[Call] = []

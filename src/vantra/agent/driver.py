@@ -17,9 +17,6 @@ logger = logging.getLogger("vantra.agent")
 TIMER_MARGIN_SECONDS = 0.001
 WARNING_INTERVAL_SECONDS = 60.0
 
-# Like `call_later(delay, callback)`, with the seconds for which the agent will only record readings.
-ScheduleSilentCall = Callable[[float, Callable[[], None], float], asyncio.TimerHandle]
-
 
 class StateMachine(Protocol):
     context: Context
@@ -34,11 +31,9 @@ class Driver:
         machine: StateMachine,
         callbacks: Mapping[CallKind, Callable[..., Any]],
         clock: Clock,
-        schedule_silent_call: ScheduleSilentCall | None = None,
     ) -> None:
         self._machine = machine
         self._clock = clock
-        self._schedule_silent_call = schedule_silent_call
         self._executor = CallExecutor(machine.context, callbacks, clock, self._handle_finished_call)
         self._event_loop = asyncio.get_running_loop()
         self.connection: Connection | None = None
@@ -118,15 +113,12 @@ class Driver:
         if self._timer:
             self._timer.cancel()
         self._timer, self._timer_time = None, time
-        if time == math.inf:
-            return
-        now, speed = self._clock.get_time(), self._clock.speed
-        delay = max((time - now) / speed, 0.0) + TIMER_MARGIN_SECONDS
-        silent_seconds = (self._machine.context.silent_until - now) / speed - TIMER_MARGIN_SECONDS
-        if self._schedule_silent_call and delay < silent_seconds:
-            self._timer = self._schedule_silent_call(delay, self._handle_timer, silent_seconds)
-        else:
-            self._timer = self._event_loop.call_later(delay, self._handle_timer)
+        if time < math.inf:
+            delay = max((time - self._clock.get_time()) / self._clock.speed, 0.0)
+            self._timer = self._schedule_timer(delay + TIMER_MARGIN_SECONDS)
+
+    def _schedule_timer(self, delay: float) -> asyncio.TimerHandle:
+        return self._event_loop.call_later(delay, self._handle_timer)
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time = None, math.inf

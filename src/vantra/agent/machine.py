@@ -20,6 +20,7 @@ from vantra.agent.outbox import Outbox
 from vantra.agent.recovery import Recovery
 from vantra.agent.sampling import Sample, Sampler, list_violations
 from vantra.agent.sender import Sender
+from vantra.agent.trial_reporter import TrialReporter
 from vantra.fleet.model import Loop, Settings
 from vantra.protocol import messages
 from vantra.protocol.records import VoidReason
@@ -34,6 +35,8 @@ def is_valid_assignment(assignment: messages.Assignment) -> bool:
     """Return whether each experiment has a pulse, and each interval is finite and ordered."""
     intervals = [(pulse.start, pulse.end) for e in assignment.experiments for pulse in e.pulses]
     intervals += assignment.neighbor_pushes
+    if assignment.report_window:
+        intervals.append(assignment.report_window)
     if assignment.hold:
         intervals.append((assignment.hold.start, assignment.hold.end))
     has_pulses = all(experiment.pulses for experiment in assignment.experiments)
@@ -58,6 +61,9 @@ class AgentMachine:
         self.sender = Sender(context, self.actuator, self.outbox)
         self.recovery = Recovery(context, self.actuator, self.tuner)
         self.neighbors = NeighborPushes(context)
+        self.trial_reporter = TrialReporter(context, self.actuator, self.tuner)
+        self.reports_trials = True
+        self._node_accepts_trials = False
         self.marker_writer = MarkerWriter(context)
         self.holds: list[LocalHold] = []  # Only the first can be past SCHEDULED.
         self.is_configured = False
@@ -72,7 +78,7 @@ class AgentMachine:
         self._epoch = 0
         self._welcome_version = -1
         self._stop_version = 0
-        self._control_time = math.inf
+        self.control_time = math.inf  # Until then, a wake-up only samples the channels.
         self._controlled_at = -math.inf  # An earlier time reveals a backward clock step.
         self._monitor_origin: float | None = None
         self._veto_call: Call | None = None
@@ -88,6 +94,11 @@ class AgentMachine:
     def is_idle(self) -> bool:
         """Whether the tuner controls the actuator."""
         return not self.blocks_trials and self.actuator.move is None
+
+    @property
+    def reacts_to_samples(self) -> bool:
+        """Whether a sample can cause a message or a write."""
+        return self.context.has_veto or bool(self.context.configuration.guardrails)
 
     @property
     def is_flushed(self) -> bool:
@@ -122,6 +133,7 @@ class AgentMachine:
             self.incarnation,
             round_ids=tuple(sorted(round_ids)),
             stop_ids=self.stop_ids,
+            reports_trials=self.reports_trials,
         )
 
     def handle_disconnect(self) -> None:
@@ -179,11 +191,9 @@ class AgentMachine:
         if (sample := self._sampler.collect_sample()) is not None:
             self._handle_sample(sample)
         context.wakeup_time = math.inf
-        if self.has_changed or context.now < self._controlled_at or context.is_due(self._control_time):
+        if self.has_changed or context.now < self._controlled_at or context.is_due(self.control_time):
             self._advance_control()
-            self._controlled_at, self._control_time = context.now, context.wakeup_time
-            reacts_to_samples = context.has_veto or context.configuration.guardrails
-            context.silent_until = -math.inf if reacts_to_samples else self._control_time
+            self._controlled_at, self.control_time = context.now, context.wakeup_time
             self.has_changed = False
         self._sampler.start_due_read()
         if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():
@@ -203,10 +213,12 @@ class AgentMachine:
             return
         self._welcome_version = welcome.version
         self.sender.acquire_delay_seconds = welcome.acquire_delay_seconds
+        self._node_accepts_trials = welcome.accepts_trials
         if welcome.epoch != self._epoch:
             self._epoch = welcome.epoch
             self.end_holds(VoidReason.RESTORED)
             self.outbox.clear()
+            self.trial_reporter.clear_windows()
             self._known_rounds.clear()
         previous = context.configuration
         if (
@@ -233,6 +245,7 @@ class AgentMachine:
             self.holds[0].add_clock_error(discrepancy)
         if discrepancy > context.configuration.settings.trial_seconds / 2:
             self.end_current_hold(VoidReason.CLOCK_ERROR)
+            self.trial_reporter.history.clear()
 
     def _register_round(self, round_id: int) -> bool:
         """Return whether the round is new."""
@@ -252,6 +265,8 @@ class AgentMachine:
             context.warnings.append(f"ignored the invalid assignment of round {round_id}")
             return
         self.neighbors.add_round(round_id, assignment.neighbor_pushes)
+        if assignment.report_window and self.reports_trials:
+            self.trial_reporter.add_window(round_id, assignment.report_window)
         self._sampler.reaction_seconds = assignment.reaction_seconds or self._sampler.reaction_seconds
         if context.clock.compute_error(context.now) > context.configuration.settings.trial_seconds / 10:
             context.needs_clock_sync = True
@@ -276,6 +291,7 @@ class AgentMachine:
         self.context.messages.append(messages.RoundReceived(round_id, is_cancelled=True))
         self._register_round(round_id)
         self.neighbors.cancel_round(round_id)
+        self.trial_reporter.cancel_round(round_id)
         for hold in self.holds:
             if hold.round_id == round_id:
                 hold.end_hold(VoidReason.CANCELLED)
@@ -330,6 +346,7 @@ class AgentMachine:
     def _advance_control(self) -> None:
         context, actuator, writer = self.context, self.actuator, self.marker_writer
         actuator.collect_results()
+        self.trial_reporter.record_agent_write()
         writer.collect_result()
         if self._veto_call and not context.is_call_pending(self._veto_call):
             if not self._veto_call.result:
@@ -354,6 +371,7 @@ class AgentMachine:
         is_returning = actuator.move is not None and actuator.move.token is None
         actuator.start_next_call(writer.is_current or (writer.is_failing and is_returning))
         actuator.collect_results()
+        self.trial_reporter.advance(can_send=self.is_connected and self._node_accepts_trials)
         self._send_reports()
 
     def _advance_holds(self) -> LocalHold | None:

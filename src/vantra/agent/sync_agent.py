@@ -68,6 +68,7 @@ class Agent:
         limits: Mapping[str, tuple[float, float]] | None = None,
         max_hold_seconds: float | None = None,
         max_apply_seconds: float | None = None,
+        reports_trials: bool = True,
         credential: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         state_directory: str | os.PathLike[str] | None = None,
@@ -84,6 +85,7 @@ class Agent:
             limits=limits,
             max_hold_seconds=max_hold_seconds,
             max_apply_seconds=max_apply_seconds,
+            reports_trials=reports_trials,
             credential=credential,
             ca_file=ca_file,
             state_directory=state_directory,
@@ -163,9 +165,9 @@ class Agent:
             with contextlib.suppress(RuntimeError):  # Another thread has closed the agent.
                 self._call_agent(lambda: self.async_agent.end_trial(trial))
 
-    def record_parameters(self, values: Mapping[str, float]) -> None:
+    def record_parameters(self, values: Mapping[str, float], *, restores: bool = True) -> None:
         """See `AsyncAgent.record_parameters`."""
-        self._call_agent(lambda: self.async_agent.record_parameters(values))
+        self._call_agent(lambda: self.async_agent.record_parameters(values, restores=restores))
 
     def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
         """See `AsyncAgent.set_hold_parameters`."""

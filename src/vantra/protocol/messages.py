@@ -7,7 +7,7 @@ answered, and every handler is idempotent. Times are service time unless named `
 import msgspec
 
 from vantra.fleet.model import Loop, Settings
-from vantra.protocol.records import AppliedPulse, Observation, VoidReason
+from vantra.protocol.records import AppliedPulse, Observation, TrialLog, VoidReason
 from vantra.protocol.rounds import Experiment, Hold
 
 PROTOCOL_VERSION = 1
@@ -31,6 +31,7 @@ class Hello(Message, frozen=True):
     accepts_hints: bool = False  # Whether the agent can decode `NotReady` and `Rebalance`.
     # Stops that bind the agent. Another node may have the only copy, so each holds until it is cleared.
     stop_ids: tuple[str, ...] = ()
+    reports_trials: bool = False  # Whether the agent answers `Assignment.report_window`.
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -113,6 +114,16 @@ class SubmitObservation(Message, frozen=True):
     observation: Observation
 
 
+class ReportTrials(Message, frozen=True):
+    """Sent once, unanswered, when `Assignment.report_window` ends or its round is cancelled.
+
+    `log.times` starts with the window, or is empty if the agent does not know its tuner's parameters.
+    """
+
+    round_id: int
+    log: TrialLog
+
+
 class StopConfirmed(Message, frozen=True):
     """The reply to each `StopState`. Unless `stop_ids` is empty, the loop neither pushes nor holds."""
 
@@ -128,6 +139,7 @@ class Welcome(Message, frozen=True):
     version: int = 0  # Increases within one connection.
     epoch: int = 0  # Changes with a restore, after which round ids may repeat.
     acquire_delay_seconds: float = 0.0  # Differs by loop, so that senders do not all acquire at once.
+    accepts_trials: bool = False  # Whether the node can decode `ReportTrials`.
 
 
 class NotReady(Message, frozen=True):
@@ -160,6 +172,8 @@ class Assignment(Message, frozen=True):
     neighbor_pushes: tuple[tuple[float, float], ...]
     # For a loop with a guardrail, the shortest trial of those senders: a hung read is reported within it.
     reaction_seconds: float | None = None
+    # The (start, end) for `ReportTrials`, if the loop is one of some hold's `covariate_loops`.
+    report_window: tuple[float, float] | None = None
 
 
 class CancelRound(Message, frozen=True):
@@ -228,6 +242,7 @@ AgentMessage = (
     | GuardrailHeartbeat
     | GuardrailViolation
     | SubmitObservation
+    | ReportTrials
     | StopConfirmed
 )
 CoordinatorMessage = (

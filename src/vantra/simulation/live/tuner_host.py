@@ -45,6 +45,7 @@ class TunerSettings(msgspec.Struct, frozen=True):
     loop: Loop
     credential: str
     reactive: ReactiveTuner | None
+    reports_trials: bool = True
 
 
 class HostSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -101,6 +102,7 @@ class TunerHost:
             read=partial(plant.read_channels, loop.id),
             read_parameters=partial(plant.read_parameters, loop.id) if loop.compute_ramp_seconds() else None,
             max_apply_seconds=max_apply_seconds,
+            reports_trials=tuner.reports_trials,
             state_directory=settings.state_directory,
             clock=self._clock,
             connector=RecordingConnector(connector, loop.id, self._plant_clock, log) if log else connector,

@@ -1,18 +1,21 @@
 """The host of one simulated tuner, which joins the fleet through the public agent."""
 
 import asyncio
+import math
 import random
 from collections.abc import Sequence
 
 from vantra import AsyncAgent
 from vantra.agent.limits import OwnerLimits
 from vantra.agent.marker import MemoryMarkerStorage
+from vantra.agent.trial_history import TrialHistory
 from vantra.agent.watchdog import Watchdog
 from vantra.fleet.model import Loop
 from vantra.simulation.plant import Plant
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.tuner import TunerPolicy
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, PlantClient
+from vantra.simulation.virtual.agent import VirtualAgent
 from vantra.simulation.virtual.event_loop import Process
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import Network, Server, SimulatedConnector
@@ -24,6 +27,7 @@ _TRIAL_END_MARGIN_SECONDS = 1e-5
 class LoopHost(Host):
     # A batch ends before a pause or a crash, but not before a fault of the clock or the sensors.
     batches_reads = False
+    _history: TrialHistory
 
     def __init__(
         self,
@@ -41,6 +45,9 @@ class LoopHost(Host):
         self.marker_storage = MemoryMarkerStorage()
         # Half of the tuners report their parameters instead of letting the agent read them back.
         self.has_readback = self.rng.random() < 0.5 or loop.compute_ramp_seconds() > 0
+        self.reports_trials = True
+        self._next_trial_start = math.inf  # Of the first explored trial that `_history` lacks.
+        self._initial_call_count = 0  # Of `plant_client`, when the exploration started.
         self.stalled_until = 0.0  # No trial ends before this time.
         self._plant = plant
         self._network = network
@@ -73,18 +80,21 @@ class LoopHost(Host):
 
     async def run_process(self, rng: random.Random) -> None:
         client = self.plant_client
-        self.agent = agent = AsyncAgent(
+        self.agent = agent = VirtualAgent(
             self.id,
             apply=client.apply if self.loop.parameters else None,
             read=client.read_channels,
             read_parameters=client.read_parameters if self.has_readback else None,
             max_apply_seconds=MAX_APPLY_SECONDS,
+            reports_trials=self.reports_trials,
             clock=self,
             connector=SimulatedConnector(self._network, self.process, self._servers, rng),
             marker_storage=self.marker_storage,
             rng=rng,
-            schedule_silent_call=self.process.schedule_silent_call if self.batches_reads else None,
         )
+        agent.batching_process = self.process if self.batches_reads else None
+        self._next_trial_start = math.inf
+        self._history = agent.install_lazy_history(self._record_explored_trials)
         await agent.start()
         policy = TunerPolicy(self.loop, self._reactive, rng)
         while self.loop.parameters:
@@ -106,7 +116,7 @@ class LoopHost(Host):
         The plant draws their parameters when it needs them, so an idle loop causes no events.
         """
         client, process, start = self.plant_client, self.process, self.event_loop.now
-        initial_call_count = client.call_count
+        initial_call_count = self._initial_call_count = client.call_count
 
         def check_agent() -> None:
             if agent.is_held or client.call_count != initial_call_count:
@@ -114,11 +124,30 @@ class LoopHost(Host):
 
         self._plant.start_exploration(self.id, start)
         agent.record_parameters(client.read_parameters())
+        self._history.append_unknown_entry(self.get_time())
+        self._next_trial_start = start
         self._interruption.clear()
         process.after_callback = check_agent
         await self._interruption.wait()
         process.after_callback = None
         remaining_seconds = (start - _TRIAL_END_MARGIN_SECONDS - self.event_loop.now) % self._trial_seconds
         await asyncio.sleep(remaining_seconds * process.timer_rate)
+        self._record_explored_trials(self._history.needed_since)
+        self._next_trial_start = math.inf
         if client.call_count == initial_call_count:
             agent.record_parameters(client.read_parameters())
+
+    def _record_explored_trials(self, local_since: float) -> None:
+        """Add the current exploration's trials, from the local time `local_since` on, to `_history`."""
+        now, start = self.event_loop.now, self._next_trial_start
+        since = (local_since - self.clock_offset) / self.clock_rate
+        if max(since, start) > now or self.plant_client.call_count != self._initial_call_count:
+            return
+        if (skipped_count := (since - start) // self._trial_seconds) > 0:
+            self._history.append_unknown_entry(self.clock_offset + self.clock_rate * start)
+            start += skipped_count * self._trial_seconds
+        while start < now:
+            values = self._plant.read_parameters(self.id, min(start + self._trial_seconds / 2, now))
+            self._history.append_entry(self.clock_offset + self.clock_rate * start, values)
+            start += self._trial_seconds
+        self._next_trial_start = start

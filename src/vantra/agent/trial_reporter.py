@@ -1,0 +1,101 @@
+"""Sends the loop's `TrialLog` at the end of each window for which a neighbor's detector needs it."""
+
+import math
+
+from vantra.agent.actuator import Actuator
+from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.hold import TunerState
+from vantra.agent.limits import Values
+from vantra.agent.neighbors import Window
+from vantra.agent.trial_history import TrialHistory
+from vantra.protocol.messages import ReportTrials
+
+READS_PER_TRIAL = 3
+
+
+class TrialReporter:
+    def __init__(self, context: Context, actuator: Actuator, tuner: TunerState) -> None:
+        self._context = context
+        self._actuator = actuator
+        self._tuner = tuner
+        self.history = TrialHistory(context)
+        self._windows: dict[int, Window] = {}  # By round id, in service time.
+        self._call: Call | None = None
+        self._read_at = -math.inf
+        self._read_values: Values | None = None
+        self._changed_at = -math.inf
+
+    def add_window(self, round_id: int, window: Window) -> None:
+        self._windows[round_id] = window
+
+    def cancel_round(self, round_id: int) -> None:
+        """End the round's window now: its holds have ended too, and their analysis waits for the log."""
+        if window := self._windows.get(round_id):
+            end = min(window[1], self._context.service_time)
+            self._windows[round_id] = (min(window[0], end), end)
+
+    def clear_windows(self) -> None:
+        self._windows.clear()
+        self.history.needed_since = math.inf
+
+    def record_agent_write(self) -> None:
+        """Call after the actuator has collected its results."""
+        actuator, move = self._actuator, self._actuator.move
+        if move is None or move.started_at is None or actuator.push_token is not None:
+            return
+        if actuator.position is not self._read_values:
+            if actuator.position is None:
+                self.history.append_unknown_entry(self._context.now)
+            else:
+                self.history.append_entry(self._context.now, actuator.position)
+        self._read_at = self._changed_at = self._context.now
+        self._read_values = actuator.position
+
+    def advance(self, can_send: bool) -> None:
+        context = self._context
+        if not self._windows or not context.clock.is_known:
+            return
+        is_in_window = False
+        for round_id, (start, end) in list(self._windows.items()):
+            if not context.is_due(end - context.clock.offset):
+                first_read_time = start - context.clock.offset - context.configuration.trial_seconds
+                is_in_window |= self._needs_readback() and context.is_due(first_read_time)
+            elif can_send:
+                context.messages.append(ReportTrials(round_id, self.history.build_log(start, end)))
+                del self._windows[round_id]
+            elif context.is_due(end - context.clock.offset + context.configuration.max_hold_seconds):
+                del self._windows[round_id]
+        starts = [start for start, _ in self._windows.values()]
+        self.history.needed_since = min(starts, default=math.inf) - context.clock.offset
+        if is_in_window:
+            self._poll_parameters()
+
+    def _needs_readback(self) -> bool:
+        return self._context.has_readback and not self.history.is_reported_by_tuner
+
+    def _poll_parameters(self) -> None:
+        context, call = self._context, self._call
+        interval = context.configuration.trial_seconds / READS_PER_TRIAL
+        if call:
+            if context.is_call_pending(call):
+                return
+            self._call = None
+            if call.started_at > self._read_at:  # Otherwise the agent has written since.
+                self._record_reading(call.started_at, call.result, interval)
+        if self._actuator.move is None and context.is_due(self._read_at + interval):
+            self._call = context.start_call(CallKind.READ_PARAMETERS)
+            context.is_call_pending(self._call)
+
+    def _record_reading(self, time: float, values: Values | None, interval: float) -> None:
+        if values is None or time - self._read_at > READS_PER_TRIAL * interval:
+            if self._read_values is not None:
+                self.history.append_unknown_entry(self._read_at + interval / 2)
+            self._read_at, self._read_values = time, None
+        if values is not None and values != self._read_values:
+            # A tuner writes at the start of its trial. Any other change is dated between the two reads.
+            trial_start = self._tuner.trial_started_at
+            is_new_trial = self._changed_at <= trial_start <= time
+            changed_at = max(trial_start, self._read_at) if is_new_trial else (self._read_at + time) / 2
+            self.history.append_entry(changed_at, values)
+            self._changed_at = time
+        self._read_at, self._read_values = time, values
