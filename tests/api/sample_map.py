@@ -4,7 +4,7 @@ from msgspec.structs import replace
 
 from tests.api.harness import wait_until
 from vantra.detection.receiver import open_pairs, summarize_demand
-from vantra.protocol.verdicts import EvidenceTrace, Verdict
+from vantra.protocol.verdicts import ChannelBound, Effect, EvidenceTrace, Verdict
 
 FORMULA_CHANNEL = '=SUM(1,2) "null",[<b>&'
 MARKUP_OWNER = "[bold]équipe 冷却"
@@ -77,6 +77,15 @@ def build_verdict(sender, receiver, channel, effect, version):
         sweep_id=0,
         decided_at=1.79e9,
         ruled_out_lag_seconds=None if effect else 30.0,
+        effects=(
+            Effect(channel, 0, effect, 1e-7, 20.0, 15.0),
+            Effect(channel, 1, effect / 2, 1e-7, 20.0, 15.0),
+        )
+        if effect
+        else (),
+        bounds=() if effect else (ChannelBound(channel, 0.2, 30.0),),
+        probe_count=2,
+        unheld_loops=("b",) if (sender, receiver) == ("a", "c") else (),
     )
 
 

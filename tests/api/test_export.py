@@ -65,6 +65,23 @@ async def test_graphml_has_all_loops_and_only_couplings(server):
     assert graph.nodes["c"]["owner"] == MARKUP_OWNER
     edge = graph.edges["a", "c"]
     assert (edge["channel"], edge["harmful"], edge["token"]) == (FORMULA_CHANNEL, True, TOKEN)
+    assert [effect["effect"] for effect in json.loads(edge["effects"])] == [1.0, 0.5]
+    assert json.loads(edge["unheld_loops"]) == ["b"]
+
+
+@pytest.mark.parametrize("coupled_only", [False, True])
+async def test_csv_columns_of_the_first_release_keep_their_positions(server, coupled_only):
+    expected_header = (
+        "sender,receiver,coupled,channel,probe_index,rise,fall,threshold,effect,effect_error,ruled_out_effect,"
+        "baseline,amplitude,p_value,version,sweep_id,decided_at,ruled_out_lag_seconds,token,"
+    )
+    if coupled_only:
+        expected_header += (
+            "sender_owner,receiver_owner,resources,push_values,neutral_values,unit,goal,percent,harmful,"
+            "is_outdated,"
+        )
+    data = await download_export(server, format="csv", coupled_only=coupled_only)
+    assert data.decode().startswith(expected_header + "tokens,")
 
 
 async def test_export_of_an_earlier_sweep_and_of_a_map_without_couplings(server):

@@ -4,6 +4,7 @@ import asyncio
 import random
 
 import pytest
+from msgspec import to_builtins
 from msgspec.structs import asdict, replace
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
@@ -152,8 +153,11 @@ async def test_cursor_of_a_compacted_snapshot_is_refused(nodes):
 
 async def test_export_has_every_field_of_every_verdict(nodes):
     verdicts = await save_random_map(nodes[0], random.Random(1), 1)
-    rows = [asdict(row) async for batch in nodes[1].maps.export_verdicts() for row in batch]
-    assert rows == [asdict(verdict) | {"token": verdict.token} for verdict in verdicts]
+    rows = [to_builtins(row) async for batch in nodes[1].maps.export_verdicts() for row in batch]
+    assert rows == [
+        asdict(x) | {"token": x.token, "effects": list(map(asdict, x.list_effects())), "bounds": []}
+        for x in verdicts
+    ]
 
 
 @pytest.mark.parametrize("sweep_id", [None, 1])

@@ -8,14 +8,23 @@ from xml.sax.saxutils import escape, quoteattr
 
 import msgspec
 
-from vantra.protocol.views import LoopSummary, VerdictRow, VerdictView
+from vantra.protocol.views import BoundRow, EffectRow, LoopSummary, VerdictRow, VerdictView
 
 _EMPTY_CELL = msgspec.Raw(b"")
 _FORMULA_PREFIXES = tuple("=+-@'\uff1d\uff0b\uff0d\uff20")
+# Columns keep their positions across releases, so new ones follow `tokens`. The last cell is always quoted,
+# so that a row without its last bytes is invalid.
+_LAST_COLUMNS = {
+    name: index
+    for index, name in enumerate(
+        ("tokens", "probe_count", "effects", "bounds", "unheld_loops", "covered_pushes"), 1
+    )
+}
 
 _GRAPHML_NODE_TYPES = {"kind": "string", "owner": "string"}
 _GRAPHML_EDGE_TYPES = {
     **dict.fromkeys(("channel", "unit", "goal", "resources", "push_values"), "string"),
+    **dict.fromkeys(("effects", "unheld_loops"), "string"),
     **dict.fromkeys(("harmful", "is_outdated"), "boolean"),
     **dict.fromkeys(("effect", "effect_error", "percent", "rise", "fall", "threshold"), "double"),
     **dict.fromkeys(("amplitude", "p_value", "decided_at"), "double"),
@@ -47,8 +56,7 @@ class CsvEncoder:
     """
 
     def __init__(self, row_type: type[VerdictRow]) -> None:
-        # The last cell is always quoted, so that a row without its last bytes is invalid.
-        fields = sorted(msgspec.structs.fields(row_type), key=lambda field: field.name == "tokens")
+        fields = sorted(msgspec.structs.fields(row_type), key=lambda field: _LAST_COLUMNS.get(field.name, 0))
         self.header = ",".join(field.name for field in fields).encode() + b"\r\n"
         self._reorder_columns = itemgetter(
             *(row_type.__struct_fields__.index(field.name) for field in fields)
@@ -72,8 +80,9 @@ def _quote_text(text: str) -> msgspec.Raw:
     return msgspec.Raw(('"' + prefix + text.replace('"', '""') + '"').encode())
 
 
-def _quote_integer_lists(column: Sequence[tuple[int, ...]]) -> Iterable[msgspec.Raw]:
-    return map(msgspec.Raw, (b'"' + _encoder.encode_lines(column).replace(b"\n", b'"\n"')).split(b"\n")[:-1])
+def _quote_json_lists(column: Sequence[Sequence[object]]) -> Iterable[msgspec.Raw]:
+    lines = _encoder.encode_lines(column).replace(b'"', b'""')
+    return map(msgspec.Raw, (b'"' + lines.replace(b"\n", b'"\n"')).split(b"\n")[:-1])
 
 
 def _format_any_cell(value: object) -> object:
@@ -89,7 +98,9 @@ _CSV_CONVERTERS: dict[object, Callable[[Any], Iterable[object]]] = {
     **dict.fromkeys((bool, int, float), iter),
     float | None: lambda column: [_EMPTY_CELL if value is None else value for value in column],
     str: partial(map, _quote_text),
-    tuple[int, ...]: _quote_integer_lists,
+    **dict.fromkeys(
+        (tuple[int, ...], tuple[str, ...], Sequence[EffectRow], Sequence[BoundRow]), _quote_json_lists
+    ),
 }
 ROW_ENCODERS: dict[str, Callable[[Sequence[VerdictRow]], bytes]] = {
     "csv": CsvEncoder(VerdictRow).encode_rows,

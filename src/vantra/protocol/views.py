@@ -1,6 +1,8 @@
 """What readers of the map receive. Times are service time; sizes are in the channel's unit."""
 
+from collections.abc import Sequence
 from enum import StrEnum
+from operator import attrgetter
 from typing import Any, Generic, Literal, TypeVar
 
 import msgspec
@@ -36,6 +38,26 @@ class PairStatus(StrEnum):
     MONITOR_ONLY_SENDER = "monitor_only_sender"
 
 
+class EffectRow(msgspec.Struct, frozen=True, gc=False):
+    """The steady-state change of one channel under one probe: of its mean, or of its standard deviation."""
+
+    channel: str
+    probe_index: int
+    effect: float
+    effect_error: float
+    baseline: float
+    lag_seconds: float | None
+    moment: Literal["mean", "variance"]
+
+
+class BoundRow(msgspec.Struct, frozen=True, gc=False):
+    """The smallest effect on a channel that the evidence excludes, for lags of up to `lag_seconds`."""
+
+    channel: str
+    ruled_out_effect: float
+    lag_seconds: float | None  # None if not recorded.
+
+
 class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     """A row of an export: a `Verdict` with named fields, and a superset of a `verdicts.jsonl` row."""
 
@@ -58,30 +80,63 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     sweep_id: int
     decided_at: float
     ruled_out_lag_seconds: float | None
+    probe_count: int | None
     token: int
+    unheld_loops: tuple[str, ...]
+    effects: Sequence[EffectRow]
+    bounds: Sequence[BoundRow]
+
+
+# The leading fields that a `VerdictRow` copies from a `Verdict`.
+get_copied_fields = attrgetter(*VerdictRow.__struct_fields__[:-2])
 
 
 def build_verdict_row(verdict: Verdict) -> VerdictRow:
     fields: tuple[Any, ...] = (
-        *astuple(verdict)[: len(VerdictRow.__struct_fields__) - 1],
-        max(verdict.tokens),
+        *get_copied_fields(verdict),
+        [EffectRow(*astuple(effect)) for effect in verdict.list_effects()],
+        [BoundRow(*astuple(bound)) for bound in verdict.bounds],
     )
     return VerdictRow(*fields)
 
 
-class VerdictView(VerdictRow, frozen=True, gc=False):
-    """A verdict in the terms of the fleet's configuration."""
+class EffectView(EffectRow, frozen=True, gc=False):
+    """An effect in the terms of the fleet's configuration."""
 
-    sender_owner: str
-    receiver_owner: str
     resources: tuple[str, ...]  # Through which the sender reaches the channel.
-    push_values: dict[str, float]  # Empty, like `neutral_values`, if the sender has changed since.
-    neutral_values: dict[str, float]
+    push_values: dict[str, float]  # Empty if the sender has changed since.
     unit: str
     goal: Literal["minimize", "maximize"] | None
     percent: float | None  # `effect` relative to |baseline|; None if that is within noise of zero.
-    harmful: bool | None  # Coupled and against `goal`; None if coupled and the channel has no goal.
+    harmful: bool | None  # Against `goal`, or a rise of the standard deviation. None without a goal.
+
+
+class BoundView(BoundRow, frozen=True, gc=False):
+    """A bound in the terms of the fleet's configuration."""
+
+    resources: tuple[str, ...]
+    unit: str
+
+
+class VerdictView(VerdictRow, frozen=True, gc=False):
+    """A verdict in the terms of the fleet's configuration.
+
+    `harmful` covers all `effects`. The other fields that an effect also has describe the confirmed one.
+    """
+
+    effects: Sequence[EffectView]
+    bounds: Sequence[BoundView]
+    sender_owner: str
+    receiver_owner: str
+    resources: tuple[str, ...]
+    push_values: dict[str, float]
+    neutral_values: dict[str, float]  # Empty, like `covered_pushes`, if the sender has changed since.
+    unit: str
+    goal: Literal["minimize", "maximize"] | None
+    percent: float | None
+    harmful: bool | None  # True if any effect is harmful; else None if any has no goal.
     is_outdated: bool  # The configuration of the sender or receiver changed after `decided_at`.
+    covered_pushes: list[dict[str, float]]
 
 
 class PairSummary(msgspec.Struct, frozen=True, gc=False):

@@ -9,6 +9,7 @@ from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maps import views as map_views
 from vantra.coordinator.maps.changes import compare_maps
 from vantra.coordinator.maps.cursors import Position, build_page, check_limit, parse_cursor, slice_page
+from vantra.coordinator.maps.effects import assess_harm, select_effects
 from vantra.coordinator.maps.export import MapExporter
 from vantra.coordinator.maps.index import compute_rank_key
 from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
@@ -151,12 +152,10 @@ class MapReader:
         async for receiver, codes in snapshot.iterate_pair_codes(receivers):
             row = [_CHARACTERS_BY_CODE[codes.get(sender, NOT_MEASURED_CODE)] for sender in senders]
             for sender, verdict in couplings[receiver].items():
-                if sender in columns and resource_id not in map_views.list_shared_resources(
-                    topology, verdict
-                ):
-                    row[columns[sender]] = "E"
-                elif sender in columns and map_views.is_harmful(topology, verdict):
-                    row[columns[sender]] = "H"
+                if sender in columns:
+                    effects = select_effects(topology, verdict, resource=resource_id)
+                    is_harmed = assess_harm(topology.loops[receiver], effects)
+                    row[columns[sender]] = "H" if is_harmed else "C" if effects else "E"
             if receiver in columns:
                 row[columns[receiver]] = "-"
             rows.append("".join(row))

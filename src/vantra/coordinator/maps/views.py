@@ -7,54 +7,94 @@ from typing import Any
 from msgspec.structs import astuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.fleet.model import Channel, Loop, Resource
+from vantra.coordinator.maps.effects import (
+    compute_noise_floor,
+    find_channel,
+    is_effect_harmful,
+    is_harmful,
+    list_bounds,
+    list_shared_resources,
+)
+from vantra.fleet.model import Loop, Resource
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.verdicts import ChannelBound, Effect, Verdict
 from vantra.protocol.views import (
+    BoundRow,
+    BoundView,
     CouplingFilter,
+    EffectView,
     LoopSummary,
     PairStatus,
     PairSummary,
     ResourceSummary,
     VerdictView,
-    build_verdict_row,
+    get_copied_fields,
 )
 from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
 
-
-def is_harmful(topology: Topology, verdict: Verdict) -> bool | None:
-    """Return None for a coupling whose channel has no goal."""
-    if not verdict.coupled:
-        return False
-    channel = _find_channel(topology, verdict)
-    if channel is None or channel.goal is None:
-        return None
-    return verdict.effect > 0 if channel.goal == "minimize" else verdict.effect < 0
+# A verdict of format 1 covers the sender's declared probes, or else all high and all low.
+_FORMAT_1_DEFAULT_PROBE_COUNT = 2
 
 
 def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
     topology, record = fleet.topology, fleet.record
     sender, receiver = topology.loops[verdict.sender], topology.loops[verdict.receiver]
-    channel = _find_channel(topology, verdict)
+    channel = find_channel(receiver, verdict.channel)
     has_new_sender = record.sender_change_times.get(sender.id, -math.inf) >= verdict.decided_at
     has_new_receiver = record.receiver_change_times.get(receiver.id, -math.inf) >= verdict.decided_at
-    has_level = abs(verdict.baseline) > verdict.threshold
+    pushes = {
+        index: sender.compute_push_values(index, verdict.amplitude)
+        for index in range(0 if has_new_sender else sender.probe_count)
+    }
+    probe_count = verdict.probe_count or len(sender.probes) or _FORMAT_1_DEFAULT_PROBE_COUNT
     fields: tuple[Any, ...] = (
-        *astuple(build_verdict_row(verdict))[:-1],
-        verdict.token,
+        *get_copied_fields(verdict),
+        [_describe_effect(sender, receiver, verdict, effect, pushes) for effect in verdict.list_effects()],
+        [describe_bound(sender, receiver, bound) for bound in list_bounds(verdict)],
         sender.owner,
         receiver.owner,
-        list_shared_resources(topology, verdict),
-        {} if has_new_sender else sender.compute_push_values(verdict.probe_index, verdict.amplitude),
+        list_shared_resources(sender, receiver, verdict.channel),
+        pushes.get(verdict.probe_index, {}),
         {} if has_new_sender else sender.get_neutral_values(),
-        channel.unit if channel else "",
-        channel.goal if channel else None,
-        100 * verdict.effect / abs(verdict.baseline) if has_level else None,
+        channel.unit,
+        channel.goal,
+        _compute_percent(verdict, verdict.threshold),
         is_harmful(topology, verdict),
         has_new_sender or has_new_receiver,
+        list(pushes.values())[:probe_count],
     )
     return VerdictView(*fields)
+
+
+def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow) -> BoundView:
+    return BoundView(
+        bound.channel,
+        bound.ruled_out_effect,
+        bound.lag_seconds,
+        list_shared_resources(sender, receiver, bound.channel),
+        find_channel(receiver, bound.channel).unit,
+    )
+
+
+def _describe_effect(
+    sender: Loop, receiver: Loop, verdict: Verdict, effect: Effect, pushes: Mapping[int, dict[str, float]]
+) -> EffectView:
+    channel = find_channel(receiver, effect.channel)
+    fields: tuple[Any, ...] = (
+        *astuple(effect),
+        list_shared_resources(sender, receiver, effect.channel),
+        pushes.get(effect.probe_index, {}),
+        channel.unit,
+        channel.goal,
+        _compute_percent(effect, compute_noise_floor(verdict, effect)),
+        is_effect_harmful(receiver, effect),
+    )
+    return EffectView(*fields)
+
+
+def _compute_percent(change: Verdict | Effect, noise_floor: float) -> float | None:
+    return 100 * change.effect / abs(change.baseline) if abs(change.baseline) > noise_floor else None
 
 
 def summarize_pair(sender: str, receiver: str, codes: Mapping[str, int]) -> PairSummary:
@@ -99,20 +139,11 @@ def build_predicate(topology: Topology, selection: CouplingFilter) -> Callable[[
             and (
                 selection.harmful is None or selection.harmful == (is_harmful(topology, verdict) is not False)
             )
-            and (selection.resource is None or selection.resource in list_shared_resources(topology, verdict))
+            and (
+                selection.resource is None
+                or selection.resource
+                in list_shared_resources(loops[sender], loops[receiver], verdict.channel)
+            )
         )
 
     return is_match
-
-
-def _find_channel(topology: Topology, verdict: Verdict) -> Channel | None:
-    for channel in topology.loops[verdict.receiver].channels:
-        if channel.id == verdict.channel:
-            return channel
-    return None
-
-
-def list_shared_resources(topology: Topology, verdict: Verdict) -> tuple[str, ...]:
-    receiver, channel = topology.loops[verdict.receiver], _find_channel(topology, verdict)
-    resources = receiver.get_channel_resources(channel) if channel else receiver.resources
-    return tuple(resource for resource in resources if resource in topology.loops[verdict.sender].resources)

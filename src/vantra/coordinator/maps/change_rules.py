@@ -1,0 +1,91 @@
+"""Pure rules that compare two verdicts of one pair."""
+
+import math
+from typing import Literal, NamedTuple
+
+from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS, is_effect_harmful, list_bounds
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import Effect, Verdict
+
+MIN_CHANGE_FRACTION = 0.25
+# From the detection contract: a bound holds for a rise of the standard deviation at this multiple,
+# and grows by its own size for this many trials of lag beyond the bound's.
+VARIANCE_BOUND_MULTIPLE = 5.0
+EXCESS_LAG_TRIALS = 3.0
+
+
+class EffectChange(NamedTuple):
+    """`before` or `after` is None if that verdict lists no such effect."""
+
+    kind: Literal["new", "grown", "shrunk", "resolved"]
+    before: Effect | None
+    after: Effect | None
+
+
+def is_effect_ruled_out(topology: Topology, effect: Effect, source: Verdict, other: Verdict) -> bool:
+    """Return whether `other` has a bound below `effect`, which is an effect of `source`."""
+    if other.amplitude < source.amplitude:
+        return False
+    trial_seconds = topology.loops[other.receiver].get_trial_seconds(topology.settings)
+    for bound in list_bounds(other):
+        if bound.channel == effect.channel:
+            excess_seconds = max(0.0, (effect.lag_seconds or 0.0) - (bound.lag_seconds or 0.0))
+            multiple = 1 + excess_seconds / (EXCESS_LAG_TRIALS * trial_seconds)
+            if effect.moment == "variance":
+                multiple *= VARIANCE_BOUND_MULTIPLE
+            if multiple * bound.ruled_out_effect < abs(effect.effect):
+                return True
+    return False
+
+
+def is_resolved(topology: Topology, old: Verdict, new: Verdict) -> bool:
+    """Return whether `new` is uncoupled at full amplitude, with a bound below the coupling `old`.
+
+    The bound must be below the largest effect on each harmed channel, or on each channel if none was harmed.
+    """
+    effects = list(_group_effects(old).values())
+    harms = [effect for effect in effects if is_effect_harmful(topology.loops[old.receiver], effect)]
+    channels = {effect.channel for effect in harms or effects}
+    ruled_out = {x.channel for x in harms or effects if is_effect_ruled_out(topology, x, old, new)}
+    return not new.coupled and new.amplitude == 1 and channels == ruled_out
+
+
+def list_effect_changes(topology: Topology, old: Verdict, new: Verdict) -> list[EffectChange]:
+    """Compare the largest effect on each channel in each direction, under whichever probe it occurs."""
+    old_effects, new_effects = _group_effects(old), _group_effects(new)
+    changes = []
+    for key in old_effects | new_effects:
+        before, after = old_effects.get(key), new_effects.get(key)
+        if before and after:
+            growth = abs(after.effect) - abs(before.effect)
+            follows_amplitude = growth * (new.amplitude - old.amplitude) > 0
+            if _is_different(before, after) and not follows_amplitude:
+                changes.append(EffectChange("grown" if growth > 0 else "shrunk", before, after))
+        elif before and is_effect_ruled_out(topology, before, old, new):
+            changes.append(EffectChange("resolved", before, None))
+        elif after and _is_new_effect(topology, after, old, new):
+            changes.append(EffectChange("new", None, after))
+    return changes
+
+
+def _group_effects(verdict: Verdict) -> dict[tuple[str, str, bool], Effect]:
+    """Return the largest effect by channel, moment and direction."""
+    effects = sorted(verdict.list_effects(), key=lambda effect: abs(effect.effect))
+    return {(effect.channel, effect.moment, effect.effect > 0): effect for effect in effects}
+
+
+def _is_different(before: Effect, after: Effect) -> bool:
+    return abs(after.effect - before.effect) > max(
+        MIN_CHANGE_FRACTION * max(abs(before.effect), abs(after.effect)),
+        SIGNIFICANT_STANDARD_ERRORS * math.hypot(before.effect_error, after.effect_error),
+    )
+
+
+def _is_new_effect(topology: Topology, effect: Effect, old: Verdict, new: Verdict) -> bool:
+    """A harm that `old` did not list is always new. Another effect is new only if `old` contradicts it."""
+    test = effect.channel, effect.moment, effect.probe_index
+    return (
+        bool(is_effect_harmful(topology.loops[new.receiver], effect))
+        or is_effect_ruled_out(topology, effect, new, old)
+        or any((x.channel, x.moment, x.probe_index) == test for x in old.list_effects())
+    )

@@ -1,0 +1,80 @@
+"""Pure rules for a verdict's effects: their resources, harm and relative size."""
+
+from collections.abc import Iterable, Sequence
+
+from vantra.fleet.model import Channel, Loop
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import ChannelBound, Effect, Verdict
+from vantra.protocol.views import BoundRow
+
+# A difference of this many standard errors is not noise.
+SIGNIFICANT_STANDARD_ERRORS = 4.0
+
+
+def find_channel(receiver: Loop, channel_id: str) -> Channel:
+    """A channel that has left the fleet has no goal or unit, and all of the receiver's resources."""
+    for channel in receiver.channels:
+        if channel.id == channel_id:
+            return channel
+    return Channel(channel_id)
+
+
+def list_shared_resources(sender: Loop, receiver: Loop, channel_id: str) -> tuple[str, ...]:
+    """Return the resources through which `sender` reaches the channel."""
+    resources = receiver.get_channel_resources(find_channel(receiver, channel_id))
+    return tuple([resource for resource in resources if resource in sender.resources])
+
+
+def list_bounds(verdict: Verdict) -> Sequence[ChannelBound | BoundRow]:
+    """Return `bounds`, or the single bound of an uncoupled verdict of format 1."""
+    if verdict.bounds or verdict.coupled:
+        return verdict.bounds
+    return [BoundRow(verdict.channel, verdict.ruled_out_effect, verdict.ruled_out_lag_seconds)]
+
+
+def is_effect_harmful(receiver: Loop, effect: Effect) -> bool | None:
+    """Return None for a change of the mean of a channel without a goal."""
+    goal = "minimize" if effect.moment == "variance" else find_channel(receiver, effect.channel).goal
+    if goal is None:
+        return None
+    return effect.effect > 0 if goal == "minimize" else effect.effect < 0
+
+
+def assess_harm(receiver: Loop, effects: Iterable[Effect]) -> bool | None:
+    """Return True if any effect is harmful; else None if any has no goal; else False."""
+    harms = {is_effect_harmful(receiver, effect) for effect in effects}
+    return True in harms or (None if None in harms else False)
+
+
+def is_harmful(topology: Topology, verdict: Verdict) -> bool | None:
+    return assess_harm(topology.loops[verdict.receiver], verdict.list_effects())
+
+
+def select_effects(
+    topology: Topology, verdict: Verdict, *, resource: str | None = None, harmful: bool | None = None
+) -> Sequence[Effect]:
+    """Return the effects through `resource` that match `harmful`.
+
+    True selects those that are harmful or have no goal. False selects none unless all are helpful.
+    """
+    sender, receiver = topology.loops[verdict.sender], topology.loops[verdict.receiver]
+    effects: Sequence[Effect] = verdict.list_effects()
+    if resource is not None:
+        effects = [x for x in effects if resource in list_shared_resources(sender, receiver, x.channel)]
+    if harmful is None:
+        return effects
+    harms = [effect for effect in effects if is_effect_harmful(receiver, effect) is not False]
+    return harms if harmful else () if harms else effects
+
+
+def compute_noise_floor(verdict: Verdict, effect: Effect) -> float:
+    """Return the size below which a level of the effect's channel cannot be told from zero."""
+    if effect.channel == verdict.channel:
+        return verdict.threshold
+    return SIGNIFICANT_STANDARD_ERRORS * effect.effect_error
+
+
+def compute_relative_size(verdict: Verdict, effect: Effect) -> float:
+    """Return the effect relative to the channel's level, or to its noise floor if that is larger."""
+    scale = max(abs(effect.baseline), compute_noise_floor(verdict, effect))
+    return abs(effect.effect) / scale if scale > 0 else 1.0
