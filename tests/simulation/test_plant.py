@@ -61,6 +61,23 @@ def test_pulse_response_has_the_delay_and_the_time_constant():
     assert plant.read_channels("receiver", 2100)["y"] == pytest.approx((1 - math.exp(-2)) * math.exp(-1))
 
 
+def test_coupling_lag_replaces_the_channel_lag():
+    coupling = create_coupling(time_constant_seconds=60, delay_seconds=300)
+    plant = Plant(create_scenario([coupling], time_constant_seconds=5, delay_seconds=10), 0)
+    for time in range(0, 3000, 10):  # Enough writes to wrap the sender's ring buffer.
+        plant.write_parameters("sender", HIGH if 2600 <= time < 2700 else {"x": 18 + time * 1e-12}, time)
+    assert plant.read_channels("receiver", 2990)["y"] == pytest.approx(1 - math.exp(-1.5))
+
+
+def test_variance_coupling_adds_white_noise_and_leaves_the_mean():
+    scenario = create_scenario([create_coupling(gain=-4.0, moment="variance")], sigma=3.0)
+    for values, expected in ((NEUTRAL, 3), (HIGH, 5)):
+        plant = Plant(scenario, 0)
+        plant.write_parameters("sender", values, 0)
+        readings = read_series(plant, 20_000)
+        assert (readings.mean(), readings.std()) == pytest.approx((0, expected), abs=0.1)
+
+
 def test_lazy_exploration_equals_explicit_writes_of_the_same_values():
     scenario = create_scenario([create_coupling()], time_constant_seconds=40, delay_seconds=20)
     lazy, explicit = Plant(scenario, 3), Plant(scenario, 3)

@@ -1,11 +1,13 @@
 """`vantra scenario` and `vantra simulate`, through the command line."""
 
+import dataclasses
 import json
 import os
 import subprocess
 import sys
 from collections import Counter
 
+import msgspec
 import pytest
 
 from vantra.simulation.run_record import load_run_record
@@ -59,6 +61,16 @@ def test_later_sweep_uses_only_fresh_evidence(directory, tmp_path):
     run_vantra("scenario", "score", tmp_path / "changed", tmp_path)
     last_token = max(verdict.token for verdict in load_run_record(directory / "first").verdicts)
     assert min(min(verdict.tokens) for verdict in load_run_record(tmp_path).verdicts) > last_token
+
+
+def test_unavailable_loops_explore_throughout(directory):
+    scenario = load_scenario(directory / "scenario")
+    unavailable = {scenario.fleet.loops[0].id: "offline", scenario.fleet.loops[1].id: "excluded"}
+    plant = msgspec.structs.replace(scenario.plant, faults=(), unavailable_loops=unavailable)
+    result = run_simulation(dataclasses.replace(scenario, plant=plant), 0)
+    available = {loop.id for loop in scenario.fleet.loops} - unavailable.keys()
+    assert {row.loop for row in result.actuations if row.time > 60} == available
+    assert {row.sender for row in result.verdicts} == {row.receiver for row in result.verdicts} == available
 
 
 def test_invalid_previous_directory_is_reported_without_a_traceback(directory, tmp_path):

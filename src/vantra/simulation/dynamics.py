@@ -41,7 +41,9 @@ RESPONSE_DTYPE = np.dtype(
         ("side", "i8"),  # The sign of the positions that have an effect; 0 for both.
         ("knee", "f8"),
         ("gain", "f8"),
+        ("is_variance", "i8"),  # The state is the standard deviation of white noise.
         ("time_constant", "f8"),
+        ("delay_seconds", "f8"),
         ("memory_seconds", "f8"),  # Older inputs are ignored.
         ("time", "f8"),
         ("step_start", "f8"),  # Identifies the constant interval to which `target` belongs.
@@ -50,7 +52,7 @@ RESPONSE_DTYPE = np.dtype(
     ]
 )
 MODEL_FIELDS = (
-    *("sigma", "offset", "delay_seconds", "quantum", "tail_df", "ar_sigma"),
+    *("sigma", "offset", "quantum", "tail_df", "ar_sigma"),
     *("ar_seconds", "walk_sigma", "ramp_per_hour", "cycle_amplitude", "cycle_seconds", "dropout"),
     *("nan_probability", "stuck_fraction", "stuck_seconds"),
 )
@@ -162,8 +164,8 @@ def compute_target(channel: Record, response: Record, trajectory: Record, segmen
 
 @compile_subroutine
 def advance_response(channel: Record, response: Record, trajectory: Record, segments: FloatArray) -> None:
-    """Integrate the first-order lag exactly, up to the channel's time minus its delay."""
-    time = channel.time - channel.delay_seconds
+    """Integrate the first-order lag exactly, up to the channel's time minus the response's delay."""
+    time = channel.time - response.delay_seconds
     if response.time < time - response.memory_seconds:
         response.time, response.state = time - response.memory_seconds, 0.0
     end = -math.inf
@@ -231,5 +233,5 @@ def read_sensors(
             advance_response(
                 channel, response, trajectories[response.trajectory], segments[response.trajectory]
             )
-            value += response.state
+            value += response.state * draw_noise(channel, 0.0) if response.is_variance else response.state
         readings[index] = apply_sensor_faults(channel, value)

@@ -18,6 +18,7 @@ Finite = Annotated[float, msgspec.Meta(ge=-_MAX_MAGNITUDE, le=_MAX_MAGNITUDE)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=_MAX_MAGNITUDE)]
 Duration = Annotated[float, msgspec.Meta(ge=0.001, le=_MAX_MAGNITUDE)]
 Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
+Unavailability = Literal["offline", "excluded"]
 FaultKind = Literal["pause", "partition", "crash"]
 FaultTarget = Literal["sender", "receiver", "coordinator", "store"]
 
@@ -63,6 +64,16 @@ class Coupling(_Model, frozen=True, gc=False):
     knee: Probability = 0.5
     side: Literal["both", "high", "low"] = "both"
     time_constant_seconds: NonNegative | None = None  # Replaces the channel's for this coupling.
+    delay_seconds: NonNegative | None = None  # Replaces the channel's for this coupling.
+    # With "variance", the size of the response is the standard deviation of added white noise.
+    moment: Literal["mean", "variance"] = "mean"
+
+    def get_lag(self, model: ChannelModel) -> tuple[float, float]:
+        """Return the time constant and the delay of this coupling on the channel `model`."""
+        return (
+            model.time_constant_seconds if self.time_constant_seconds is None else self.time_constant_seconds,
+            model.delay_seconds if self.delay_seconds is None else self.delay_seconds,
+        )
 
 
 class Disturbance(_Model, frozen=True):
@@ -94,6 +105,11 @@ class PlantModel(_Model, frozen=True):
     disturbances: tuple[Disturbance, ...] = ()
     faults: tuple[FaultModel, ...] = ()
     reactive_tuners: dict[str, ReactiveTuner] = msgspec.field(default_factory=dict)
+    # They explore throughout. An offline loop has no agent; the operator has excluded an excluded one.
+    unavailable_loops: dict[str, Unavailability] = msgspec.field(default_factory=dict)
+
+    def list_unavailable_loops(self, reason: Unavailability) -> list[str]:
+        return sorted(loop_id for loop_id, value in self.unavailable_loops.items() if value == reason)
 
 
 @dataclasses.dataclass(frozen=True)
@@ -192,6 +208,8 @@ def _find_problems(fleet: Fleet, plant: PlantModel) -> Iterator[str]:
             yield f"disturbances[{index}].resource is {disturbance.resource!r}: must be in the fleet"
         if disturbance.kind != "step" and disturbance.duration_seconds is None:
             yield f"disturbances[{index}].duration_seconds is required for kind {disturbance.kind!r}"
+    for loop_id in sorted(plant.unavailable_loops.keys() - loops.keys()):
+        yield f"unavailable_loops names {loop_id!r}: must be a loop of the fleet"
     for loop_id, tuner in plant.reactive_tuners.items():
         if (loop_id, tuner.channel) not in reach:
             yield f"reactive_tuners[{loop_id!r}].channel is {tuner.channel!r}: must be a channel of that loop"

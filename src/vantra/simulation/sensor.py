@@ -53,6 +53,20 @@ class DisturbanceSignal:
         return model.amplitude * (event_count - bisect_right(event_times, time - duration))
 
 
+class _Term(NamedTuple):
+    """One term of a channel's target: the leading fields of `dynamics.RESPONSE_DTYPE`."""
+
+    trajectory: int
+    parameter: int
+    shape: int
+    side: int
+    knee: float
+    gain: float
+    is_variance: bool
+    time_constant: float
+    delay_seconds: float
+
+
 class _ExternalNoise(NamedTuple):
     """The recorded noise and the disturbances of one channel."""
 
@@ -131,28 +145,29 @@ class Sensors:
 
     def _build_responses(self, channels: Records, history_seconds: float) -> Records:
         """Also sets the response ranges of `channels`, and the retention of the trajectories."""
-        terms = defaultdict(list)
+        couplings = defaultdict(list)
         for coupling in self._scenario.plant.couplings:
-            sender = self._loop_indexes[coupling.sender]
-            parameter = list(self._scenario.fleet.loops[sender].parameters).index(coupling.parameter)
-            term = (sender, parameter, _encode_shape(coupling), coupling.gain, coupling.time_constant_seconds)
-            terms[coupling.receiver, coupling.channel].append(term)
+            couplings[coupling.receiver, coupling.channel].append(coupling)
         responses, offsets, retentions = [], [0], self._trajectories.retention_seconds
         for (loop, channel), model in zip(self._keys, self._models, strict=True):
-            channel_terms = terms[loop.id, channel.id]
+            terms = [self._build_term(coupling, model) for coupling in couplings[loop.id, channel.id]]
             if model.own_gain and loop.parameters:
-                shape = (dynamics.OWN_SHAPE, 0, 0.0)
-                channel_terms.append((self._loop_indexes[loop.id], 0, shape, model.own_gain, None))
-            for sender, parameter, shape, gain, time_constant in channel_terms:
-                lag = model.time_constant_seconds if time_constant is None else time_constant
-                seconds = _compute_memory_seconds(model, gain, lag)
-                responses.append(
-                    (sender, parameter, *shape, gain, lag, seconds, -math.inf, -math.inf, 0.0, 0.0)
-                )
-                retentions[sender] = max(retentions[sender], seconds + model.delay_seconds + history_seconds)
+                shape, lag = (dynamics.OWN_SHAPE, 0, 0.0), (model.time_constant_seconds, model.delay_seconds)
+                terms.append(_Term(self._loop_indexes[loop.id], 0, *shape, model.own_gain, False, *lag))
+            for term in terms:
+                memory_seconds = _compute_memory_seconds(model, term.gain, term.time_constant)
+                responses.append((*term, memory_seconds, -math.inf, -math.inf, 0.0, 0.0))
+                retention_seconds = memory_seconds + term.delay_seconds + history_seconds
+                retentions[term.trajectory] = max(retentions[term.trajectory], retention_seconds)
             offsets.append(len(responses))
         channels["first_response"], channels["end_response"] = offsets[:-1], offsets[1:]
         return np.array(responses, dynamics.RESPONSE_DTYPE)
+
+    def _build_term(self, coupling: Coupling, model: ChannelModel) -> _Term:
+        sender = self._loop_indexes[coupling.sender]
+        parameter = list(self._scenario.fleet.loops[sender].parameters).index(coupling.parameter)
+        shape, is_variance = _encode_shape(coupling), coupling.moment == "variance"
+        return _Term(sender, parameter, *shape, coupling.gain, is_variance, *coupling.get_lag(model))
 
     def _build_external_noise(self, seed: int, rng: np.random.Generator) -> dict[str, list[_ExternalNoise]]:
         scenario = self._scenario

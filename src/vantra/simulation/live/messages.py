@@ -3,6 +3,7 @@
 import msgspec
 
 from vantra.simulation.run_record import Mode
+from vantra.simulation.scenario import Unavailability
 
 Address = tuple[str, int]
 Values = dict[str, float]
@@ -86,6 +87,7 @@ class PlantStatus(_Message, frozen=True):
     held_count: int
     lag_seconds: float
     hosts: list[HostReport]
+    unavailable_loops: dict[str, Unavailability] = msgspec.field(default_factory=dict)
 
 
 class LoopIds(_Message, frozen=True):

@@ -9,6 +9,7 @@ from vantra.simulation.live.child import PEER_START_TIMEOUT_SECONDS
 from vantra.simulation.live.messages import Address, PlantStatus, Request
 from vantra.simulation.live.rpc import ClientConnection, ReplyT
 from vantra.simulation.run_record import Mode
+from vantra.simulation.scenario import Unavailability
 
 
 class PlantGroup:
@@ -40,6 +41,10 @@ class PlantGroup:
     async def list_loops(self, mode: Mode) -> list[str]:
         replies = await self._broadcast_request(messages.ListLoops(mode), messages.LoopIds)
         return [loop_id for reply in replies for loop_id in reply.loops]
+
+    async def list_unavailable_loops(self, reason: Unavailability) -> list[str]:
+        statuses = await self.fetch_statuses()
+        return [x for status in statuses for x, value in status.unavailable_loops.items() if value == reason]
 
     async def save_actuations(self, path: Path) -> None:
         """Concatenate the shards' actuation logs. Each loop's rows are in time order."""

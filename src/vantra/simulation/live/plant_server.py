@@ -133,6 +133,7 @@ class PlantServer:
                     len(self._held_modes),
                     self._lag_monitor.lag_seconds,
                     list(self._hosts.values()),
+                    settings.shard.scenario.plant.unavailable_loops,
                 )
             case messages.ListLoops(mode):
                 return messages.LoopIds([loop for loop, held in self._held_modes.items() if held == mode])

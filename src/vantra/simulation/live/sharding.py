@@ -44,10 +44,11 @@ def build_shard(scenario: Scenario, partition: Sequence[Sequence[Loop]], shard_i
     included_ids = {*loop_ids, *(coupling.sender for coupling in couplings)}
     loops = tuple(loop for loop in scenario.fleet.loops if loop.id in included_ids)
     channels = {loop_id: scenario.plant.channels.get(loop_id, {}) for loop_id in loop_ids}
+    unavailable = {x: reason for x, reason in scenario.plant.unavailable_loops.items() if x in channels}
     return Shard(
         Scenario(
             msgspec.structs.replace(scenario.fleet, loops=loops),
-            PlantModel(channels, couplings, scenario.plant.disturbances),
+            PlantModel(channels, couplings, scenario.plant.disturbances, unavailable_loops=unavailable),
             scenario.traces,
         ),
         loop_ids,

@@ -59,9 +59,10 @@ class LiveSweep:
         self._plants = plants
 
     async def wait_for_agents(self) -> None:
-        """Wait until every loop of the cluster's fleet is connected."""
+        """Wait until every loop of the cluster's fleet is connected, except the scenario's offline loops."""
+        expected_ids = await self._plants.list_unavailable_loops("offline")
         deadline = asyncio.get_running_loop().time() + CONNECTION_TIMEOUT_SECONDS
-        while offline_ids := await self._client.get("/v1/loops/offline"):
+        while offline_ids := sorted(set(await self._client.get("/v1/loops/offline")) - set(expected_ids)):
             if asyncio.get_running_loop().time() > deadline:
                 raise LoadError(
                     f"{len(offline_ids)} loops, such as {offline_ids[0]!r}, "
@@ -78,6 +79,9 @@ class LiveSweep:
                 f"the cluster's fleet has {loop_count} loops, but the plants simulate {simulated_count}; "
                 "apply the scenario's fleet.json to a test cluster"
             )
+        if excluded_ids := await self._plants.list_unavailable_loops("excluded"):
+            policy = await self._client.get("/v1/schedule")
+            await self._client.put("/v1/schedule", policy | {"excluded_loops": excluded_ids})
         await self._client.post("/v1/sweeps", {})
 
     async def follow_sweep(self, report_progress: Callable[[LiveProgress], object]) -> LiveProgress:

@@ -5,6 +5,8 @@ import random
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
+import msgspec
+
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.coordinator.timing import CoordinatorTiming
@@ -63,6 +65,7 @@ class Deployment:
         self.loops = {
             loop.id: LoopHost(loop, scenario, self.plant, self.network, self.nodes, seed)
             for loop in scenario.fleet.loops
+            if scenario.plant.unavailable_loops.get(loop.id) != "offline"
         }
         self.hosts: dict[str, Host] = {host.id: host for host in (*self.store.members, *self.nodes)}
         if reserved_ids := sorted(self.hosts.keys() & self.loops.keys()):
@@ -78,6 +81,7 @@ class Deployment:
             host.start_process()
         await self.wait_until(lambda: all(node.is_ready for node in self.nodes), "the coordinators to start")
         await self.retry_request(lambda node: node.fleets.apply_fleet(self.scenario.fleet))
+        await self.retry_request(self._apply_exclusions)
         for host in self.loops.values():
             self.event_loop.root.schedule_call(self.plant.get_trial_offset(host.id), host.start_process)
         await self.wait_until(
@@ -85,6 +89,15 @@ class Deployment:
             "the agents to connect",
             STARTUP_TIMEOUT_SECONDS + max(map(self.plant.get_trial_offset, self.loops), default=0.0),
         )
+
+    async def _apply_exclusions(self, node: Coordinator) -> None:
+        """Exclude the scenario's excluded loops, in place of those of a previous run."""
+        policy = await node.sweeps.get_policy()
+        loop_ids = tuple(self.scenario.plant.list_unavailable_loops("excluded"))
+        if policy.excluded_loops != loop_ids:
+            await node.sweeps.set_policy(
+                msgspec.structs.replace(policy, excluded_loops=loop_ids), "simulation"
+            )
 
     async def wait_until(
         self, predicate: Callable[[], object], description: str, timeout: float = STARTUP_TIMEOUT_SECONDS
