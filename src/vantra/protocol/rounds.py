@@ -2,6 +2,12 @@
 
 import msgspec
 
+from vantra.fleet.model import Loop
+
+# The `probe_index` of a pulse whose values are in `Experiment.push_values`. No loop has such a probe, so an
+# agent refuses the pulse if it, or a node on the way, does not know that field.
+EXPLICIT_PROBE_INDEX = 0xFFFF
+
 
 class Pulse(msgspec.Struct, frozen=True, array_like=True):
     """The sender starts to move to the probe at `start`, and back to neutral at `end`."""
@@ -38,6 +44,26 @@ class Experiment(msgspec.Struct, frozen=True, array_like=True):
     train: TrainDesign | None = None  # None for a screening experiment.
     # With `max_concurrent_pushes`, the index below that limit which the lease also locks.
     concurrency_index: int | None = None
+    # In a diagnosis, each pulse's parameters that are not neutral. `amplitude` is then the largest
+    # fraction of the way to an extreme.
+    push_values: tuple[dict[str, float], ...] = ()
+
+    def compute_pulse_values(self, loop: Loop) -> list[dict[str, float]]:
+        """Return all parameters of each pulse, or nothing if `loop` does not allow one of the pulses."""
+        if not 0 < self.amplitude <= 1:
+            return []
+        if not self.push_values:
+            if all(0 <= pulse.probe_index < loop.probe_count for pulse in self.pulses):
+                return [loop.compute_push_values(pulse.probe_index, self.amplitude) for pulse in self.pulses]
+            return []
+        ranges = {name: sorted((p.low, p.high)) for name, p in loop.parameters.items()}
+        if len(self.push_values) == len(self.pulses) and all(
+            name in ranges and ranges[name][0] <= value <= ranges[name][1]
+            for values in self.push_values
+            for name, value in values.items()
+        ):
+            return [loop.get_neutral_values() | values for values in self.push_values]
+        return []
 
     @property
     def start(self) -> float:
@@ -76,6 +102,8 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     covariate_loops: tuple[str, ...] = ()
     # Neighbors that could not be held, because they are offline or excluded.
     unavailable_loops: tuple[str, ...] = ()
+    # In a diagnosis, the experiments that this loop records, each with the loops that must hold for it.
+    recordings: dict[str, tuple[str, ...]] | None = None
 
 
 class RoundPlan(msgspec.Struct, frozen=True):
@@ -87,3 +115,7 @@ class RoundPlan(msgspec.Struct, frozen=True):
     end: float
     holds: tuple[Hold, ...]
     experiments: tuple[Experiment, ...]
+
+    @property
+    def is_diagnosis(self) -> bool:
+        return bool(self.experiments and self.experiments[0].push_values)

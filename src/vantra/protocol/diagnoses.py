@@ -1,0 +1,191 @@
+"""Diagnoses: response curves, recommended limits, and the harm in a sender's ordinary operation.
+
+Times are service time. Values are in the parameter's unit, and effects in the channel's. Harm is an effect
+against the channel's goal; on a channel without a goal, it is the effect's size.
+"""
+
+from typing import Literal
+
+import msgspec
+
+from vantra.protocol.verdicts import Effect, UndecidedReason
+
+# The `round_id` of the trial reports that answer a `Recommendation`. No round has this id.
+OPERATION_ROUND_ID = 0
+
+Moment = Literal["mean", "variance"]
+Shape = Literal["none", "linear", "quadratic", "dead_zone", "saturation", "step", "peak", "irregular"]
+
+
+class Tolerance(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The harm that is acceptable on `channel` of `receiver` (default: of every receiver)."""
+
+    channel: str
+    harm: float
+    receiver: str | None = None
+
+
+class DiagnosisRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Without `senders` and `pairs`, it selects every harmful coupling.
+
+    A sender stands for all of its couplings, and a (sender, receiver) pair also for its sender's harmful ones.
+    """
+
+    senders: tuple[str, ...] = ()
+    pairs: tuple[tuple[str, str], ...] = ()
+    tolerances: tuple[Tolerance, ...] = ()  # Other channels use `min_effect`.
+    # Skip the senders whose diagnosis is current. The others keep their earlier tolerances.
+    is_incremental: bool = False
+
+
+class SenderPlan(msgspec.Struct, frozen=True):
+    sender: str
+    owner: str
+    receivers: tuple[str, ...]
+    held_neighbors: tuple[str, ...]  # Other senders that reach the measured channels.
+    push_ranges: dict[str, tuple[float, float]]
+
+
+class DiagnosisPlan(msgspec.Struct, frozen=True):
+    """The expected cost of a request."""
+
+    pair_count: int
+    held_loop_count: int
+    held_loop_hours: float
+    pulse_count: int
+    senders: tuple[SenderPlan, ...]
+
+
+class CurvePoint(msgspec.Struct, frozen=True, gc=False):
+    """The measured steady-state change when the parameter moves from neutral to `value`."""
+
+    value: float
+    effect: float
+    effect_error: float  # Standard error of `effect`.
+
+
+class SideResponse(msgspec.Struct, frozen=True):
+    """The most probable shape between neutral and one extreme."""
+
+    side: Literal["low", "high"]
+    shape: Shape
+    knee: float | None  # The value at which a dead zone ends, a saturation starts, or a step or peak lies.
+    largest_effect: float
+
+
+class ResponseCurve(msgspec.Struct, frozen=True):
+    """One channel's response to one parameter, with the other parameters at neutral."""
+
+    parameter: str
+    sides: tuple[SideResponse, ...]
+    points: tuple[CurvePoint, ...]
+    # The fitted curve, linear between these increasing values.
+    values: tuple[float, ...]
+    effects: tuple[float, ...]
+
+
+class JointCheck(msgspec.Struct, frozen=True):
+    """A measurement with several parameters away from neutral together."""
+
+    values: dict[str, float]
+    effect: float
+    effect_error: float
+    exceeds_tolerance: bool
+
+
+class ChannelDiagnosis(msgspec.Struct, frozen=True):
+    receiver: str
+    channel: str
+    moment: Moment
+    unit: str
+    goal: Literal["minimize", "maximize"] | None
+    min_effect: float
+    tolerance: float
+    time_constant_seconds: float
+    delay_seconds: float
+    curves: tuple[ResponseCurve, ...]
+    joint_checks: tuple[JointCheck, ...]
+
+
+class ParameterLimit(msgspec.Struct, frozen=True):
+    """A recommended range. `low` and `high` replace the fleet's fields of the same names."""
+
+    loop: str
+    parameter: str
+    low: float
+    high: float
+    neutral: float
+    configured_low: float
+    configured_high: float
+    # The (receiver, channel) that sets each end. None if the end is the furthest value that may be pushed.
+    low_cause: tuple[str, str] | None
+    high_cause: tuple[str, str] | None
+
+    @property
+    def is_narrowed(self) -> bool:
+        return (self.low, self.high) != (self.configured_low, self.configured_high)
+
+
+class Diagnosis(msgspec.Struct, frozen=True):
+    """The result for one sender. A later one has a larger `sweep_id`, and no smaller `token`."""
+
+    sender: str
+    sweep_id: int
+    decided_at: float
+    tokens: tuple[int, ...]
+    amplitude: float  # Below 1, a guardrail kept the pushes, and so the limits, within this fraction.
+    limits: tuple[ParameterLimit, ...]
+    channels: tuple[ChannelDiagnosis, ...]
+    tolerances: tuple[Tolerance, ...]
+    verdict_effects: dict[str, tuple[Effect, ...]]  # By receiver, of the verdicts that it explains.
+    # Receivers whose measurements are missing or incomplete. The limits may not protect them.
+    incomplete_receivers: dict[str, UndecidedReason]
+
+    @property
+    def token(self) -> int:
+        return max(self.tokens, default=0)
+
+
+class ChannelHarm(msgspec.Struct, frozen=True):
+    """The harm that the sender's recent trials do, according to the measured curves."""
+
+    sender: str
+    receiver: str
+    channel: str
+    moment: Moment
+    unit: str
+    tolerance: float
+    mean_harm: float  # Trials that help count as 0.
+    harmful_share: float  # Of the trials, those whose harm exceeds `tolerance`.
+    # Since when the share has been clearly above its lowest level since the diagnosis.
+    drifted_since: float | None
+    lowest_share: float
+    updated_at: float
+
+
+class Operation(msgspec.Struct, frozen=True):
+    """Where a sender runs outside holds. Older trials have exponentially less weight."""
+
+    sender: str
+    sweep_id: int  # Of the diagnosis.
+    updated_at: float
+    trial_count: float  # The total weight.
+    # By parameter, the share of trials in equal bins from `configured_low` to `configured_high`.
+    histograms: dict[str, tuple[float, ...]]
+    harms: tuple[ChannelHarm, ...]
+
+
+class DiagnosisView(msgspec.Struct, frozen=True):
+    diagnosis: Diagnosis
+    # The configuration of one of its loops, or one of the sender's harmful couplings, has changed since.
+    is_outdated: bool
+    operation: Operation | None
+
+
+class LimitRow(ParameterLimit, frozen=True):
+    """A row of the exported recommendations."""
+
+    owner: str
+    sweep_id: int
+    is_outdated: bool
+    is_complete: bool  # False if the diagnosis has `incomplete_receivers`.
