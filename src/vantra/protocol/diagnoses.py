@@ -28,7 +28,7 @@ class Tolerance(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class DiagnosisRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Without `senders` and `pairs`, it selects every harmful coupling.
 
-    A sender stands for all of its couplings, and a (sender, receiver) pair also for its sender's harmful ones.
+    A sender stands for all of its couplings, and a (sender, receiver) pair also for the harmful ones.
     """
 
     senders: tuple[str, ...] = ()
