@@ -200,7 +200,9 @@ class ScriptedCluster:
         await asyncio.sleep(0.2)
         return agent
 
-    async def save_round(self, *senders, delay=20.0, duration=60.0, required_loops=(), **fields):
+    async def save_round(
+        self, *senders, delay=20.0, duration=60.0, required_loops=(), covariate_loops=(), **fields
+    ):
         """Save a round in which `senders` push at the same time, and return their experiments."""
         round_id, now = next(self.round_ids), self.get_clock().get_time()
         pulses = (Pulse(now + delay, now + delay + duration, 0),)
@@ -210,8 +212,9 @@ class ScriptedCluster:
         )
         end = now + 2 * delay + duration + 60
         holds = tuple(
-            Hold(loop_id, now, end, required_loops=required_loops)
+            Hold(loop_id, now, end, required_loops=required_loops, covariate_loops=covariate_loops)
             for loop_id in next(iter(self.nodes.values())).fleets.topology.loops
+            if loop_id not in covariate_loops
         )
         self.plan = RoundPlan(round_id, 1, now, end, holds, experiments)
         assert await RoundRepository(self.store).save_round(self.plan, 1)

@@ -40,7 +40,7 @@ def build_observation(plan, loop_id="b"):
 
 async def read_context(cluster, observation):
     node = cluster.nodes[1]
-    index = node.services.rounds.rounds[observation.round_id].index
+    index = node.rounds.rounds[observation.round_id].index
     reader = HoldContextReader(
         index, cluster.store, node.leases, node.quarantines, node.service_clock, CoordinatorTiming()
     )
@@ -49,7 +49,7 @@ async def read_context(cluster, observation):
 
 async def read_outcome(cluster):
     node = cluster.nodes[2]
-    return await node.outcomes.read_outcome(node.services.rounds.rounds[cluster.plan.id].index)
+    return await node.outcomes.read_outcome(node.rounds.rounds[cluster.plan.id].index)
 
 
 @run_on_cluster

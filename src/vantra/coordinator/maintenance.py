@@ -7,6 +7,7 @@ from contextlib import suppress
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.hold_context import CONTAMINATION_SECONDS, HOLD_PREFIX
 from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
+from vantra.coordinator.analysis.trial_logs import TRIAL_LOG_PREFIX
 from vantra.coordinator.membership.election import Leadership
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
@@ -74,7 +75,7 @@ class Maintenance:
         await self._commit_deletes(self._list_incident_deletes())
         finished = [
             (prefix, round_id)
-            for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX)
+            for prefix in (LEASE_PREFIX, HOLD_PREFIX, REPORT_PREFIX, TRIAL_LOG_PREFIX)
             async for round_id in self._iterate_round_ids(prefix)
             if round_id != RESTORE_ROUND_ID
             and self._plans.get_round(round_id) is None

@@ -10,13 +10,18 @@ from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maintenance import Maintenance
+from vantra.coordinator.maps.reader import MapReader
+from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.retention import prune_periodically
+from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.safety.amplitudes import Amplitudes
 from vantra.coordinator.safety.guardrails import Guardrails, ViolationRecorder
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
@@ -27,16 +32,20 @@ from vantra.coordinator.sessions.session import SessionServices
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.sweeps.driver import SweepDriver
+from vantra.coordinator.sweeps.opening import share_sweep_opening
+from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
+from vantra.store.history import HistoryRepository
 from vantra.store.interface import Store
+from vantra.store.receivers import ReceiverRepository
 
 # A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
 LARGE_FLEET_LOOP_COUNT = 40_000
 
 
-class Coordinator:
+class Coordinator(SweepServices):
     def __init__(
         self,
         node_id: str,
@@ -61,6 +70,8 @@ class Coordinator:
         """
         timing = timing or CoordinatorTiming()
         self.node_id = node_id
+        self.store = store
+        self.run_blocking = run_blocking
         self.statistics = Statistics()
         self.tasks = RequestTasks()
         self.service_clock = service_clock = ServiceClock(
@@ -69,10 +80,16 @@ class Coordinator:
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
         self.election = Election(incarnation, store, service_clock, rng, timing, role, wall_clock_vote)
         self.audit = AuditLog(store, service_clock, rng)
-        self.services = services = SweepServices(store, service_clock, self.audit, run_blocking)
-        self.fleets, self.sweeps, self.maps = services.fleets, services.sweeps, services.maps
-        self.amplitudes = services.amplitudes
-        plans = Plans(services, self.election)
+        self.services, self.clock = self, service_clock
+        self.fleets = FleetRegistry(store, self.audit, run_blocking)
+        self.rounds = RoundFeed(store, self.fleets, run_blocking)
+        self.receivers = ReceiverRepository(store)
+        self.history = HistoryRepository(store)
+        self.amplitudes = Amplitudes(store, self.audit, service_clock)
+        self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, self.audit, run_blocking)
+        self.snapshots = MapSnapshots(store, self.fleets, run_blocking)
+        self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
+        plans = Plans(self.fleets, self.rounds, self.election)
         self.presence = Presence(store, self.election, timing)
         self.stops = Stops(
             store,
@@ -98,7 +115,8 @@ class Coordinator:
         )
         self._observations = ObservationRouter(
             store,
-            services,
+            self.rounds,
+            self.presence,
             self.leases,
             self.quarantines,
             service_clock,
@@ -114,12 +132,14 @@ class Coordinator:
 
         # These listeners precede those of the sessions, so a lease is revoked before its session closes.
         self.fleets.add_listener(self._apply_fleet)
-        services.rounds.add_listener(lambda _: self.leases.revoke_unsafe_leases())
+        self.rounds.add_listener(lambda _: self.leases.revoke_unsafe_leases())
         for source in (self.election, self.stops, self._guardrails):
             source.add_listener(self.leases.revoke_unsafe_leases)
         self.election.add_listener(self._update_readiness)
         self.presence.add_listener(
-            ViolationRecorder(self.presence, services, self.tasks, timing).record_alarms
+            ViolationRecorder(
+                store, self.presence, self.rounds, self.amplitudes, self.tasks, timing
+            ).record_alarms
         )
         session_services = SessionServices(
             service_clock,
@@ -172,7 +192,10 @@ class Coordinator:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self.election.run(self._lead_cluster))
                 for service in (
-                    self.services,
+                    self.fleets,
+                    self.rounds,
+                    self.snapshots,
+                    self.snapshots.heads,
                     self.presence,
                     self.stops,
                     self.quarantines.mirror,
@@ -181,9 +204,10 @@ class Coordinator:
                     self._observations,
                 ):
                     group.create_task(service.run())
+                group.create_task(share_sweep_opening(self.store, self.fleets))
                 for source in (
                     self.fleets,
-                    self.services.rounds,
+                    self.rounds,
                     self.presence,
                     self.stops,
                     self.quarantines.mirror,
@@ -198,13 +222,13 @@ class Coordinator:
             await self.tasks.close()
 
     async def drive_sweeps(self, leadership: Leadership) -> None:
-        await SweepDriver(self.services, self, self.service_clock.local_clock, self._rng).run(leadership)
+        await SweepDriver(self, self, self.service_clock.local_clock, self._rng).run(leadership)
 
     async def _lead_cluster(self, leadership: Leadership) -> None:
         await self.wait_until_ready()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._maintenance.run(leadership))
-            group.create_task(prune_periodically(self.services.store))
+            group.create_task(prune_periodically(self.store))
             group.create_task(self.drive_sweeps(leadership))
 
     def _apply_fleet(self) -> None:

@@ -1,16 +1,17 @@
 """The fleet and the rounds, as far as leases and sessions depend on them."""
 
+from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.membership.election import EPOCH_KEY, TIMELINE_KEY, Election
-from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.round_feed import RoundFeed
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
 from vantra.store.interface import Compare
 
 
 class Plans:
-    def __init__(self, services: SweepServices, election: Election) -> None:
-        self.fleets = services.fleets
-        self.feed = services.rounds
+    def __init__(self, fleets: FleetRegistry, feed: RoundFeed, election: Election) -> None:
+        self.fleets = fleets
+        self.feed = feed
         self._election = election
 
     @property

@@ -2,9 +2,29 @@
 
 from collections import defaultdict
 
+from msgspec.structs import replace
+
 from vantra.fleet.topology import Topology
 from vantra.protocol.messages import Assignment
 from vantra.protocol.rounds import Experiment, RoundPlan
+
+# A trial log starts this many of the receiver's trials before its hold, since earlier trials still act on it.
+REPORT_LEAD_TRIALS = 40
+
+
+def _compute_report_windows(topology: Topology, plan: RoundPlan) -> dict[str, tuple[float, float]]:
+    """Return, by covariate loop, the interval that its trial log must cover."""
+    loops_by_interval: dict[tuple[float, float], set[str]] = defaultdict(set)
+    for hold in plan.holds:
+        if hold.covariate_loops:
+            lead_seconds = REPORT_LEAD_TRIALS * topology.loops[hold.loop].get_trial_seconds(topology.settings)
+            loops_by_interval[hold.start - lead_seconds, hold.end].update(hold.covariate_loops)
+    windows: dict[str, tuple[float, float]] = {}
+    for (start, end), loop_ids in loops_by_interval.items():
+        for loop_id in loop_ids:
+            other_start, other_end = windows.get(loop_id, (start, end))
+            windows[loop_id] = min(start, other_start), max(end, other_end)
+    return windows
 
 
 class RoundIndex:
@@ -14,6 +34,7 @@ class RoundIndex:
         self.plan = plan
         self.holds = {hold.loop: hold for hold in plan.holds}
         self.experiments = {experiment.id: experiment for experiment in plan.experiments}
+        self.report_windows = _compute_report_windows(topology, plan)
         self._by_sender: dict[str, list[Experiment]] = defaultdict(list)
         self._by_resource: dict[str, list[Experiment]] = defaultdict(list)
         self._max_trial_seconds: dict[str, float] = {}  # By resource.
@@ -46,7 +67,7 @@ class RoundIndex:
     def list_affected_loops(self) -> list[str]:
         """Return the loops that have an assignment."""
         receivers = self.topology.receivers_by_resource
-        return sorted(set(self.holds).union(*(receivers[resource] for resource in self._by_resource)))
+        return sorted(set(self.holds).union(self.report_windows, *(receivers[x] for x in self._by_resource)))
 
     def build_assignment(self, loop_id: str) -> Assignment | None:
         """Return the loop's part of the round, or None if the round does not affect it."""
@@ -62,12 +83,21 @@ class RoundIndex:
                 windows[-1] = (windows[-1][0], max(windows[-1][1], experiment.lease_end))
             else:
                 windows.append((experiment.lease_start, experiment.lease_end))
-        hold = self.holds.get(loop_id)
-        if hold is None and not windows:
+        hold, report_window = self.holds.get(loop_id), self.report_windows.get(loop_id)
+        if not (hold or windows or report_window):
             return None
+        if hold:  # Only the analysis needs these lists, which can name hundreds of loops.
+            hold = replace(hold, covariate_loops=(), unavailable_loops=())
         loops, reaction_seconds = self.topology.loops, None
         if windows and any(channel.has_guardrail for channel in loops[loop_id].channels):
             reaction_seconds = min(
                 loops[x.sender].get_trial_seconds(self.topology.settings) for x in experiments
             )
-        return Assignment(self.plan.id, hold, tuple(own_experiments), tuple(windows), reaction_seconds)
+        return Assignment(
+            self.plan.id,
+            hold,
+            tuple(own_experiments),
+            tuple(windows),
+            reaction_seconds,
+            report_window=report_window,
+        )

@@ -58,7 +58,7 @@ class HoldContextReader:
         self._clock = clock
         self._settings = index.topology.settings
         self._poll_seconds = max(self._settings.trial_seconds / 8, MIN_POLL_SECONDS * clock.speed)
-        self._report_timeout_seconds = max(
+        self.report_timeout_seconds = max(
             REPORT_TIMEOUT_TRIALS * self._settings.trial_seconds, timing.report_timeout_seconds * clock.speed
         )
         self._required_loops = set[str]().union(*(hold.required_loops for hold in index.plan.holds))
@@ -114,7 +114,7 @@ class HoldContextReader:
             lease = unfinished.get(experiment.id)
             if lease is None or lease.state is LeaseState.ACTIVE:
                 return True
-            due_at = max(started_at, self._index.holds[lease.sender].end) + self._report_timeout_seconds
+            due_at = max(started_at, self._index.holds[lease.sender].end) + self.report_timeout_seconds
             is_needed = experiment.end < observation.end
             return rules.lacks_sender_hold(lease) and is_needed and self._clock.get_time() <= due_at
 
@@ -158,7 +158,7 @@ class HoldContextReader:
     async def _wait_for_holds(self, observation: Observation) -> dict[str, tuple[float, float]]:
         holds, reported = self._index.holds, self._reported_holds
         required = [loop_id for loop_id in holds[observation.loop].required_loops if loop_id in holds]
-        timeout_seconds = self._report_timeout_seconds
+        timeout_seconds = self.report_timeout_seconds
         started_at, delay_seconds = self._clock.get_time(), self._poll_seconds
         while missing := [loop_id for loop_id in required if loop_id not in reported]:
             now = self._clock.get_time()

@@ -4,6 +4,7 @@ import asyncio
 import logging
 import math
 from collections import Counter
+from dataclasses import dataclass
 
 from msgspec.structs import replace
 
@@ -11,18 +12,19 @@ from vantra.coordinator.analysis.hold_context import HoldContextReader
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.pacing import AnalysisPacer
 from vantra.coordinator.analysis.process import AnalysisProcess, EncodedAnalysis, analyze_stored_hold
+from vantra.coordinator.analysis.trial_logs import RoundTrialLogs
+from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
-from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldContext
 from vantra.experiment.round_index import RoundIndex
 from vantra.protocol.messages import HoldProgress, ObservationProcessed
-from vantra.protocol.records import LeaseState, Observation, VoidReason
+from vantra.protocol.records import LeaseState, Observation, TrialLog, VoidReason
 from vantra.store.batch_writer import BatchWriter
 from vantra.store.batching import BATCH_SIZE, Batcher, BatchingStore, BatchTimer
 from vantra.store.interface import Compare, Store
@@ -63,11 +65,19 @@ def validate_observation(observation: Observation, index: RoundIndex) -> None:
         raise ValueError(f"readings must have {len(times)} values for each channel of the loop")
 
 
+@dataclass(frozen=True, slots=True)
+class _RoundState:
+    reader: HoldContextReader
+    trial_logs: RoundTrialLogs
+    pacer: AnalysisPacer
+
+
 class ObservationRouter:
     def __init__(
         self,
         store: Store,
-        services: SweepServices,
+        feed: RoundFeed,
+        presence: Presence,
         leases: Leases,
         quarantines: Quarantines,
         clock: ServiceClock,
@@ -82,7 +92,8 @@ class ObservationRouter:
         self._analyses = (
             Batcher(analysis_process.analyze_holds, analysis_process.batch_size) if analysis_process else None
         )
-        self._services = services
+        self._feed = feed
+        self._presence = presence
         self._leases = leases
         self._quarantines = quarantines
         self._clock = clock
@@ -90,12 +101,11 @@ class ObservationRouter:
         self._run_blocking = run_blocking
         self._timing = timing
         self._writer = BatchWriter(store, timing.retry_seconds)
-        self._readers: dict[int, HoldContextReader] = {}
+        self._rounds: dict[int, _RoundState] = {}
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
         self._progress_timer = BatchTimer()
         self._analysis_lock = asyncio.Lock()
-        self._pacers: dict[int, AnalysisPacer] = {}
-        services.rounds.add_listener(lambda _: self._drop_finished_rounds())
+        feed.add_listener(lambda _: self._drop_finished_rounds())
 
     async def run(self) -> None:
         try:
@@ -109,14 +119,19 @@ class ObservationRouter:
 
     async def process_progress(self, loop_id: str, progress: HoldProgress) -> None:
         await self._progress_timer.wait_for_batch(PROGRESS_INTERVAL_SECONDS)
-        if active_round := self._services.rounds.rounds.get(parse_round_id(progress.experiment_id)):
-            await self._get_reader(active_round.index).publish_progress(loop_id, progress)
+        if active_round := self._feed.rounds.get(parse_round_id(progress.experiment_id)):
+            await self._open_round(active_round).reader.publish_progress(loop_id, progress)
+
+    async def process_trial_log(self, loop_id: str, round_id: int, log: TrialLog) -> None:
+        if active_round := self._feed.rounds.get(round_id):
+            logs = self._open_round(active_round).trial_logs
+            await retry_store_errors(lambda: logs.publish_log(loop_id, log), self._timing.retry_seconds)
 
     async def process_observation(self, loop_id: str, observation: Observation) -> ObservationProcessed:
         """Return once the result is saved, or the observation is known to be of no use."""
         if observation.loop != loop_id:
             raise ValueError(f"observation.loop={observation.loop[:130]!r} is not the session's loop")
-        feed, round_id = self._services.rounds, observation.round_id
+        feed, round_id = self._feed, observation.round_id
         active_round = feed.rounds.get(round_id) or await feed.load_round(round_id)
         if active_round is None or loop_id not in active_round.index.holds:
             self._statistics.counters["observations_discarded"] += 1
@@ -127,12 +142,14 @@ class ObservationRouter:
             logger.warning("Invalid observation from loop %s in round %d: %s", loop_id, round_id, error)
             self._statistics.counters["invalid_messages"] += 1
             observation = Observation(loop_id, round_id, 0.0, 0.0, [], [], {}, VoidReason.MISSING_PHASE)
-        reader = self._get_reader(active_round.index)
-        retry_seconds = self._timing.retry_seconds
+        state = self._open_round(active_round)
+        reader, retry_seconds = state.reader, self._timing.retry_seconds
         await retry_store_errors(lambda: reader.publish_hold(observation, self._writer), retry_seconds)
+        trial_logs = await retry_store_errors(lambda: state.trial_logs.read_logs(observation), retry_seconds)
         if len(active_round.index.holds) >= MIN_PACED_HOLD_COUNT:
-            await self._get_pacer(active_round).wait_for_turn()
+            await state.pacer.wait_for_turn()
         context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
+        context = replace(context, trial_logs=trial_logs)
         async with self._save_limit:
             await retry_store_errors(
                 lambda: self._save_analysis(observation, context, active_round.retained_guard), retry_seconds
@@ -162,7 +179,7 @@ class ObservationRouter:
                 self._statistics.counters["observations_analyzed"] += 1
                 self._statistics.counters["verdicts_saved"] += analysis.new_verdict_count
                 return
-            if await self._services.rounds.load_round(observation.round_id) is None:
+            if await self._feed.load_round(observation.round_id) is None:
                 self._statistics.counters["observations_discarded"] += 1
                 return
 
@@ -180,22 +197,21 @@ class ObservationRouter:
         async with self._analysis_lock:
             return await self._run_blocking(analyze_stored_hold, compressed_state, observation, context)
 
-    def _get_reader(self, index: RoundIndex) -> HoldContextReader:
-        if index.plan.id not in self._readers:
-            self._readers[index.plan.id] = HoldContextReader(
-                index, self._store, self._leases, self._quarantines, self._clock, self._timing
+    def _open_round(self, active_round: ActiveRound) -> _RoundState:
+        index, plan, clock = active_round.index, active_round.index.plan, self._clock
+        if plan.id not in self._rounds:
+            reader = HoldContextReader(
+                index, self._store, self._leases, self._quarantines, clock, self._timing
             )
-        return self._readers[index.plan.id]
-
-    def _get_pacer(self, active_round: ActiveRound) -> AnalysisPacer:
-        plan, settings = active_round.index.plan, active_round.index.topology.settings
-        if plan.id not in self._pacers:
-            self._pacers[plan.id] = AnalysisPacer(
-                self._clock, BATCH_SIZE, plan.end, settings.min_rest_seconds, active_round.is_closed
+            rest_seconds = index.topology.settings.min_rest_seconds
+            self._rounds[plan.id] = _RoundState(
+                reader,
+                RoundTrialLogs(
+                    active_round, self._store, self._presence, clock, reader.report_timeout_seconds
+                ),
+                AnalysisPacer(clock, BATCH_SIZE, plan.end, rest_seconds, active_round.is_closed),
             )
-        return self._pacers[plan.id]
+        return self._rounds[plan.id]
 
     def _drop_finished_rounds(self) -> None:
-        rounds = self._services.rounds.rounds
-        self._readers = {round_id: reader for round_id, reader in self._readers.items() if round_id in rounds}
-        self._pacers = {round_id: pacer for round_id, pacer in self._pacers.items() if round_id in rounds}
+        self._rounds = {x: state for x, state in self._rounds.items() if x in self._feed.rounds}

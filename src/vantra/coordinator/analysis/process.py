@@ -20,6 +20,7 @@ import msgspec
 import psutil
 from threadpoolctl import threadpool_limits
 
+from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs
 from vantra.coordinator.child_pipes import (
     configure_child_signals,
     read_frame,
@@ -77,6 +78,7 @@ class _Job(msgspec.Struct, array_like=True):
     observation: Observation
     leases: list[Lease]
     reported_holds: dict[str, tuple[float, float]]
+    trial_logs: dict[str, bytes]
 
 
 class _Request(msgspec.Struct, array_like=True):
@@ -151,8 +153,11 @@ class AnalysisProcess:
             if index not in keys:
                 keys[index] = next(self._key_counter)
                 request.new_rounds[keys[index]] = (keys[topology], index.plan)
+            logs = context.trial_logs.encoded_logs if isinstance(context.trial_logs, EncodedTrialLogs) else {}
             request.jobs.append(
-                _Job(keys[index], state, observation, list(context.leases), dict(context.reported_holds))
+                _Job(
+                    keys[index], state, observation, list(context.leases), dict(context.reported_holds), logs
+                )
             )
         request.retained_keys.update(keys.values())
         return msgspec.msgpack.encode(request)
@@ -188,7 +193,9 @@ def _serve_requests() -> None:
             analyze_stored_hold(
                 job.compressed_state,
                 job.observation,
-                HoldContext(rounds[job.round_key], job.leases, job.reported_holds),
+                HoldContext(
+                    rounds[job.round_key], job.leases, job.reported_holds, EncodedTrialLogs(job.trial_logs)
+                ),
             )
             for job in request.jobs
         ]

@@ -47,6 +47,7 @@ class GuardrailAlarm(msgspec.Struct, frozen=True, array_like=True):
 class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     available_at: float = 0.0  # Service time until which the agent refuses holds.
     alarms: tuple[GuardrailAlarm, ...] = ()
+    reports_trials: bool = False
 
 
 Shard = dict[str, LoopPresence]
@@ -77,6 +78,10 @@ class Presence(Observable[[str]]):
 
     def is_online(self, loop_id: str) -> bool:
         return loop_id in self._entries
+
+    def reports_trials(self, loop_id: str) -> bool:
+        """Return whether the loop is online, and both its agent and its node support trial logs."""
+        return any(entry.reports_trials for entry in self._entries.get(loop_id, {}).values())
 
     def get_available_at(self, loop_id: str) -> float:
         return max((entry.available_at for entry in self._entries.get(loop_id, {}).values()), default=0.0)

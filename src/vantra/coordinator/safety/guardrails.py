@@ -10,7 +10,8 @@ from functools import partial
 
 from vantra.coordinator.membership.presence import GuardrailAlarm, Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.safety.amplitudes import Amplitudes
 from vantra.coordinator.tasks import Observable, RequestTasks, retry_store_errors, wait_for_event
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
@@ -18,6 +19,7 @@ from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment
+from vantra.store.interface import Store
 from vantra.store.leases import LeaseRepository
 
 # A push continues for this many trials after a loop with a guardrail disconnects, so that an agent
@@ -153,10 +155,18 @@ class ViolationRecorder:
     """Halves the amplitude behind each violation reported to this node, also after the lease has closed."""
 
     def __init__(
-        self, presence: Presence, services: SweepServices, tasks: RequestTasks, timing: CoordinatorTiming
+        self,
+        store: Store,
+        presence: Presence,
+        feed: RoundFeed,
+        amplitudes: Amplitudes,
+        tasks: RequestTasks,
+        timing: CoordinatorTiming,
     ) -> None:
         self._presence = presence
-        self._services = services
+        self._repository = LeaseRepository(store)
+        self._feed = feed
+        self._amplitudes = amplitudes
         self._tasks = tasks
         self._timing = timing
         self._latest_starts: dict[tuple[str, int | None], float] = {}  # By loop id and channel index.
@@ -167,7 +177,7 @@ class ViolationRecorder:
             if alarm.reason is not VoidReason.GUARDRAIL or self._latest_starts.get(key) == alarm.start:
                 continue
             self._latest_starts[key] = alarm.start
-            for active_round in self._services.rounds.rounds.values():
+            for active_round in self._feed.rounds.values():
                 loops = active_round.index.topology.loops
                 if loop_id in loops:
                     for experiment in list_preceding_experiments(active_round.index, loops[loop_id], alarm):
@@ -175,6 +185,6 @@ class ViolationRecorder:
                         self._tasks.start_task(retry_store_errors(save, self._timing.retry_seconds))
 
     async def _reduce_amplitude(self, sender: Loop, experiment: Experiment) -> None:
-        record = await LeaseRepository(self._services.store).read_record(experiment.id)
+        record = await self._repository.read_record(experiment.id)
         if record and record.lease.void_reason in (None, VoidReason.GUARDRAIL):
-            await self._services.amplitudes.reduce_amplitude(sender, experiment.amplitude / 2)
+            await self._amplitudes.reduce_amplitude(sender, experiment.amplitude / 2)

@@ -24,6 +24,7 @@ from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.sessions.compatibility import downgrade_configuration, expand_probes
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
@@ -100,14 +101,24 @@ class Session:
     def configure(self, loop: Loop, topology: Topology, epoch_id: int) -> None:
         """Send the loop's configuration if it is new. The first call starts the service."""
         previous, services = self.welcome, self._services
-        if previous and (previous.loop, previous.settings) == (loop, topology.settings):
+        loop, settings = expand_probes(loop), topology.settings
+        if not self.hello.reports_trials:
+            loop, settings = downgrade_configuration(loop, settings)
+        if previous and (previous.loop, previous.settings) == (loop, settings):
             return
         delay_seconds = compute_acquire_delay(loop.id, topology, services.clock.speed)
         self.welcome = messages.Welcome(
-            loop, topology.settings, previous.version + 1 if previous else 1, epoch_id, delay_seconds
+            loop,
+            settings,
+            previous.version + 1 if previous else 1,
+            epoch_id,
+            delay_seconds,
+            accepts_trials=True,
         )
         if previous is None and not self.hello.is_watchdog:
-            entry = services.presence.get_local_presence(loop.id)
+            entry = replace(
+                services.presence.get_local_presence(loop.id), reports_trials=self.hello.reports_trials
+            )
             services.presence.set_local_presence(loop.id, entry, has_guardrail=has_guardrail(loop))
             assignments = [self._queue_round(index) for index in services.plans.list_rounds()]
             if any(assignment and assignment.experiments for assignment in assignments):
@@ -207,6 +218,12 @@ class Session:
                     (messages.SubmitObservation, observation.round_id),
                     lambda: services.observations.process_observation(loop_id, observation),
                     messages.ObservationProcessed(observation.round_id),
+                )
+            case messages.ReportTrials(round_id, log):
+                self._start_request(
+                    (messages.ReportTrials, round_id),
+                    lambda: services.observations.process_trial_log(loop_id, round_id, log),
+                    None,
                 )
             case messages.RoundReceived(round_id, is_cancelled):
                 if isinstance(self._round_messages.get(round_id), messages.CancelRound) == is_cancelled:
