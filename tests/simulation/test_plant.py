@@ -8,7 +8,14 @@ from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.simulation.ground_truth import compute_noise_unit
 from vantra.simulation.plant import Plant
-from vantra.simulation.scenario import ChannelModel, Coupling, Disturbance, PlantModel, Scenario
+from vantra.simulation.scenario import (
+    ChannelModel,
+    ConvergedTuner,
+    Coupling,
+    Disturbance,
+    PlantModel,
+    Scenario,
+)
 
 NEUTRAL, HIGH = {"x": 18.0}, {"x": 22.0}
 
@@ -114,6 +121,17 @@ def test_exploration_is_uniform_and_independent_between_trials():
     positions = read_series(Plant(create_scenario([create_coupling()]), 0), 5000)
     assert np.quantile(positions, [0, 0.25, 0.5, 1]) == pytest.approx([-0.8, -0.4, 0, 0.8], abs=0.04)
     assert abs(np.corrcoef(positions[1:], positions[:-1])[0, 1]) < 0.05
+
+
+@pytest.mark.parametrize("radius", [0, 0.1])
+def test_converged_tuner_stays_within_its_radius(radius):
+    scenario = create_scenario([create_coupling()])
+    scenario.plant.converged_tuners["sender"] = ConvergedTuner(-0.5, radius)
+    plant = Plant(scenario, 0)
+    plant.write_parameters("sender", NEUTRAL, 0)
+    plant.start_exploration("sender", 1)
+    positions = read_series(plant, 1000)[1:]
+    assert (positions.min(), positions.max()) == pytest.approx((-0.5 - radius, -0.5 + radius), abs=0.002)
 
 
 def test_own_gain_is_redrawn_only_when_the_parameters_change():

@@ -22,6 +22,9 @@ def test_scenario_with_every_option_survives_saving_and_loading(tmp_path):
         guardrail_fraction=0.2,
         faulty_sensor_fraction=0.2,
         reactive_fraction=0.2,
+        converged_fraction=0.2,
+        non_reporting_fraction=0.2,
+        unavailable_fraction=0.2,
         equipment_limit_fraction=0.2,
         monitor_only_fraction=0.2,
     )

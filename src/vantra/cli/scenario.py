@@ -62,6 +62,9 @@ def write_generated_scenario(
         float, typer.Option(help="Loops with stuck, NaN or missing readings.")
     ] = 0.0,
     reactive_fraction: Annotated[float, typer.Option(help="Tuners that react to their readings.")] = 0.0,
+    converged_fraction: Annotated[float, typer.Option(help="Tuners that no longer explore.")] = 0.0,
+    non_reporting_fraction: Annotated[float, typer.Option(help="Agents that report no parameters.")] = 0.0,
+    unavailable_fraction: Annotated[float, typer.Option(help="Loops that are offline or excluded.")] = 0.0,
     equipment_limit_fraction: Annotated[
         float, typer.Option(help="Loops with dwell, slew and daily push limits.")
     ] = 0.0,
@@ -89,6 +92,9 @@ def write_generated_scenario(
         guardrail_fraction=guardrail_fraction,
         faulty_sensor_fraction=faulty_sensor_fraction,
         reactive_fraction=reactive_fraction,
+        converged_fraction=converged_fraction,
+        non_reporting_fraction=non_reporting_fraction,
+        unavailable_fraction=unavailable_fraction,
         equipment_limit_fraction=equipment_limit_fraction,
         monitor_only_fraction=monitor_only_fraction,
     )

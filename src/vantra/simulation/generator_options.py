@@ -29,6 +29,9 @@ class GeneratorOptions:
     guardrail_fraction: float = 0.0
     faulty_sensor_fraction: float = 0.0
     reactive_fraction: float = 0.0
+    converged_fraction: float = 0.0
+    non_reporting_fraction: float = 0.0
+    unavailable_fraction: float = 0.0
     equipment_limit_fraction: float = 0.0
     monitor_only_fraction: float = 0.0
 

@@ -60,7 +60,7 @@ class Plant:
         self._on_change = on_change
         self._deadlines: list[tuple[float, str]] = []
         self._actuators = {loop.id: _Actuator(loop, index) for index, loop in enumerate(scenario.fleet.loops)}
-        self._trajectories = Trajectories(scenario.fleet, seed)
+        self._trajectories = Trajectories(scenario, seed)
         local_ids = sorted(self._actuators if loop_ids is None else loop_ids)
         self._sensors = Sensors(scenario, seed, local_ids, self._trajectories, history_seconds)
 

@@ -99,12 +99,21 @@ class ReactiveTuner(_Model, frozen=True):
     average_seconds: Duration = 300.0
 
 
+class ConvergedTuner(_Model, frozen=True):
+    """Draws each position within `radius` of `position`."""
+
+    position: Annotated[float, msgspec.Meta(ge=-1, le=1)]
+    radius: Probability = 0.0
+
+
 class PlantModel(_Model, frozen=True):
     channels: dict[str, dict[str, ChannelModel]]
     couplings: tuple[Coupling, ...] = ()
     disturbances: tuple[Disturbance, ...] = ()
     faults: tuple[FaultModel, ...] = ()
     reactive_tuners: dict[str, ReactiveTuner] = msgspec.field(default_factory=dict)
+    converged_tuners: dict[str, ConvergedTuner] = msgspec.field(default_factory=dict)
+    non_reporting_loops: tuple[str, ...] = ()  # Their agents report no parameters of trials.
     # They explore throughout. An offline loop has no agent; the operator has excluded an excluded one.
     unavailable_loops: dict[str, Unavailability] = msgspec.field(default_factory=dict)
 
@@ -208,10 +217,21 @@ def _find_problems(fleet: Fleet, plant: PlantModel) -> Iterator[str]:
             yield f"disturbances[{index}].resource is {disturbance.resource!r}: must be in the fleet"
         if disturbance.kind != "step" and disturbance.duration_seconds is None:
             yield f"disturbances[{index}].duration_seconds is required for kind {disturbance.kind!r}"
-    for loop_id in sorted(plant.unavailable_loops.keys() - loops.keys()):
-        yield f"unavailable_loops names {loop_id!r}: must be a loop of the fleet"
+    yield from _find_tuner_problems(plant, loops)
+
+
+def _find_tuner_problems(plant: PlantModel, loops: Mapping[str, Loop]) -> Iterator[str]:
+    for field in ("converged_tuners", "non_reporting_loops", "unavailable_loops"):
+        for loop_id in sorted(set(getattr(plant, field)) - loops.keys()):
+            yield f"{field} names {loop_id!r}: must be a loop of the fleet"
+    for loop_id, converged in plant.converged_tuners.items():
+        # The plant would record a tuner that stays at neutral as held.
+        if not 0 < abs(converged.position) + converged.radius <= 1:
+            yield f"converged_tuners[{loop_id!r}] is {converged}: |position| + radius must be in (0, 1]"
+        if loop_id in plant.reactive_tuners:
+            yield f"converged_tuners names {loop_id!r}: must not be in reactive_tuners too"
     for loop_id, tuner in plant.reactive_tuners.items():
-        if (loop_id, tuner.channel) not in reach:
+        if tuner.channel not in plant.channels.get(loop_id, ()):
             yield f"reactive_tuners[{loop_id!r}].channel is {tuner.channel!r}: must be a channel of that loop"
 
 

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from vantra.fleet.model import Fleet
 from vantra.simulation.dynamics import TRAJECTORY_DTYPE, read_position
-from vantra.simulation.tuner import EXPLORATION_LIMIT
+from vantra.simulation.scenario import Scenario
+from vantra.simulation.tuner import get_search_range
 
 Positions = Sequence[float]
 
@@ -19,8 +19,8 @@ _SPARE_SEGMENT_COUNT = 4  # Retained beyond `retention_seconds`, for reads that 
 class Trajectories:
     """Piecewise-constant positions, by index in `fleet.loops`. Each loop starts by exploring."""
 
-    def __init__(self, fleet: Fleet, seed: int) -> None:
-        loops = fleet.loops
+    def __init__(self, scenario: Scenario, seed: int) -> None:
+        loops = scenario.fleet.loops
         self.records = np.zeros(len(loops), TRAJECTORY_DTYPE)
         max_parameter_count = max((len(loop.parameters) for loop in loops), default=0)
         self.segments = np.zeros((len(loops), _INITIAL_CAPACITY, 2 + max_parameter_count))
@@ -29,10 +29,11 @@ class Trajectories:
         self._first_segments = self.records["first_segment"]
         self._last_segments = self.records["last_segment"]
         self._parameter_counts = [len(loop.parameters) for loop in loops]
+        self._search_ranges = [get_search_range(scenario.plant.converged_tuners.get(x.id)) for x in loops]
         self._last_rows: list[tuple[float, ...]] = [(-math.inf,)] * len(loops)
         for index, loop in enumerate(loops):
             rng = random.Random(f"{seed}/loop/{loop.id}")
-            trial_seconds = loop.get_trial_seconds(fleet.settings)
+            trial_seconds = loop.get_trial_seconds(scenario.fleet.settings)
             self.trial_offsets.append(rng.uniform(0, trial_seconds))
             self.records[index] = (rng.getrandbits(64), trial_seconds, len(loop.parameters), 0, -1)
             self.append_segment(index, self.trial_offsets[index] - trial_seconds, None)
@@ -41,9 +42,12 @@ class Trajectories:
 
     def append_segment(self, index: int, time: float, positions: Positions | None) -> None:
         """A segment without `positions` explores: it redraws them in every trial."""
+        radius = 0.0
         if positions is None:
-            values: tuple[float, ...] = (EXPLORATION_LIMIT, *[0.0] * self._parameter_counts[index])
-        elif (values := (0.0, *positions)) == self._last_rows[index][1:]:
+            center, radius = self._search_ranges[index]
+            positions = [center] * self._parameter_counts[index]
+        values = (radius, *positions)
+        if not radius and values == self._last_rows[index][1:]:
             return
         # A start identifies its segment, so starts increase strictly.
         time = max(time, math.nextafter(self._last_rows[index][0], math.inf))

@@ -4,7 +4,7 @@ import math
 import random
 
 from vantra.fleet.model import Loop, Parameter
-from vantra.simulation.scenario import ReactiveTuner
+from vantra.simulation.scenario import ConvergedTuner, ReactiveTuner
 
 EXPLORATION_LIMIT = 0.8
 # Keeps a reactive tuner off neutral, which the plant would record as a hold.
@@ -16,10 +16,18 @@ def compute_value(parameter: Parameter, position: float) -> float:
     return parameter.neutral + position * span
 
 
-class TunerPolicy:
-    """Explores at random, or with `reactive`, responds to one of the loop's channels."""
+def get_search_range(converged: ConvergedTuner | None) -> tuple[float, float]:
+    """Return the center and the radius of the positions that a tuner draws."""
+    return (converged.position, converged.radius) if converged else (0.0, EXPLORATION_LIMIT)
 
-    def __init__(self, loop: Loop, reactive: ReactiveTuner | None, rng: random.Random) -> None:
+
+class TunerPolicy:
+    """Draws positions at random, or with `reactive`, responds to one of the loop's channels."""
+
+    def __init__(
+        self, loop: Loop, reactive: ReactiveTuner | None, converged: ConvergedTuner | None, rng: random.Random
+    ) -> None:
+        self._search_range = get_search_range(converged)
         self._loop = loop
         self._reactive = reactive
         self._rng = rng
@@ -28,7 +36,7 @@ class TunerPolicy:
 
     def choose_values(self, reading: float | None, now: float) -> dict[str, float]:
         """`reading` is the current value of the reactive channel, if there is one."""
-        center, radius = 0.0, EXPLORATION_LIMIT
+        center, radius = self._search_range
         if self._reactive:
             limit, radius = EXPLORATION_LIMIT - _REACTIVE_DITHER, _REACTIVE_DITHER
             center = min(limit, max(-limit, self._compute_reaction(self._reactive, reading, now)))

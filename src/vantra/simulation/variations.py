@@ -1,6 +1,7 @@
 """Optional features of generated scenarios. Each has its own random stream, so they combine freely."""
 
 import dataclasses
+import itertools
 import math
 import random
 from collections import defaultdict
@@ -77,6 +78,9 @@ def apply_variations(fleet: Document, plant: Document, options: GeneratorOptions
         ("trial_periods", float(options.mixed_trial_periods), _vary_trial_periods),
         ("faulty_sensors", options.faulty_sensor_fraction, _add_sensor_faults),
         ("reactive_tuners", options.reactive_fraction, _add_reactive_tuners),
+        ("converged_tuners", options.converged_fraction, _add_converged_tuners),
+        ("non_reporting_loops", options.non_reporting_fraction, _disable_trial_reports),
+        ("unavailable_loops", options.unavailable_fraction, _add_unavailable_loops),
         ("equipment_limits", options.equipment_limit_fraction, _add_equipment_limits),
         ("guardrails", options.guardrail_fraction, _add_guardrails),
     ):
@@ -136,6 +140,32 @@ def _add_reactive_tuners(fleet: Document, plant: Document, loops: list[Document]
             model["own_gain"] = 0
             gain = rng.choice([-0.15, 0.15]) / model["sigma"]
             plant["reactive_tuners"][loop["id"]] = {"channel": channel_id, "gain": gain}
+
+
+def _add_converged_tuners(
+    fleet: Document, plant: Document, loops: list[Document], rng: random.Random
+) -> None:
+    plant["converged_tuners"] = {
+        loop["id"]: {
+            "position": rng.choice([-1, 1]) * rng.uniform(0.1, 0.75),
+            "radius": rng.choice([0, 0.05]),
+        }
+        for loop in loops
+        if loop["id"] not in plant.get("reactive_tuners", ())
+    }
+
+
+def _disable_trial_reports(
+    fleet: Document, plant: Document, loops: list[Document], rng: random.Random
+) -> None:
+    plant["non_reporting_loops"] = [loop["id"] for loop in loops]
+
+
+def _add_unavailable_loops(
+    fleet: Document, plant: Document, loops: list[Document], rng: random.Random
+) -> None:
+    reasons = itertools.cycle(("offline", "excluded"))
+    plant["unavailable_loops"] = {loop["id"]: next(reasons) for loop in loops}
 
 
 def _add_equipment_limits(

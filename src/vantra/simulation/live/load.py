@@ -76,16 +76,15 @@ class LoadProcesses:
 
     async def start(self, client: ApiClient) -> None:
         """Start the processes. `client` needs an operator's credential, to issue those of the loops."""
-        options = self._options
+        options, unavailable = self._options, self._scenario.plant.unavailable_loops
         (options.directory / "settings").mkdir(mode=0o700, parents=True)
         loop_ids = [loop.id for index in options.shard_indexes for loop in self._partition[index]]
         credentials = await _issue_credentials(client, loop_ids)
         for shard_index in options.shard_indexes:
             self._start_plant(shard_index)
         for shard_index in options.shard_indexes:
-            for index, loops in enumerate(
-                split_evenly(self._partition[shard_index], options.hosts_per_plant)
-            ):
+            online_loops = [x for x in self._partition[shard_index] if unavailable.get(x.id) != "offline"]
+            for index, loops in enumerate(split_evenly(online_loops, options.hosts_per_plant)):
                 self._start_host(f"tuners-{shard_index}-{index}", shard_index, loops, credentials)
 
     def _start_plant(self, shard_index: int) -> None:
@@ -104,11 +103,18 @@ class LoadProcesses:
     def _start_host(
         self, name: str, shard_index: int, loops: Sequence[Loop], credentials: Mapping[str, str]
     ) -> None:
-        options, reactive_tuners = self._options, self._scenario.plant.reactive_tuners
+        options, plant = self._options, self._scenario.plant
+        non_reporting_ids = set(plant.non_reporting_loops)
         settings = tuner_host.HostSettings(
             name=name,
             tuners=[
-                tuner_host.TunerSettings(loop, credentials[loop.id], reactive_tuners.get(loop.id))
+                tuner_host.TunerSettings(
+                    loop,
+                    credentials[loop.id],
+                    plant.reactive_tuners.get(loop.id),
+                    plant.converged_tuners.get(loop.id),
+                    loop.id not in non_reporting_ids,
+                )
                 for loop in loops
             ],
             fleet_settings=self._scenario.fleet.settings,

@@ -45,10 +45,17 @@ def build_shard(scenario: Scenario, partition: Sequence[Sequence[Loop]], shard_i
     loops = tuple(loop for loop in scenario.fleet.loops if loop.id in included_ids)
     channels = {loop_id: scenario.plant.channels.get(loop_id, {}) for loop_id in loop_ids}
     unavailable = {x: reason for x, reason in scenario.plant.unavailable_loops.items() if x in channels}
+    converged = {x: tuner for x, tuner in scenario.plant.converged_tuners.items() if x in included_ids}
     return Shard(
         Scenario(
             msgspec.structs.replace(scenario.fleet, loops=loops),
-            PlantModel(channels, couplings, scenario.plant.disturbances, unavailable_loops=unavailable),
+            PlantModel(
+                channels,
+                couplings,
+                scenario.plant.disturbances,
+                converged_tuners=converged,
+                unavailable_loops=unavailable,
+            ),
             scenario.traces,
         ),
         loop_ids,

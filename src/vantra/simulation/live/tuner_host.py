@@ -30,7 +30,7 @@ from vantra.simulation.live.messages import Address, HostReport, Results
 from vantra.simulation.live.plant_client import PlantClient
 from vantra.simulation.live.plant_clock import PlantClock
 from vantra.simulation.live.rpc import ClientConnection
-from vantra.simulation.scenario import ReactiveTuner
+from vantra.simulation.scenario import ConvergedTuner, ReactiveTuner
 from vantra.simulation.tuner import TunerPolicy
 
 # Real seconds.
@@ -45,7 +45,8 @@ class TunerSettings(msgspec.Struct, frozen=True):
     loop: Loop
     credential: str
     reactive: ReactiveTuner | None
-    reports_trials: bool = True
+    converged: ConvergedTuner | None
+    reports_trials: bool
 
 
 class HostSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -112,7 +113,7 @@ class TunerHost:
     async def _run_tuner(self, agent: AsyncAgent, tuner: TunerSettings) -> None:
         loop, clock, plant = tuner.loop, self._clock, self._plant
         rng = random.Random(f"{self._settings.seed}/tuner/{loop.id}")
-        policy = TunerPolicy(loop, tuner.reactive, rng)
+        policy = TunerPolicy(loop, tuner.reactive, tuner.converged, rng)
         trial_seconds = loop.get_trial_seconds(self._settings.fleet_settings)
         await agent.start()
         # The first trial is shorter, which gives each loop its own offset.

@@ -45,7 +45,7 @@ class LoopHost(Host):
         self.marker_storage = MemoryMarkerStorage()
         # Half of the tuners report their parameters instead of letting the agent read them back.
         self.has_readback = self.rng.random() < 0.5 or loop.compute_ramp_seconds() > 0
-        self.reports_trials = True
+        self.reports_trials = loop.id not in scenario.plant.non_reporting_loops
         self._next_trial_start = math.inf  # Of the first explored trial that `_history` lacks.
         self._initial_call_count = 0  # Of `plant_client`, when the exploration started.
         self.stalled_until = 0.0  # No trial ends before this time.
@@ -53,6 +53,7 @@ class LoopHost(Host):
         self._network = network
         self._servers = servers
         self._reactive = scenario.plant.reactive_tuners.get(loop.id)
+        self._converged = scenario.plant.converged_tuners.get(loop.id)
         self._trial_seconds = loop.get_trial_seconds(scenario.fleet.settings)
         self._interruption = asyncio.Event()
         self.plant_client.write_listeners.append(lambda _: self._interruption.set())
@@ -96,7 +97,7 @@ class LoopHost(Host):
         self._next_trial_start = math.inf
         self._history = agent.install_lazy_history(self._record_explored_trials)
         await agent.start()
-        policy = TunerPolicy(self.loop, self._reactive, rng)
+        policy = TunerPolicy(self.loop, self._reactive, self._converged, rng)
         while self.loop.parameters:
             async with agent.trial():
                 if self._reactive:
