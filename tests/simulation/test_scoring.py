@@ -2,7 +2,15 @@ import pytest
 from msgspec.structs import replace
 
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
-from vantra.simulation.run_record import ActuationRow, FaultRow, RunRecord, VerdictRow, save_run_record
+from vantra.simulation.ground_truth import compute_true_effects
+from vantra.simulation.run_record import (
+    ActuationRow,
+    EffectRow,
+    FaultRow,
+    RunRecord,
+    VerdictRow,
+    save_run_record,
+)
 from vantra.simulation.scenario import ChannelModel, Coupling, PlantModel, Scenario
 from vantra.simulation.scoring import score_directory, score_run
 
@@ -72,3 +80,40 @@ def test_token_of_a_sender_that_was_paused_past_its_lease_is_stale():
     record = create_record()
     record.faults.append(FaultRow(105, 199, "pause", "a"))
     assert score_run(SCENARIO, record).violations == ["verdicts_with_stale_token"]
+
+
+def create_contract_scenario(*couplings, **plant_fields):
+    channels = (Channel("y", goal="maximize"), Channel("z", goal="minimize"))
+    parameters = dict.fromkeys("xw", Parameter(-1, 0, 1))
+    loops = tuple(Loop(name, ("feed",), channels, parameters) for name in "abc")
+    models = dict.fromkeys("abc", dict.fromkeys("yz", ChannelModel(1.0, time_constant_seconds=15)))
+    couplings = tuple(replace(SCENARIO.plant.couplings[0], **fields) for fields in couplings)
+    return Scenario(replace(SCENARIO.fleet, loops=loops), PlantModel(models, couplings, **plant_fields))
+
+
+@pytest.mark.parametrize(
+    ("couplings", "expected_noise_units"),
+    [
+        ([{"time_constant_seconds": 30}], 5),
+        ([{"time_constant_seconds": 60, "delay_seconds": 15}], 2.5),
+        ([{"delay_seconds": 301}], 0),
+        ([{}, {"parameter": "w", "gain": -5}], 2),
+        ([{"moment": "variance"}], 1),
+        ([{}, {"sender": "c", "gain": 0.75}], 4),
+    ],
+)
+def test_true_effect_follows_the_detection_contract(couplings, expected_noise_units):
+    scenario = create_contract_scenario(*couplings, unavailable_loops={"c": "offline"})
+    assert compute_true_effects(scenario)["a", "b"].noise_units == pytest.approx(expected_noise_units)
+
+
+def test_effects_are_scored_by_channel_and_unavailable_loops_need_no_verdict():
+    scenario = create_contract_scenario(
+        {"side": "high"}, {"channel": "z"}, unavailable_loops={"c": "excluded"}
+    )
+    for effect, expected in ((5, (1, 1)), (-5, (0, 0.5))):
+        record = create_record()
+        record.verdicts[0] = replace(record.verdicts[0], effects=(EffectRow("y", 5), EffectRow("z", effect)))
+        score = score_run(scenario, record)
+        assert (score.harm_recall, score.effect_precision) == expected
+        assert (score.candidate_pairs, score.violations) == (2, [])

@@ -152,6 +152,8 @@ def report_score(score: "Score", as_json: bool = False) -> None:
         "Sweep hours": f"{score.sweep_hours:,.1f}",
         "Recall": f"{score.recall:.3f} of {score.relevant_pairs:,} pairs",
         "Marginal recall": f"{score.marginal_recall:.3f} of {score.marginal_pairs:,} pairs",
+        "Harm recall": f"{score.harm_recall:.3f}",
+        "Effect precision": f"{score.effect_precision:.3f}",
         "False detections": f"{score.false_detections:,} of {score.uncoupled_pairs:,} uncoupled pairs",
         "Median effect error": f"{score.median_effect_error:.1%}",
         "Faults": f"{score.fault_count:,}",

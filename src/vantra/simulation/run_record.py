@@ -29,7 +29,12 @@ class FaultRow(msgspec.Struct, frozen=True, gc=False):
     target: str
 
 
-class VerdictRow(msgspec.Struct, frozen=True, gc=False):
+class EffectRow(msgspec.Struct, frozen=True, gc=False):
+    channel: str
+    effect: float
+
+
+class VerdictRow(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
     sender: str
     receiver: str
     coupled: bool
@@ -40,6 +45,7 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     effect: float
     token: int
     tokens: tuple[int, ...]
+    effects: tuple[EffectRow, ...] | None = None  # None in records that list only `channel` and `effect`.
 
 
 @dataclasses.dataclass

@@ -12,8 +12,8 @@ from scipy.special import bdtrc
 
 from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
-from vantra.simulation.ground_truth import MARGINAL_RATIO, compute_true_effects
-from vantra.simulation.run_record import RunRecord, VerdictRow, load_run_record
+from vantra.simulation.ground_truth import MARGINAL_RATIO, TrueEffect, compute_true_effects
+from vantra.simulation.run_record import EffectRow, RunRecord, VerdictRow, load_run_record
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.timeline import (
     Interval,
@@ -57,6 +57,8 @@ class Score(msgspec.Struct):
     marginal_pairs: int = 0
     marginal_misses: int = 0
     median_effect_error: float = 0.0
+    harm_recall: float = 1.0
+    effect_precision: float = 1.0
     verdicts_without_both_edges: int = 0
     verdicts_without_complete_phases: int = 0
     verdicts_with_stale_token: int = 0
@@ -139,25 +141,23 @@ def _score_verdicts(score: Score, scenario: Scenario, topology: Topology, verdic
     decided_senders: dict[str, set[str]] = defaultdict(set)
     for verdict in verdicts:
         decided_senders[verdict.receiver].add(verdict.sender)
-    for receiver_id in topology.loops:
-        senders = set(topology.list_senders(receiver_id))
+    unavailable_ids = scenario.plant.unavailable_loops.keys()
+    for receiver_id in topology.loops.keys() - unavailable_ids:
+        senders = {x for x in topology.list_senders(receiver_id) if x not in unavailable_ids}
         score.candidate_pairs += len(senders)
         score.pairs_without_verdict += len(senders - decided_senders[receiver_id])
     score.duplicate_verdicts = len(verdicts) - sum(map(len, decided_senders.values()))
 
     truth, min_effect = compute_true_effects(scenario), topology.settings.min_effect
     detected = {(verdict.sender, verdict.receiver): verdict for verdict in verdicts if verdict.coupled}
-    relevant = {pair for pair, effect in truth.items() if effect.noise_units >= min_effect}
+    coupled = {pair for pair in truth if unavailable_ids.isdisjoint(pair)}
+    relevant = {pair for pair in coupled if truth[pair].noise_units >= min_effect}
     marginal = {pair for pair in relevant if truth[pair].noise_units < MARGINAL_RATIO * min_effect}
-    effect_errors = []
-    for pair in relevant & detected.keys():
-        responses = truth[pair].responses.get(detected[pair].channel, [])
-        effect_errors.append(min((abs(detected[pair].effect / r - 1) for r in responses if r), default=1.0))
-    score.uncoupled_pairs = score.candidate_pairs - len(truth)
+    _score_effects(score, [(detected[pair], truth[pair]) for pair in relevant & detected.keys()])
+    score.uncoupled_pairs = score.candidate_pairs - len(coupled)
     score.detections, score.false_detections = len(detected), len(detected.keys() - truth.keys())
     score.relevant_pairs, score.misses = len(relevant), len(relevant - detected.keys())
     score.marginal_pairs, score.marginal_misses = len(marginal), len(marginal - detected.keys())
-    score.median_effect_error = statistics.median(effect_errors or [0.0])
     score.verdicts_without_both_edges = sum(
         v.rise * v.fall >= 0 or min(abs(v.rise), abs(v.fall)) <= v.threshold for v in detected.values()
     )
@@ -165,6 +165,25 @@ def _score_verdicts(score: Score, scenario: Scenario, topology: Topology, verdic
     score.precision = 1 - score.false_detections / max(1, score.detections)
     score.recall = 1 - score.misses / max(1, score.relevant_pairs)
     score.marginal_recall = 1 - score.marginal_misses / max(1, score.marginal_pairs)
+
+
+def _score_effects(score: Score, detections: Sequence[tuple[VerdictRow, TrueEffect]]) -> None:
+    errors, are_harms_listed, are_effects_true = [], [], []
+    for verdict, truth in detections:
+        responses = truth.responses.get(verdict.channel, ())
+        errors.append(min((abs(verdict.effect / r - 1) for r in responses if r), default=1.0))
+        listed = (EffectRow(verdict.channel, verdict.effect),) if verdict.effects is None else verdict.effects
+        are_harms_listed += [
+            any(row.channel == channel_id and sign * row.effect > 0 for row in listed)
+            for channel_id, sign in truth.harm_signs.items()
+        ]
+        are_effects_true += [
+            any(response * row.effect > 0 for response in truth.responses.get(row.channel, ()))
+            for row in verdict.effects or ()
+        ]
+    score.median_effect_error = statistics.median(errors or [0.0])
+    score.harm_recall = statistics.fmean(are_harms_listed or [True])
+    score.effect_precision = statistics.fmean(are_effects_true or [True])
 
 
 def _score_holds(score: Score, topology: Topology, timeline: Timeline) -> None:

@@ -25,8 +25,9 @@ def _encode_shape(coupling: Coupling) -> tuple[int, int, float]:
 
 
 def compute_response(coupling: Coupling, position: float) -> float:
-    """Return the steady-state change of the channel at the parameter's `position` (-1 to 1)."""
-    return coupling.gain * dynamics.compute_shape(*_encode_shape(coupling), float(position))
+    """Return the steady-state change of the mean, or the added standard deviation, at `position`."""
+    response = coupling.gain * dynamics.compute_shape(*_encode_shape(coupling), float(position))
+    return abs(response) if coupling.moment == "variance" else response
 
 
 class DisturbanceSignal:
