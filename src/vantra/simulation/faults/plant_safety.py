@@ -115,9 +115,7 @@ class PlantSafetyChecker:
             if grant is None or end - start >= dwell_seconds:
                 continue
             experiment = grant.experiment
-            targets = [
-                loop.compute_push_values(p.probe_index, experiment.amplitude) for p in experiment.pulses
-            ]
+            targets = experiment.compute_pulse_values(loop)
             pulses = self._promises.pulses[loop.id, write.actuation.token or 0]
             is_last_pulse = all(time <= start or time in late_step_times for time, _ in pulses)
             is_last_pulse &= not any(
