@@ -109,7 +109,7 @@ def test_true_effect_follows_the_detection_contract(couplings, expected_noise_un
 
 def test_effects_are_scored_by_channel_and_unavailable_loops_need_no_verdict():
     scenario = create_contract_scenario(
-        {"side": "high"}, {"channel": "z"}, unavailable_loops={"c": "excluded"}
+        {"side": "high"}, {"channel": "z", "side": "high"}, unavailable_loops={"c": "excluded"}
     )
     for effect, expected in ((5, (1, 1)), (-5, (0, 0.5))):
         record = create_record()
