@@ -32,8 +32,9 @@ def create_agent() -> vantra.Agent:
     )
 
 
-def measure_error(trial: optuna.Trial) -> float:
-    request_plant("parameters", {"setpoint": trial.suggest_float("setpoint", 16.5, 21.5)})
+def measure_error(agent: vantra.Agent, trial: optuna.Trial) -> float:
+    low, high = agent.narrow_range("setpoint", 16.5, 21.5)  # Follows a diagnosis; see docs/diagnosis.md.
+    request_plant("parameters", {"setpoint": trial.suggest_float("setpoint", low, high)})
     time.sleep(TRIAL_SECONDS)
     return abs(request_plant("channels")["supply_temp"] - TARGET_TEMPERATURE)
 
@@ -41,4 +42,5 @@ def measure_error(trial: optuna.Trial) -> float:
 if __name__ == "__main__":
     study = optuna.create_study()
     with create_agent() as agent:
-        study.optimize(wrap_objective(agent, measure_error), callbacks=[HoldAtBestCallback(agent)])
+        objective = wrap_objective(agent, lambda trial: measure_error(agent, trial))
+        study.optimize(objective, callbacks=[HoldAtBestCallback(agent)])

@@ -131,6 +131,16 @@ class AsyncAgent:
         """The loop's entry in the fleet, or None if the agent has never received it."""
         return self._machine.context.configuration.loop if self._machine.is_configured else None
 
+    @property
+    def recommended_ranges(self) -> dict[str, tuple[float, float]]:
+        """The `(minimum, maximum)` of each parameter that a diagnosis narrows. The agent enforces none."""
+        return dict(self._machine.recommendation.ranges)
+
+    def narrow_range(self, parameter: str, minimum: float, maximum: float) -> tuple[float, float]:
+        """Return `minimum` and `maximum`, each clamped to the recommended range of `parameter`, if any."""
+        lower, upper = self._machine.recommendation.ranges.get(parameter, (minimum, maximum))
+        return min(max(minimum, lower), upper), max(min(maximum, upper), lower)
+
     async def __aenter__(self) -> Self:
         await self.start()
         return self

@@ -178,7 +178,9 @@ class LocalHold:
             self._call = self._call or context.start_call(CallKind.CAN_PARTICIPATE)
             if context.is_call_pending(self._call):
                 return
-        self._loop = configuration.center_loop(self._tuner.hold_values, is_sender=bool(self.experiments))
+        # A response curve is measured from the configured neutral.
+        hold_values = None if any(x.push_values for x in self.experiments) else self._tuner.hold_values
+        self._loop = configuration.center_loop(hold_values, is_sender=bool(self.experiments))
         if reason := self._find_refusal():
             self.end_hold(reason)
             return

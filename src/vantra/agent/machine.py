@@ -23,6 +23,7 @@ from vantra.agent.sender import Sender
 from vantra.agent.trial_reporter import TrialReporter
 from vantra.fleet.model import Loop, Settings
 from vantra.protocol import messages
+from vantra.protocol.diagnoses import OPERATION_ROUND_ID
 from vantra.protocol.records import VoidReason
 
 MAX_INCARNATION_COUNT = 64
@@ -63,6 +64,7 @@ class AgentMachine:
         self.neighbors = NeighborPushes(context)
         self.trial_reporter = TrialReporter(context, self.actuator, self.tuner)
         self.reports_trials = True
+        self.recommendation = messages.Recommendation(0, {})
         self._node_accepts_trials = False
         self.marker_writer = MarkerWriter(context)
         self.holds: list[LocalHold] = []  # Only the first can be past SCHEDULED.
@@ -134,6 +136,9 @@ class AgentMachine:
             round_ids=tuple(sorted(round_ids)),
             stop_ids=self.stop_ids,
             reports_trials=self.reports_trials,
+            supports_diagnosis=True,
+            accepts_hints=True,
+            feature_level=messages.FEATURE_LEVEL,
         )
 
     def handle_disconnect(self) -> None:
@@ -178,6 +183,10 @@ class AgentMachine:
                 self._handle_assignment(message)
             case messages.CancelRound():
                 self._cancel_round(message.round_id)
+            case messages.Recommendation() if message.sweep_id >= self.recommendation.sweep_id:
+                self.recommendation = message
+                if message.report_window and self.reports_trials and not self.blocks_trials:
+                    self.trial_reporter.add_window(OPERATION_ROUND_ID, message.report_window)
             case messages.RevokeLease():
                 self._handle_revocation(message)
             case messages.ProveNeutral():
@@ -219,6 +228,7 @@ class AgentMachine:
             self.end_holds(VoidReason.RESTORED)
             self.outbox.clear()
             self.trial_reporter.clear_windows()
+            self.recommendation = replace(self.recommendation, sweep_id=0)
             self._known_rounds.clear()
         previous = context.configuration
         if (
@@ -371,6 +381,8 @@ class AgentMachine:
         is_returning = actuator.move is not None and actuator.move.token is None
         actuator.start_next_call(writer.is_current or (writer.is_failing and is_returning))
         actuator.collect_results()
+        if self.blocks_trials:  # A hold is not ordinary operation.
+            self.trial_reporter.cancel_round(OPERATION_ROUND_ID)
         self.trial_reporter.advance(can_send=self.is_connected and self._node_accepts_trials)
         self._send_reports()
 

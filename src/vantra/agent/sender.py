@@ -101,7 +101,7 @@ class Sender:
             if not context.is_due(self._experiments[0].lease_start - context.clock.offset - lead_seconds):
                 return
             experiment = self._experiments.popleft()
-            targets = self._compute_targets(experiment)
+            targets = experiment.compute_pulse_values(self._loop)
             if reason := self._find_refusal(experiment, targets, held_at):
                 self.skip_experiment(experiment, reason)
             else:
@@ -156,13 +156,6 @@ class Sender:
             self._actuator.push_deadline if may_push else None,
             is_resolvable or self._actuator.is_push_write_pending,
         )
-
-    def _compute_targets(self, experiment: Experiment) -> list[Values]:
-        """Return each pulse's values, or nothing if `experiment` does not fit the loop's configuration."""
-        loop, pulses = self._loop, experiment.pulses
-        if 0 < experiment.amplitude <= 1 and all(0 <= p.probe_index < loop.probe_count for p in pulses):
-            return [loop.compute_push_values(pulse.probe_index, experiment.amplitude) for pulse in pulses]
-        return []
 
     def _find_refusal(
         self, experiment: Experiment, targets: list[Values], held_at: float

@@ -6,13 +6,19 @@ import random
 from collections.abc import AsyncIterator
 from typing import TypeVar
 
-from msgspec.structs import replace
-
 from vantra.agent.driver import Driver
 from vantra.agent.machine import AgentMachine
 from vantra.agent.transport import Connection, Connector
 from vantra.clock import Clock
-from vantra.protocol.messages import AgentMessage, CoordinatorMessage, Hello, NotReady, Rejected, Welcome
+from vantra.protocol.messages import (
+    FEATURE_LEVEL,
+    AgentMessage,
+    CoordinatorMessage,
+    Hello,
+    NotReady,
+    Rejected,
+    Welcome,
+)
 
 HELLO_INTERVAL_SECONDS = 1.0
 WELCOME_TIMEOUT_SECONDS = 5.0
@@ -36,7 +42,7 @@ async def open_passive_session(
     """Open a short session that gets no assignments and does not displace the loop's agent."""
     connection = await connector.connect()
     try:
-        hello = Hello(loop_id, "watchdog", is_watchdog=True, accepts_hints=True)
+        hello = Hello(loop_id, "watchdog", is_watchdog=True, accepts_hints=True, feature_level=FEATURE_LEVEL)
         yield connection, await send_request(connection, hello, Welcome)
     finally:
         connection.close()
@@ -173,7 +179,7 @@ class SessionRunner:
 
     def _send_hello(self, connection: Connection) -> None:
         self._machine.context.now = self._clock.get_time()
-        connection.send(replace(self._machine.build_hello(), accepts_hints=True))
+        connection.send(self._machine.build_hello())
         self._hello_timer = asyncio.get_running_loop().call_later(
             HELLO_INTERVAL_SECONDS, self._send_hello, connection
         )

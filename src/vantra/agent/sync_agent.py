@@ -109,6 +109,15 @@ class Agent:
         """The loop's entry in the fleet, or None if the agent has never received it."""
         return self.async_agent.loop_configuration
 
+    @property
+    def recommended_ranges(self) -> dict[str, tuple[float, float]]:
+        """See `AsyncAgent.recommended_ranges`."""
+        return self.async_agent.recommended_ranges
+
+    def narrow_range(self, parameter: str, minimum: float, maximum: float) -> tuple[float, float]:
+        """See `AsyncAgent.narrow_range`."""
+        return self.async_agent.narrow_range(parameter, minimum, maximum)
+
     def __enter__(self) -> Self:
         self.start()
         return self

@@ -11,6 +11,8 @@ from vantra.protocol.records import AppliedPulse, Observation, TrialLog, VoidRea
 from vantra.protocol.rounds import Experiment, Hold
 
 PROTOCOL_VERSION = 1
+# Raised when `Loop` or `Settings` gains a field. An agent rejects the fields of a higher level.
+FEATURE_LEVEL = 1
 AGENT_PATH = "/v1/agent"
 
 
@@ -32,6 +34,9 @@ class Hello(Message, frozen=True):
     # Stops that bind the agent. Another node may have the only copy, so each holds until it is cleared.
     stop_ids: tuple[str, ...] = ()
     reports_trials: bool = False  # Whether the agent answers `Assignment.report_window`.
+    # Whether the agent applies `Experiment.push_values` and can decode `Recommendation`.
+    supports_diagnosis: bool = False
+    feature_level: int = 0
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -228,6 +233,17 @@ class StopState(Message, frozen=True):
     version: int = 0  # Increases within one connection when `stop_ids` changes.
 
 
+class Recommendation(Message, frozen=True):
+    """The (minimum, maximum) of each parameter that the loop's diagnosis narrows. Repeated, unanswered.
+
+    The agent reports its trials in `report_window`, up to its next hold, under `OPERATION_ROUND_ID`.
+    """
+
+    sweep_id: int
+    ranges: dict[str, tuple[float, float]]
+    report_window: tuple[float, float] | None = None
+
+
 AgentMessage = (
     Hello
     | WelcomeReceived
@@ -260,6 +276,7 @@ CoordinatorMessage = (
     | LeaseClosed
     | ObservationProcessed
     | StopState
+    | Recommendation
 )
 
 encode_message = msgspec.msgpack.Encoder().encode
