@@ -69,6 +69,16 @@ def test_init_refuses_invalid_option(tmp_path, options, message):
     assert not (tmp_path / "cluster").exists()
 
 
+@pytest.mark.parametrize("option", ["--host", "--etcd-endpoint"])
+@pytest.mark.parametrize(
+    "url", ["htps://user:hunter2@a", "user:hunter2@a", "http://u:hunter2/x@[a", "a?k=hunter2"]
+)
+def test_init_does_not_print_the_password_of_a_url(tmp_path, option, url):
+    with pytest.raises(CommandError) as error:
+        run_init(tmp_path / "cluster", option, url)
+    assert "hunter2" not in str(error.value)
+
+
 async def fetch_status(url, context=True):
     with suppress(aiohttp.ClientError):
         async with aiohttp.ClientSession() as session, session.get(url, ssl=context) as response:

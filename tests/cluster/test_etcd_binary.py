@@ -1,8 +1,14 @@
 """Locating etcd."""
 
 import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
 
+from vantra.cluster.config import ClusterConfig, ExternalEtcd
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.admin import check_member_versions
 from vantra.cluster.etcd.binary import EtcdNotFoundError, locate_etcd
+from vantra.cluster.initialization import initialize_cluster, parse_addresses
 
 
 def create_executable(path, version):
@@ -32,3 +38,20 @@ def test_error_explains_installation(tmp_path):
     create_executable(tmp_path / "bin/etcd", "3.4.16")
     with pytest.raises(EtcdNotFoundError, match=r"unsupported version 3\.4\.16"):
         locate_etcd()
+
+
+def test_versions_whose_members_diverge_are_refused(tmp_path):
+    create_executable(tmp_path / "bin/etcd", "3.5.5")
+    with pytest.raises(EtcdNotFoundError, match=r"unsupported version 3\.5\.5"):
+        locate_etcd()
+
+
+async def test_external_member_of_such_a_version_is_refused(tmp_path):
+    async def report_status(request):
+        return web.json_response({"header": {}, "version": "3.5.2"})
+
+    async with RawTestServer(report_status) as member:
+        external = ExternalEtcd((str(member.make_url("")),))
+        cluster = ClusterConfig(id="a", nodes=parse_addresses(["localhost"], 7400), external_etcd=external)
+        with pytest.raises(ClusterError, match=r"unsupported version 3\.5\.2"):
+            await check_member_versions(initialize_cluster(tmp_path, cluster)[0])

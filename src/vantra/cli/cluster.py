@@ -69,16 +69,14 @@ def run_init(
         raise CommandError(
             "--etcd-ca-file, --etcd-certificate-file and --etcd-key-file need each other and --etcd-endpoint"
         )
-    external_etcd = None
-    if etcd_endpoints:
-        external_etcd = ExternalEtcd(tuple(etcd_endpoints), TlsFiles(*tls_paths) if tls_paths else None)
+    etcd_tls = TlsFiles(*tls_paths) if tls_paths else None
     with _convert_errors(ValueError):
         cluster = ClusterConfig(
             id=secrets.token_hex(8),
             nodes=parse_addresses(hosts or ["127.0.0.1"] * 3, port),
             speed=speed,
             quota_bytes=quota_mib * 1024**2,
-            external_etcd=external_etcd,
+            external_etcd=ExternalEtcd(tuple(etcd_endpoints), etcd_tls) if etcd_endpoints else None,
         )
         loop_ids = [loop.id for loop in load_fleet(fleet).loops] if fleet else []
         initialize_cluster(

@@ -56,6 +56,8 @@ def create_member_process(
         "backend-batch-limit": 128,
         f"{experimental}compaction-batch-limit": 250,
         "pre-vote": "true",
+        # An election starts after once to twice this many milliseconds, and reads wait for it.
+        "election-timeout": 700,
         # The check refuses to add a learner while another member is down. `membership` keeps the quorum.
         "strict-reconfig-check": "false",
         f"{experimental}watch-progress-notify-interval": f"{PROGRESS_SECONDS}s",

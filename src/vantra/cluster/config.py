@@ -49,6 +49,11 @@ class ExternalEtcd(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     endpoints: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]
     tls: TlsFiles | None = None  # Relative paths start at the configuration directory.
 
+    def __post_init__(self) -> None:
+        for index, endpoint in enumerate(self.endpoints):
+            if "@" in endpoint or "?" in endpoint:  # Log messages name the endpoints.
+                raise ValueError(f"etcd endpoint {index + 1} must have no user, password or query")
+
 
 class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """The settings that are equal on all nodes."""

@@ -47,6 +47,8 @@ def parse_addresses(hosts: Sequence[str], default_port: int) -> tuple[NodeAddres
     addresses = []
     used_ports: dict[str, set[int]] = {}
     for index, value in enumerate(hosts):
+        if "@" in value or "?" in value:
+            raise ClusterError(f"host {index + 1} must have no user, password or query")
         match = _ADDRESS_PATTERN.fullmatch(value.lower())
         if match is None or (host := match["ipv6"] or match["host"]) in ("0.0.0.0", "::"):
             raise ClusterError(f"host must be a reachable HOST, HOST:PORT or [IPV6]:PORT, got {value!r}")

@@ -9,11 +9,13 @@ from collections.abc import Collection
 from contextlib import AsyncExitStack, suppress
 
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
+from vantra.cluster.cache import configure_cache_directory
 from vantra.cluster.children import create_worker_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.disaster_recovery import get_staged_backup_path, read_staged_key_digests
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.etcd.binary import RECOMMENDED_VERSION, locate_etcd, read_etcd_version
+from vantra.cluster.etcd.admin import check_member_versions
+from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.compaction import compact_periodically
 from vantra.cluster.etcd.maintenance import CHECK_INTERVAL_SECONDS
 from vantra.cluster.etcd.member import MemberSupervisor
@@ -52,6 +54,7 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
     try:
         async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
             resources.enter_context(lock_data_directory(config.data_directory))
+            configure_cache_directory(config.data_directory)
             await _check_ports(config, worker_count)
             tasks = [
                 group.create_task(compact_periodically(config)),
@@ -60,15 +63,13 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
             exchange = None
             if config.cluster.external_etcd is None:
                 executable = locate_etcd()
-                if read_etcd_version(executable) < RECOMMENDED_VERSION:
-                    logger.warning(
-                        "%s is older than the recommended %d.%d.%d", executable, *RECOMMENDED_VERSION
-                    )
                 report = NodeReport(has_pending_restore=get_staged_backup_path(config).exists())
                 exchange = await resources.enter_async_context(ReportExchange(config, report))
                 tasks.append(
                     group.create_task(MemberSupervisor(config, executable, exchange, lost_names).run())
                 )
+            else:
+                tasks.append(group.create_task(check_member_versions(config)))
             is_initialized = asyncio.Event()
             tasks.append(group.create_task(_prepare_store(config, exchange, lost_names, is_initialized)))
             tasks.append(group.create_task(_run_workers(config, worker_count, exchange, is_initialized)))

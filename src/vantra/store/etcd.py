@@ -1,9 +1,13 @@
-"""The `Store` contract on etcd 3.4.23 or newer, through its JSON gateway."""
+"""The `Store` contract on etcd 3.4.23 or newer, through its JSON gateway.
+
+Reads of the current revision go through the Raft log. etcd's usual method, ReadIndex, can return stale data
+after a pause while any member is older than 3.4.42, 3.5.28 or 3.6.9 (etcd issue 20418).
+"""
 
 import asyncio
 import ssl
-from collections.abc import AsyncGenerator, AsyncIterator, Sequence
-from contextlib import aclosing, suppress
+from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
+from contextlib import aclosing, nullcontext, suppress
 from typing import TypeVar
 
 import aiohttp
@@ -17,7 +21,7 @@ from vantra.store.etcd_gateway import (
     decode_reply,
     iterate_lines,
 )
-from vantra.store.etcd_selector import RETRY_SECONDS, EndpointSelector
+from vantra.store.etcd_selector import RETRY_SECONDS, EndpointSelector, RequestAbortedError
 from vantra.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
     Change,
@@ -35,22 +39,23 @@ from vantra.store.limits import validate_transaction
 DEFAULT_NAMESPACE = "vantra/"
 DEFAULT_PROGRESS_SECONDS = 600.0  # etcd's default interval between progress notifications.
 FAILOVER_TIMEOUT_SECONDS = 4.0
-BULK_READ_TIMEOUT_SECONDS = 20.0  # Applies only while the member answers probes.
+# A first attempt times out early, because Raft may drop a proposal silently. A retry allows a large read.
+RETRY_TIMEOUT_SECONDS = 20.0
 MAX_CONCURRENT_REQUESTS = 64
 MAX_RANGE_KEYS = 4096
+# etcd logs a transaction that has a write in either branch. This key never exists, so the revision does not
+# advance, and a full store accepts the transaction.
+_UNUSED_KEY_SUFFIX = b"\xff"
 
 
 class _KeyValue(msgspec.Struct, gc=False):
     key: bytes
     mod_revision: int
     value: bytes = b""
+    version: int = 0  # The number of writes since the key was created; 0 in a deletion.
 
 
 class _RangeResult(msgspec.Struct):
-    kvs: tuple[_KeyValue, ...] = ()
-
-
-class _RangeReply(HeaderReply):
     kvs: tuple[_KeyValue, ...] = ()
     more: bool = False
 
@@ -86,6 +91,15 @@ class _WatchLine(msgspec.Struct):
 _Reply = TypeVar("_Reply", bound=HeaderReply)
 
 
+def _has_version_gap(previous_events: Sequence[_Event], events: Sequence[_Event]) -> bool:
+    """Detect the events that old members drop when they compact past a blocked watch (etcd issue 17529).
+
+    Detection is certain for a prefix with a key that every transaction writes, as the map's has.
+    """
+    versions = {event.kv.key: event.kv.version for event in previous_events}
+    return any(event.kv.version > versions.pop(event.kv.key, event.kv.version) + 1 for event in events)
+
+
 class EtcdStore:
     """Implements `Store` under the key prefix `namespace`.
 
@@ -104,6 +118,7 @@ class EtcdStore:
         if not namespace:
             raise ValueError("namespace must not be empty")
         self._namespace = namespace.encode()
+        self._null_write = {"request_delete_range": {"key": self._namespace + _UNUSED_KEY_SUFFIX}}
         self._progress_seconds = progress_seconds
         self._gateway = EtcdGateway(ssl_context)
         self._selector = EndpointSelector(self._gateway, endpoints, self._namespace)
@@ -114,22 +129,16 @@ class EtcdStore:
         await self._selector.probe_first_endpoint()
 
     async def get(self, key: str, *, revision: int = 0) -> Entry | None:
-        request = {"key": self._encode_key(key), "revision": revision}
-        reply = await self._send_request("kv/range", request, _RangeReply)
-        return self._decode_entry(reply.kvs[0]) if reply.kvs else None
+        return (await self.get_many([key], revision=revision))[0]
 
     async def get_many(self, keys: Sequence[str], *, revision: int = 0) -> list[Entry | None]:
         entries: list[Entry | None] = []
         for offset in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
-            ranges = [
-                {"request_range": {"key": self._encode_key(key), "revision": revision}}
-                for key in keys[offset : offset + MAX_TRANSACTION_OPERATIONS]
-            ]
-            reply = await self._send_request("kv/txn", {"success": ranges}, _BatchReply, is_bulk_read=True)
-            revision = revision or reply.header.revision
-            for response in reply.responses:
-                matches = response.response_range.kvs
-                entries.append(self._decode_entry(matches[0]) if matches else None)
+            batch = keys[offset : offset + MAX_TRANSACTION_OPERATIONS]
+            results, revision = await self._read_ranges(
+                [{"key": self._encode_key(x)} for x in batch], revision
+            )
+            entries += (self._decode_entry(result.kvs[0]) if result.kvs else None for result in results)
         return entries
 
     async def get_range(
@@ -141,13 +150,11 @@ class EtcdStore:
                 "key": self._encode_key(max(prefix, start_after + "\0")),
                 "range_end": self._encode_range_end(prefix),
                 "limit": min(MAX_RANGE_KEYS, limit - len(entries)) if limit else MAX_RANGE_KEYS,
-                "revision": revision,
             }
-            reply = await self._send_request("kv/range", request, _RangeReply, is_bulk_read=True)
-            revision = revision or reply.header.revision
-            entries += map(self._decode_entry, reply.kvs)
-            if not reply.more or len(entries) == limit:
-                return Page(entries, revision, reply.more)
+            [result], revision = await self._read_ranges([request], revision)
+            entries += map(self._decode_entry, result.kvs)
+            if not result.more or len(entries) == limit:
+                return Page(entries, revision, result.more)
             start_after = entries[-1].key
 
     async def commit(self, compares: Sequence[Compare], operations: Sequence[Put | Delete]) -> int | None:
@@ -158,6 +165,7 @@ class EtcdStore:
                 for compare in compares
             ],
             "success": [self._encode_operation(operation) for operation in operations],
+            "failure": [] if operations else [self._null_write],
         }
         reply = await self._send_request("kv/txn", request, _CommitReply, is_idempotent=not operations)
         return reply.header.revision if reply.succeeded else None
@@ -166,11 +174,13 @@ class EtcdStore:
         while True:
             with suppress(StoreUnavailableError, aiohttp.ClientError, OSError, msgspec.DecodeError):
                 async with aclosing(self._stream_results(prefix, after_revision)) as results:
+                    previous_events: Sequence[_Event] = ()
                     async for result in results:
                         if result.compact_revision:
                             raise CompactedError(f"changes after revision {after_revision} were compacted")
-                        if result.canceled:
+                        if result.canceled or _has_version_gap(previous_events, result.events):
                             break
+                        previous_events = result.events or previous_events
                         if not result.events and not result.created:
                             after_revision = max(after_revision, result.header.revision)
                         changes = [
@@ -195,34 +205,46 @@ class EtcdStore:
         await self._selector.close()
         await self._gateway.close()
 
+    async def _read_ranges(
+        self, ranges: Sequence[Mapping[str, object]], revision: int
+    ) -> tuple[list[_RangeResult], int]:
+        """Return the results and their revision."""
+        request = {
+            "success": [{"request_range": {**item, "revision": revision}} for item in ranges],
+            # A past revision is immutable, so it needs no log entry.
+            "failure": [] if revision else [self._null_write],
+        }
+        reply = await self._send_request("kv/txn", request, _BatchReply)
+        return [response.response_range for response in reply.responses], revision or reply.header.revision
+
     async def _send_request(
-        self,
-        method: str,
-        request: object,
-        reply_type: type[_Reply],
-        *,
-        is_idempotent: bool = True,
-        is_bulk_read: bool = False,
+        self, method: str, request: object, reply_type: type[_Reply], *, is_idempotent: bool = True
     ) -> _Reply:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + FAILOVER_TIMEOUT_SECONDS
-        timeout_seconds = BULK_READ_TIMEOUT_SECONDS if is_bulk_read else REQUEST_TIMEOUT_SECONDS
+        timeout_seconds = REQUEST_TIMEOUT_SECONDS
         async with self._request_slots:
             while True:
                 endpoint = await self._selector.get_endpoint(deadline)
                 minimum_revision = self._selector.highest_revision
                 try:
-                    async with self._selector.abort_on_change(endpoint):
+                    # A write is not aborted, because its outcome would be unknown.
+                    async with self._selector.abort_on_change(endpoint) if is_idempotent else nullcontext():
                         reply = await self._gateway.send_request(
                             endpoint, method, request, reply_type, timeout_seconds
                         )
-                    self._selector.check_revision(endpoint, reply.header.revision, minimum_revision)
+                    self._selector.record_header(endpoint, reply.header, minimum_revision)
                     return reply
+                except RequestAbortedError:
+                    if loop.time() >= deadline:
+                        raise
                 except StoreUnavailableError as error:
                     self._selector.report_failure(endpoint, error)
                     if loop.time() >= deadline or not (is_idempotent or isinstance(error, NotProposedError)):
                         raise
-                await asyncio.sleep(RETRY_SECONDS)
+                    if is_idempotent:
+                        timeout_seconds = RETRY_TIMEOUT_SECONDS
+                    await asyncio.sleep(RETRY_SECONDS)
 
     async def _stream_results(self, prefix: str, after_revision: int) -> AsyncGenerator[_WatchResult, None]:
         # A watch that starts exactly at the compacted revision loses that revision's deletions (etcd issue

@@ -4,7 +4,7 @@ import asyncio
 from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 
-from vantra.store.etcd_gateway import REQUEST_TIMEOUT_SECONDS, EtcdGateway, HeaderReply
+from vantra.store.etcd_gateway import EtcdGateway, HeaderReply, ReplyHeader
 from vantra.store.interface import StoreError, StoreUnavailableError
 
 PROBE_INTERVAL_SECONDS = 0.5
@@ -12,10 +12,14 @@ PROBE_TIMEOUT_SECONDS = 1.5
 RETRY_SECONDS = 0.1
 
 
-async def probe_member(gateway: EtcdGateway, endpoint: str, key: bytes = b"\0") -> int:
-    """Return the revision of a linearizable read, which only a current member with a quorum answers."""
+class RequestAbortedError(StoreUnavailableError):
+    """The selected member or its leader changed during a request."""
+
+
+async def probe_member(gateway: EtcdGateway, endpoint: str, key: bytes = b"\0") -> ReplyHeader:
+    """Return the header of a linearizable read, which only a current member with a quorum answers."""
     reply = await gateway.send_request(endpoint, "kv/range", {"key": key}, HeaderReply, PROBE_TIMEOUT_SECONDS)
-    return reply.header.revision
+    return reply.header
 
 
 class EndpointSelector:
@@ -26,6 +30,8 @@ class EndpointSelector:
             raise ValueError("endpoints must contain at least one etcd URL")
         self.highest_revision = 0
         self.change_callbacks: set[Callable[[], None]] = set()
+        self._raft_term = 0
+        self._request_timeouts: set[asyncio.Timeout] = set()
         self._gateway = gateway
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._probe_key = probe_key
@@ -53,21 +59,15 @@ class EndpointSelector:
 
     @asynccontextmanager
     async def abort_on_change(self, endpoint: str) -> AsyncIterator[None]:
-        """Abort the block if `endpoint` is deselected, but not before `REQUEST_TIMEOUT_SECONDS`."""
-        deadline = asyncio.get_running_loop().time() + REQUEST_TIMEOUT_SECONDS
-
-        def set_deadline() -> None:
-            self.change_callbacks.discard(set_deadline)
-            timeout.reschedule(deadline)
-
+        """Abort the block if `endpoint` is deselected, or if a new leader may have lost its proposal."""
         try:
             async with asyncio.timeout(None) as timeout:
-                self.change_callbacks.add(set_deadline)
+                self._request_timeouts.add(timeout)
                 yield
         except TimeoutError:
-            raise StoreUnavailableError(f"etcd at {endpoint} failed during a request") from None
+            raise RequestAbortedError(f"etcd at {endpoint} or its leader failed during a request") from None
         finally:
-            self.change_callbacks.discard(set_deadline)
+            self._request_timeouts.discard(timeout)
 
     def is_selected(self, endpoint: str) -> bool:
         return endpoint == self._selected
@@ -77,14 +77,17 @@ class EndpointSelector:
         if endpoint == self._selected:
             self._select_endpoint(None)
 
-    def check_revision(self, endpoint: str, revision: int, minimum_revision: int) -> None:
+    def record_header(self, endpoint: str, header: ReplyHeader, minimum_revision: int) -> None:
         """Refuse a reply below `minimum_revision`, the highest one seen before its request was sent."""
-        if revision < minimum_revision:
+        if header.revision < minimum_revision:
             raise StoreUnavailableError(
-                f"etcd at {endpoint} answered at revision {revision}, "
+                f"etcd at {endpoint} answered at revision {header.revision}, "
                 f"below revision {minimum_revision}, which was already seen"
             )
-        self.highest_revision = max(self.highest_revision, revision)
+        self.highest_revision = max(self.highest_revision, header.revision)
+        if header.raft_term > self._raft_term:
+            self._raft_term = header.raft_term
+            self._abort_requests()
 
     async def close(self) -> None:
         for monitor in self._monitors:
@@ -101,6 +104,11 @@ class EndpointSelector:
             self._needs_selection.clear()
         for callback in list(self.change_callbacks):
             callback()
+        self._abort_requests()
+
+    def _abort_requests(self) -> None:
+        while self._request_timeouts:
+            self._request_timeouts.pop().reschedule(0)
 
     async def _monitor_member(self, endpoint: str) -> None:
         is_preferred = endpoint == self._endpoints[0]
@@ -110,8 +118,8 @@ class EndpointSelector:
             if is_preferred or self._selected in (None, endpoint):
                 minimum_revision = self.highest_revision
                 try:
-                    revision = await probe_member(self._gateway, endpoint, self._probe_key)
-                    self.check_revision(endpoint, revision, minimum_revision)
+                    header = await probe_member(self._gateway, endpoint, self._probe_key)
+                    self.record_header(endpoint, header, minimum_revision)
                 except StoreError as error:
                     self.report_failure(endpoint, error)
                 else:

@@ -1,15 +1,20 @@
 """etcd's membership and maintenance calls."""
 
 import asyncio
+import re
 from collections.abc import Sequence
 
 import msgspec
 
+from vantra.cluster.config import NodeConfig
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.binary import is_supported_version
 from vantra.store.etcd_gateway import EtcdGateway, HeaderReply
 from vantra.store.etcd_selector import probe_member
 from vantra.store.interface import StoreError
 
 DEFRAGMENTATION_TIMEOUT_SECONDS = 600.0
+VERSION_RETRY_SECONDS = 1.0
 
 
 class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_learner": "isLearner"}):
@@ -19,6 +24,7 @@ class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_le
 
 
 class MemberStatus(HeaderReply, rename="camel"):
+    version: str = ""
     raft_index: int = 0
     raft_applied_index: int = 0
     db_size: int = 0
@@ -105,3 +111,21 @@ class MemberClient:
 async def find_quorum_member(clients: Sequence[MemberClient]) -> MemberClient | None:
     results = await asyncio.gather(*(client.has_quorum() for client in clients))
     return clients[results.index(True)] if any(results) else None
+
+
+async def check_member_versions(config: NodeConfig) -> None:
+    """Raise `ClusterError` as soon as a member of an external etcd reports an unsupported version."""
+    gateway, endpoints = EtcdGateway(config.create_etcd_context()), list(config.etcd_endpoints)
+    try:
+        while endpoints:
+            endpoint = endpoints.pop(0)
+            try:
+                version = (await MemberClient(gateway, endpoint).get_status()).version
+            except StoreError:
+                endpoints.append(endpoint)
+                await asyncio.sleep(VERSION_RETRY_SECONDS)
+                continue
+            if not is_supported_version(tuple(map(int, re.findall(r"\d+", version)))):
+                raise ClusterError(f"etcd at {endpoint} has the unsupported version {version}; upgrade it")
+    finally:
+        await gateway.close()

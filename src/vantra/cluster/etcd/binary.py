@@ -8,14 +8,13 @@ import subprocess
 import tempfile
 from pathlib import Path
 
+from vantra.cluster.cache import get_cache_directory
 from vantra.cluster.errors import ClusterError
 
-MINIMUM_VERSION = (3, 4, 23)
-RECOMMENDED_VERSION = (3, 5, 28)
 DOWNLOAD_TIMEOUT_SECONDS = 240
 
 _INSTALLATION_HINT = (
-    "Install etcd 3.4.23 or newer and add it to PATH, or set VANTRA_ETCD to the executable. "
+    "Install etcd 3.4.23 or newer, except 3.5.0 to 3.5.5, and add it to PATH or set VANTRA_ETCD to it. "
     "Debian and Ubuntu: apt-get install etcd-server. Fedora: dnf install etcd. macOS: brew install etcd. "
     "Other systems: https://github.com/etcd-io/etcd/releases"
 )
@@ -32,14 +31,18 @@ def locate_etcd() -> Path:
     if installed:
         executable = Path(installed).absolute()
     else:
-        cache_directory = Path(os.environ.get("XDG_CACHE_HOME") or Path.home() / ".cache")
-        executable = cache_directory.absolute() / "vantra" / "etcd"
+        executable = get_cache_directory() / "vantra" / "etcd"
         if not executable.exists():
             _unpack_package(executable)
     version = read_etcd_version(executable)
-    if version < MINIMUM_VERSION:
+    if not is_supported_version(version):
         raise EtcdNotFoundError(f"{executable} has the unsupported version {'.'.join(map(str, version))}")
     return executable
+
+
+def is_supported_version(version: tuple[int, ...]) -> bool:
+    """In 3.5.0 to 3.5.5, a crash can make the members' data diverge (etcd issues 13766 and 14685)."""
+    return version >= (3, 4, 23) and not (3, 5) <= version < (3, 5, 6)
 
 
 @functools.cache
@@ -77,9 +80,15 @@ def _download_package(directory: Path) -> None:
 
 
 def _run_command(command: list[str], directory: Path | None = None) -> str:
+    environment = {**os.environ, "TMPDIR": str(directory)} if directory else None  # /tmp may be read-only.
     try:
         result = subprocess.run(
-            command, cwd=directory, capture_output=True, text=True, timeout=DOWNLOAD_TIMEOUT_SECONDS
+            command,
+            cwd=directory,
+            env=environment,
+            capture_output=True,
+            text=True,
+            timeout=DOWNLOAD_TIMEOUT_SECONDS,
         )
     except (OSError, subprocess.TimeoutExpired) as error:
         raise EtcdNotFoundError(f"`{' '.join(command)}` failed: {error}") from error

@@ -19,7 +19,8 @@ from pathlib import Path
 SCAN_INTERVAL_SECONDS = 1.0
 TIMEOUT_MILLISECONDS = 4000
 
-_SYS_PIDFD_GETFD = 438  # Linux 5.6 and newer; Python has no wrapper.
+# Linux 5.6 and newer. Python has no wrapper for the second, and conda's builds have none for the first.
+_SYSTEM_CALL_NUMBERS = {"pidfd_open": 434, "pidfd_getfd": 438}
 
 logger = logging.getLogger(__name__)
 
@@ -63,7 +64,7 @@ def _visit_peer_sockets(
     if sys.platform != "linux":
         raise OSError(errno.ENOSYS, f"platform {sys.platform} has no pidfd_getfd")
     names = set()
-    process_descriptor = os.pidfd_open(pid)
+    process_descriptor = _run_system_call("pidfd_open", pid, 0)
     try:
         for path in Path(f"/proc/{pid}/fd").iterdir():
             try:
@@ -86,11 +87,15 @@ def _visit_peer_sockets(
     return names
 
 
+def _run_system_call(name: str, *arguments: int) -> int:
+    result: int = ctypes.CDLL(None, use_errno=True).syscall(_SYSTEM_CALL_NUMBERS[name], *arguments)
+    if result < 0:
+        raise OSError(ctypes.get_errno(), f"{name}: {os.strerror(ctypes.get_errno())}")
+    return result
+
+
 def _duplicate_socket(process_descriptor: int, target_descriptor: int) -> socket.socket:
-    libc = ctypes.CDLL(None, use_errno=True)
-    descriptor = libc.syscall(_SYS_PIDFD_GETFD, process_descriptor, target_descriptor, 0)
-    if descriptor < 0:
-        raise OSError(ctypes.get_errno(), f"pidfd_getfd: {os.strerror(ctypes.get_errno())}")
+    descriptor = _run_system_call("pidfd_getfd", process_descriptor, target_descriptor, 0)
     try:
         return socket.socket(fileno=descriptor)
     except OSError:
