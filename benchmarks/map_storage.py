@@ -80,7 +80,7 @@ def generate_verdict(rng, topology, state, sender):
 
 
 async def decide_all_pairs(node, rng):
-    topology, receivers = node.fleets.topology, node.services.receivers
+    topology, receivers = node.fleets.topology, node.receivers
     loop_ids = iter(topology.loops)
 
     async def decide_receivers():
@@ -140,14 +140,14 @@ async def measure_queries(node, rng, pair_count):
 
 async def measure_history(node, sweep):
     """Archive the last map again for each remaining week of a year, and print the stored bytes."""
-    store, archive = node.services.store, await node.services.snapshots.encode_archive()
+    store, archive = node.store, await node.services.snapshots.encode_archive()
     for sweep_id in range(sweep.id + 1, 53):
-        await node.services.history.save_archive(sweep_id, archive, [])
+        await node.history.save_archive(sweep_id, archive, [])
         later = replace(sweep, id=sweep_id, started_at=sweep.started_at + sweep_id * WEEK_SECONDS)
         await store.commit(
             [], [build_history_put(HistoryRecord(later, sum(map(len, archive)), len(archive)))]
         )
-    assert len(await node.services.history.delete_expired_sweeps(Compare("absent", 0))) == 52
+    assert len(await node.history.delete_expired_sweeps(Compare("absent", 0))) == 52
     byte_counts = Counter()
     async for page in iterate_pages(store, "", page_size=64):
         for entry in page.entries:

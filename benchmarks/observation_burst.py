@@ -82,7 +82,7 @@ async def prepare_grants(node, round_id, senders):
     experiments = tuple(
         Experiment(f"{round_id}-{i}", x, (Pulse(start, start + 1, 0),)) for i, x in enumerate(senders)
     )
-    feed = node.services.rounds
+    feed = node.rounds
     await feed.wait_for_revision(
         await feed.repository.save_round(RoundPlan(round_id, 1, 0, 0, (), experiments), 1)
     )
@@ -177,7 +177,7 @@ async def run_benchmark(arguments, directory):
         task = asyncio.create_task(node.run())
         await node.wait_until_ready()
         await node.fleets.apply_fleet(topology.fleet)
-        await node.services.rounds.repository.save_round(plan, 1)
+        await node.rounds.repository.save_round(plan, 1)
         await LeaseRepository(store).create_tombstones(
             [
                 replace(
@@ -196,7 +196,7 @@ async def run_benchmark(arguments, directory):
         gc.freeze()
         gc.set_threshold(*GC_THRESHOLDS)
         for repeat in range(arguments.repeats):
-            holds, receivers = plan.holds[repeat :: arguments.workers], node.services.receivers
+            holds, receivers = plan.holds[repeat :: arguments.workers], node.receivers
             for hold in holds:
                 await receivers.save_receiver(
                     await receivers.load_receiver(hold.loop), states[hold.loop], demands[hold.loop]

@@ -10,23 +10,22 @@ import gc
 import itertools
 import json
 import multiprocessing
-import os
 import random
 import time
-from collections import Counter, defaultdict
+from collections import Counter, defaultdict, deque
 from contextlib import AsyncExitStack, ExitStack, suppress
 
 import numpy as np
 import uvloop
 from prometheus_client.parser import text_string_to_metric_families
 
-from vantra.agent.endpoints import load_credential, parse_endpoints
+from vantra.agent.endpoints import parse_endpoints
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
 
 HISTOGRAMS = ("lease_grant", "verdict_save", "event_loop_lag", "http_request")
 READ_PATH = "/v1/loop/couplings"
-READ_TIMEOUT_SECONDS = 5.0
+SCRAPE_TIMEOUT_SECONDS = 3.0
 RETRY_SECONDS = 0.05
 REPORT_SECONDS = 0.5
 
@@ -43,37 +42,25 @@ def summarize_latencies(seconds: list[float]) -> dict[str, float]:
 
 
 async def run_reader(
-    clients: list[ApiClient],
-    loop_ids: list[str],
-    weights: list[float],
-    pause_seconds: float,
-    index: int,
-    latencies: list[float],
+    loop_ids: list[str], weights: list[float], pause_seconds: float, index: int, latencies: list[float]
 ) -> None:
-    """A latency includes the attempts that failed. After a failure, the reader uses the next node."""
-    rng = random.Random(index)
-    while True:
-        await asyncio.sleep(rng.uniform(0, 2 * pause_seconds))
-        loop_id = rng.choices(loop_ids, cum_weights=weights)[0]
-        started_at = time.monotonic()
+    """A latency includes the client's failover, and repetitions while no node is available."""
+    rng, endpoints = random.Random(index), deque(parse_endpoints(()))
+    endpoints.rotate(index)
+    async with ApiClient(list(endpoints)) as client:
         while True:
-            try:
-                await clients[index % len(clients)].get(READ_PATH, id=loop_id)
-                break
-            except ApiError as error:
-                if error.code != "unavailable":
-                    raise
-                index += 1
-                await asyncio.sleep(RETRY_SECONDS)
-        latencies.append(time.monotonic() - started_at)
-
-
-def create_node_clients() -> list[ApiClient]:
-    credential, ca_file = load_credential(None), os.getenv("VANTRA_CA_FILE")
-    return [
-        ApiClient([url], credential, ca_file, timeout_seconds=READ_TIMEOUT_SECONDS)
-        for url in parse_endpoints(())
-    ]
+            await asyncio.sleep(rng.uniform(0, 2 * pause_seconds))
+            loop_id = rng.choices(loop_ids, cum_weights=weights)[0]
+            started_at = time.monotonic()
+            while True:
+                try:
+                    await client.get(READ_PATH, id=loop_id)
+                    break
+                except ApiError as error:
+                    if error.code != "unavailable":
+                        raise
+                    await asyncio.sleep(RETRY_SECONDS)
+            latencies.append(time.monotonic() - started_at)
 
 
 def run_reader_process(
@@ -85,12 +72,9 @@ def run_reader_process(
     gc.freeze()
 
     async def run_readers() -> None:
-        clients = create_node_clients()
         async with asyncio.TaskGroup() as group:
             for index in indexes:
-                group.create_task(
-                    run_reader(clients, loop_ids, zipf_weights, pause_seconds, index, latencies)
-                )
+                group.create_task(run_reader(loop_ids, zipf_weights, pause_seconds, index, latencies))
             while True:
                 await asyncio.sleep(REPORT_SECONDS)
                 queue.put(latencies.copy())
@@ -195,7 +179,8 @@ async def main() -> None:
     parser.add_argument("--interval-seconds", type=float, default=10.0)
     parser.add_argument("--max-seconds", type=float, default=3 * 3600.0)
     arguments = parser.parse_args()
-    any_node, clients = ApiClient(ca_file=os.getenv("VANTRA_CA_FILE")), create_node_clients()
+    any_node = ApiClient()
+    clients = [ApiClient([url], timeout_seconds=SCRAPE_TIMEOUT_SECONDS) for url in parse_endpoints(())]
     async with AsyncExitStack() as resources:
         for client in (any_node, *clients):
             await resources.enter_async_context(client)

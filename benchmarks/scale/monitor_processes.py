@@ -13,7 +13,8 @@ import psutil
 
 ROLES = {
     "api.server": "worker",
-    "analysis_process": "analysis",
+    "analysis.process": "analysis",
+    "multiprocessing": "analysis",
     "plant_server": "plant",
     "tuner_host": "tuners",
     "--data-dir=": "etcd",

@@ -11,7 +11,7 @@ from tests.api.harness import PartitionableStore, create_credential, create_head
 from tests.api.sample_map import EFFECTS
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role
-from vantra.api.errors import ApiError
+from vantra.api.errors import API_VERSION_HEADER, ApiError
 from vantra.cluster.process import reserve_port
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.protocol.messages import AGENT_PATH, Hello, StopState, decode_coordinator_message, encode_message
@@ -116,6 +116,27 @@ async def test_reader_moves_on_when_its_node_loses_quorum(server, store, tmp_pat
         server.services.store.is_connected.clear()
         pages = await asyncio.gather(*(client.get("/v1/couplings") for _ in range(5)))
     assert [page["total_count"] for page in pages] == [len(EFFECTS)] * 5
+
+
+@pytest.mark.parametrize("is_stream", [False, True])
+async def test_read_does_not_wait_for_the_timeout_of_a_silent_node(is_stream):
+    silent_ports = set()
+
+    async def handle_request(request):
+        if request.url.port in silent_ports:
+            await asyncio.Event().wait()
+        return web.json_response(request.url.port, headers={API_VERSION_HEADER: "1"})
+
+    async def read_port():
+        return (
+            int(b"".join([x async for x in client.stream_body("/")])) if is_stream else await client.get("/")
+        )
+
+    async with RawTestServer(handle_request) as first, RawTestServer(handle_request) as second:
+        endpoints = [str(node.make_url("")) for node in (first, second)]
+        async with ApiClient(endpoints, "credential", timeout_seconds=3600) as client, asyncio.timeout(30):
+            silent_ports.add(await read_port())
+            assert {await read_port(), *silent_ports} == {first.port, second.port}
 
 
 @pytest.mark.parametrize("method", ["POST", "PUT"])

@@ -2,9 +2,9 @@
 
 import asyncio
 import io
-from collections.abc import AsyncIterator, Mapping, Sequence
-from contextlib import suppress
-from typing import Any, Self
+from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
+from contextlib import AsyncExitStack, suppress
+from typing import Any, Self, TypeVar
 
 import aiohttp
 import msgspec
@@ -15,8 +15,10 @@ from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 CONNECT_TIMEOUT_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 4.0
 PROBE_STAGGER_SECONDS = 0.15
+HEDGE_SECONDS = 0.5
 
 Query = Mapping[str, object]
+Result = TypeVar("Result")
 
 
 class ApiClient:
@@ -74,37 +76,71 @@ class ApiClient:
     ) -> Any:
         """Send `body` (bytes, or a value to encode as JSON) to any node, or only to `endpoint`."""
         data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
-        candidates = [endpoint] if endpoint else list(self.endpoints)
-        failures: list[ApiError] = []
-        while candidates:
-            url = await self._select_endpoint(candidates)
-            candidates.remove(url)
-            try:
-                async with await self._open_response(method, url, path, query, data) as response:
-                    return msgspec.json.decode(await response.read())
-            except (ApiError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
-                failures.append(self._classify_failure(method, url, error))
-        raise _combine_failures(failures)
+
+        async def fetch_json(url: str) -> Any:
+            async with await self._open_response(method, url, path, query, data) as response:
+                return msgspec.json.decode(await response.read())
+
+        return await self._try_endpoints(method, [endpoint] if endpoint else self.endpoints, fetch_json)
 
     async def stream_body(self, path: str, /, **query: object) -> AsyncIterator[bytes]:
         """Yield a response in chunks. A stream that ends early raises `ApiError`."""
-        candidates = list(self.endpoints)
-        failures: list[ApiError] = []
-        while candidates:
-            url = await self._select_endpoint(candidates)
-            candidates.remove(url)
+
+        async def open_stream(url: str) -> tuple[str, aiohttp.ClientResponse, bytes]:
+            response = await self._open_response("GET", url, path, query, None)
+            responses.push_async_exit(response)
+            try:
+                return url, response, await response.content.readany()
+            except asyncio.CancelledError:
+                response.close()  # Another node was faster, so this one can stop.
+                raise
+
+        async with AsyncExitStack() as responses:
+            url, response, chunk = await self._try_endpoints("GET", self.endpoints, open_stream)
             byte_count = 0
             try:
-                async with await self._open_response("GET", url, path, query, None) as response:
-                    async for chunk in response.content.iter_any():
-                        byte_count += len(chunk)
-                        yield chunk
-                return
-            except (ApiError, aiohttp.ClientError, TimeoutError) as error:
-                failures.append(self._classify_failure("GET", url, error))
-                if byte_count:
-                    message = f"{url}: the stream ended early, after {byte_count} bytes; request it again"
-                    raise ApiError(0, "incomplete", message) from error
+                while chunk:
+                    byte_count += len(chunk)
+                    yield chunk
+                    chunk = await response.content.readany()
+            except (aiohttp.ClientError, TimeoutError) as error:
+                self._selected_endpoint = None
+                message = f"{url}: the stream ended early, after {byte_count} bytes; request it again"
+                raise ApiError(0, "incomplete", message) from error
+
+    async def _try_endpoints(
+        self, method: str, endpoints: Sequence[str], send: Callable[[str], Awaitable[Result]]
+    ) -> Result:
+        """Return the first result of `send`. After `HEDGE_SECONDS`, a read also goes to a second node."""
+        candidates = list(endpoints)
+        failures: list[ApiError] = []
+
+        async def run_attempts(delay_seconds: float) -> tuple[Result] | None:
+            if delay_seconds:
+                await asyncio.sleep(delay_seconds)
+            while candidates:
+                url = await self._acquire_endpoint(candidates.copy())
+                if url not in candidates:  # The concurrent attempt has taken it.
+                    continue
+                candidates.remove(url)
+                try:
+                    return (await send(url),)
+                except (ApiError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+                    failures.append(self._handle_failure(method, url, error))
+            return None
+
+        delays = (0.0, HEDGE_SECONDS) if method == "GET" and len(endpoints) > 1 else (0.0,)
+        tasks = [asyncio.create_task(run_attempts(delay)) for delay in delays]
+        try:
+            for attempt in asyncio.as_completed(tasks):
+                if result := await attempt:
+                    return result[0]
+                if len(failures) == len(endpoints):
+                    break
+        finally:
+            for task in tasks:
+                task.cancel()
+            await asyncio.gather(*tasks, return_exceptions=True)
         raise _combine_failures(failures)
 
     def _get_session(self) -> aiohttp.ClientSession:
@@ -141,7 +177,7 @@ class ApiClient:
                 error = msgspec.json.decode(await response.read(), type=ErrorBody)
         raise ApiError(response.status, error.code, error.message)
 
-    def _classify_failure(self, method: str, url: str, error: Exception) -> ApiError:
+    def _handle_failure(self, method: str, url: str, error: Exception) -> ApiError:
         """Return the failure if another node may be tried; otherwise raise it."""
         if isinstance(error, ApiError):
             if error.status != 503:
@@ -150,13 +186,14 @@ class ApiClient:
         else:
             status = 0
             is_undelivered = isinstance(error, aiohttp.ClientConnectorError | aiohttp.ConnectionTimeoutError)
-        self._selected_endpoint = None
+        if url == self._selected_endpoint:
+            self._selected_endpoint = None
         message = f"{url}: {str(error) or type(error).__name__}"
         if method != "GET" and not is_undelivered:
             raise ApiError(status, "unknown_outcome", f"the change may or may not be saved; {message}")
         return ApiError(status, "unavailable", message)
 
-    async def _select_endpoint(self, candidates: list[str]) -> str:
+    async def _acquire_endpoint(self, candidates: list[str]) -> str:
         """Return the first candidate to report ready, so that a frozen node costs no timeout."""
         if self._selected_endpoint in candidates:
             return self._selected_endpoint
