@@ -1,11 +1,12 @@
 """The weekly schedule and blackout windows of a policy. Times are service time."""
 
+import bisect
 import math
 import re
 from collections.abc import Collection, Iterator
 from datetime import date, datetime, time, timedelta
 from typing import get_args
-from zoneinfo import ZoneInfo, ZoneInfoNotFoundError
+from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
 from vantra.protocol.sweeps import Blackout, SweepPolicy, Weekday
 
@@ -14,6 +15,11 @@ MAX_BLACKOUTS = 200
 _WEEKDAYS: tuple[str, ...] = get_args(Weekday)
 _TIME_PATTERN = re.compile(r"([01]?[0-9]|2[0-3]):([0-5][0-9])")
 _SEARCH_DAYS = 15  # Covers every weekly window twice, and so also a change of the UTC offset.
+
+
+def normalize_timezone(name: str) -> str:
+    """Return the IANA name that equals `name` apart from letter case, or else `name`."""
+    return next((zone for zone in available_timezones() if zone.casefold() == name.casefold()), name)
 
 
 class SweepCalendar:
@@ -42,7 +48,10 @@ class SweepCalendar:
         if self._schedule is None:
             return None
         weekday, time_of_day = self._schedule
-        starts = (self._convert_time(day, time_of_day) for day in self._iterate_days(after, [weekday]))
+        starts = (
+            datetime.combine(day, time_of_day, self._zone).timestamp() + self._unix_offset
+            for day in self._iterate_days(after, [weekday])
+        )
         return next(start for start in starts if start > after)
 
     def find_window(self, earliest: float, min_seconds: float = 0.0) -> tuple[float, float] | None:
@@ -68,8 +77,9 @@ class SweepCalendar:
             times = _parse_time(f"{field}.start", blackout.start), _parse_time(f"{field}.end", blackout.end)
             self._weekly.append((blackout.weekdays or _WEEKDAYS, *times))
             return
-        start = self._parse_timestamp(f"{field}.start", blackout.start)
-        end = self._parse_timestamp(f"{field}.end", blackout.end)
+        start, end = self._convert_interval(
+            _parse_datetime(f"{field}.start", blackout.start), _parse_datetime(f"{field}.end", blackout.end)
+        )
         if end <= start:
             raise ValueError(f"{field}.end is {blackout.end!r}: must be after start ({blackout.start!r})")
         if blackout.weekdays:
@@ -78,30 +88,47 @@ class SweepCalendar:
             )
         self._single.append((start, end))
 
-    def _parse_timestamp(self, field: str, text: str) -> float:
-        try:
-            parsed = datetime.fromisoformat(text)
-        except ValueError:
-            raise ValueError(
-                f"{field} is {text!r}: start and end must both be HH:MM, "
-                "or both be ISO 8601 dates and times such as '2030-12-24T18:00'"
-            ) from None
-        return parsed.replace(tzinfo=parsed.tzinfo or self._zone).timestamp() + self._unix_offset
-
     def _list_weekly_intervals(self, around: float) -> list[tuple[float, float]]:
-        return [
-            (self._convert_time(day, start), self._convert_time(day + timedelta(end <= start), end))
+        intervals = (
+            self._convert_interval(
+                datetime.combine(day, start), datetime.combine(day + timedelta(end <= start), end)
+            )
             for weekdays, start, end in self._weekly
             for day in self._iterate_days(around, weekdays)
-        ]
+        )
+        return [(start, end) for start, end in intervals if start < end]
 
     def _iterate_days(self, around: float, weekdays: Collection[str]) -> Iterator[date]:
         today = datetime.fromtimestamp(around - self._unix_offset, self._zone).date()
         days = (today + timedelta(offset) for offset in range(-1, _SEARCH_DAYS))
         return (day for day in days if _WEEKDAYS[day.weekday()] in weekdays)
 
-    def _convert_time(self, day: date, time_of_day: time) -> float:
-        return datetime.combine(day, time_of_day, self._zone).timestamp() + self._unix_offset
+    def _convert_interval(self, start: datetime, end: datetime) -> tuple[float, float]:
+        """Return the shortest interval that has every instant whose local time is from `start` to `end`."""
+        first, last = self._list_unix_times(start)[0], self._list_unix_times(end)[-1]
+        return first + self._unix_offset, last + self._unix_offset
+
+    def _list_unix_times(self, local: datetime) -> list[float]:
+        """Return the first and last time at which the clock shows `local`, or when it skips `local`."""
+        zone = local.tzinfo or self._zone
+        first, last = (local.replace(tzinfo=zone, fold=fold).timestamp() for fold in (0, 1))
+        if first <= last:
+            return [first, last]
+        seconds = range(int(last), int(first) + 1)
+        index = bisect.bisect_left(
+            seconds, local, key=lambda second: datetime.fromtimestamp(second, zone).replace(tzinfo=None)
+        )
+        return [seconds[index]]
+
+
+def _parse_datetime(field: str, text: str) -> datetime:
+    try:
+        return datetime.fromisoformat(text)
+    except ValueError:
+        raise ValueError(
+            f"{field} is {text!r}: start and end must both be HH:MM, "
+            "or both be ISO 8601 dates and times such as '2030-12-24T18:00'"
+        ) from None
 
 
 def _parse_time(field: str, text: str) -> time:
