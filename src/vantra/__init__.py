@@ -8,6 +8,7 @@ if TYPE_CHECKING:
     from vantra.agent.async_agent import AsyncAgent
     from vantra.agent.fence import ActuatorFence
     from vantra.agent.marker import AgentRunningError
+    from vantra.agent.reading import DatedReading
     from vantra.agent.sync_agent import Agent
     from vantra.agent.trial import Trial
 
@@ -17,6 +18,7 @@ __all__ = [
     "Agent",
     "AgentRunningError",
     "AsyncAgent",
+    "DatedReading",
     "Trial",
     "WriteRejectedError",
 ]
@@ -28,6 +30,7 @@ _MODULE_BY_NAME = {
     "Agent": "sync_agent",
     "AgentRunningError": "marker",
     "AsyncAgent": "async_agent",
+    "DatedReading": "reading",
     "Trial": "trial",
     "WriteRejectedError": "actuation",
 }

@@ -14,8 +14,10 @@ from aiohttp.test_utils import unused_port
 from tests.agent.harness import EXAMPLE_DIRECTORY, wait_until
 from vantra import Actuation, WriteRejectedError
 from vantra.agent.sidecar.configuration import HttpTarget, PrometheusSource, Source, Target
-from vantra.agent.sidecar.plant_client import PlantError, SourceReader, apply_actuation
+from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.server import Sidecar
+from vantra.agent.sidecar.sources import SourceReader
+from vantra.agent.sidecar.targets import apply_actuation
 
 NEUTRAL, HIGH = 8, 14
 
@@ -28,7 +30,7 @@ def write_configuration(live, **changes):
 
 
 async def query_prometheus(url, query, **options):
-    reader = SourceReader({"value": Source(prometheus=PrometheusSource(url, query, **options))})
+    reader = SourceReader({"value": Source(prometheus=PrometheusSource(query, url=url, **options))})
     return (await reader.read_values())["value"]
 
 
@@ -130,7 +132,7 @@ async def test_abandoned_trial_expires_and_a_veto_ends_the_push(live, call_sidec
     [
         ({"listen_host": "0.0.0.0"}, "loopback address, got '0.0.0.0'"),
         ({"limits": {}}, "requires `limits`"),
-        ({"channel": {}}, "unknown field `channel`"),
+        ({"channel": {}}, "unknown field 'channel'"),
         ({"channels": {"throughput": {}}}, "exactly one of `http` and `prometheus`"),
     ],
 )
@@ -142,7 +144,7 @@ async def test_invalid_configuration_is_refused(live, changes, message):
 async def test_command_gets_values_and_token(tmp_path):
     target = Target(command=("sh", "-c", '{ cat; echo "$0 $VANTRA_TOKEN"; } > output', "--cap={cap}"))
     await apply_actuation(target, tmp_path, Actuation({"cap": 200.0}, token=7, deadline_seconds=30))
-    assert (tmp_path / "output").read_text() == '{"cap":200.0}\n--cap=200 7\n'
+    assert (tmp_path / "output").read_text() == '{"cap":200}\n--cap=200 7\n'
 
 
 @pytest.mark.parametrize(
@@ -168,6 +170,6 @@ async def test_failed_request_is_rejected_only_if_it_certainly_had_no_effect(liv
 
     application = web.Application()
     application.router.add_post("/", send_status)
-    target = Target(http=HttpTarget(await live.start_server(application)))
+    target = Target(http=HttpTarget(url=await live.start_server(application)))
     with pytest.raises(error_type, match=str(status)):
         await apply_actuation(target, live.directory, Actuation({"cap": 200.0}))

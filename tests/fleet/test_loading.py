@@ -9,7 +9,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from vantra.fleet.loading import MAX_FLEET_BYTES, FleetError, load_fleet, parse_fleet
+from vantra.documents.errors import DocumentError
+from vantra.fleet.loading import MAX_FLEET_BYTES, load_fleet, parse_fleet
 
 FLEET_YAML = """\
 settings: {false_alarm_rate: 1e-3}
@@ -34,7 +35,7 @@ def parse_edited_fleet(old, new):
 
 
 def expect_error(message):
-    return pytest.raises(FleetError, match=re.escape(message))
+    return pytest.raises(DocumentError, match=re.escape(message))
 
 
 def encode_uniform_fleet(loop_count, resource_count=1, **fields):
@@ -121,8 +122,8 @@ def test_ids_unsafe_in_keys_or_urls_are_rejected(replaced_id, identifier):
         (b"a: !include b", "the tag '!include' is not supported"),
         (b"a: &a [*a]", "the alias 'a' is undefined or recursive"),
         (b"[" * 100, "nesting exceeds the limit"),
-        (b'{"loops": [],\n"a"}', "invalid JSON at line 2"),
-        (b'{"id": "a", "max": 1, "max": 2}', "key 'max' in the object with id 'a', with values [1, 2]"),
+        (b'{"loops": [],\n"a": 1]', "invalid JSON at line 2"),
+        (b'{"id": "a", "max": 1, "max": 2}', "key 'max' in the object with id 'a'"),
         ("a: 1\nunit: °C".encode("latin-1"), "line 2: byte 0xb0 is not UTF-8"),
         pytest.param(FLEET_JSON.replace("40.0", "NaN").encode(), "max is nan", id="nan"),
         pytest.param(FLEET_JSON.replace("40.0", "true").encode(), "max is True", id="boolean"),
@@ -184,7 +185,7 @@ def test_file_errors_name_the_path(tmp_path):
 def test_corrupted_input_is_rejected_or_round_trips(text, index, replacement):
     try:
         fleet = parse_fleet((text[:index] + replacement + text[index + 2 :]).encode())
-    except FleetError as error:
+    except DocumentError as error:
         assert error.problems
     else:
         assert parse_fleet(msgspec.json.encode(fleet)) == fleet

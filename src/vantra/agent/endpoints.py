@@ -7,6 +7,8 @@ from collections.abc import Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
+from vantra.documents.errors import redact_urls
+
 
 def is_loopback_host(host: str) -> bool:
     try:
@@ -22,16 +24,18 @@ def parse_endpoints(endpoints: str | Sequence[str]) -> list[str]:
         endpoints = [endpoint.strip() for endpoint in endpoints.split(",") if endpoint.strip()]
     if not endpoints:
         raise ValueError("endpoints is empty and VANTRA_ENDPOINTS is not set")
+    if any("@" in endpoint for endpoint in endpoints):
+        raise ValueError("endpoints must have the form https://HOST:PORT, without USER:PASSWORD@")
     for endpoint in endpoints:
         try:
             url = urlsplit(endpoint)
-            is_valid = url.scheme in ("http", "https") and url.hostname and url.port != 0 and not url.username
+            is_valid = url.scheme in ("http", "https") and url.hostname and url.port != 0
         except ValueError:
             is_valid = False
         if not is_valid:
-            raise ValueError(f"endpoints must have the form https://HOST:PORT, got {endpoint!r}")
+            raise ValueError(f"endpoints must have the form https://HOST:PORT, got {redact_urls(endpoint)!r}")
         if url.scheme == "http" and not is_loopback_host(url.hostname or ""):
-            raise ValueError(f"endpoints must use https except on loopback, got {endpoint!r}")
+            raise ValueError(f"endpoints must use https except on loopback, got {redact_urls(endpoint)!r}")
     return [endpoint.rstrip("/") for endpoint in endpoints]
 
 

@@ -3,11 +3,13 @@
 import bisect
 import math
 from array import array
+from typing import NamedTuple
 
 import msgspec
 
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
+from vantra.agent.reading import DatedReading
 from vantra.fleet.model import Channel
 from vantra.protocol.messages import GuardrailViolation
 
@@ -15,6 +17,10 @@ from vantra.protocol.messages import GuardrailViolation
 READ_TIMEOUT_TRIALS = 0.9
 # A sensor that is merely slow must not end every push, so a read may take this multiple of the slowest.
 SLOW_READ_FACTOR = 2
+# The limit of a coordinator. Dated readings within one such part of a trial share a row.
+MAX_ROWS_PER_TRIAL = 3
+
+_Columns = tuple[list[float], list[float], dict[str, list[float]]]
 
 
 class Sample(msgspec.Struct, frozen=True, gc=False):
@@ -24,10 +30,18 @@ class Sample(msgspec.Struct, frozen=True, gc=False):
     origin: float | None = None  # Of its schedule; None for a read between two schedules.
 
 
+class _Measurement(NamedTuple):
+    time: float
+    time_error: float
+    value: float
+
+
 class SampleLog:
     """The samples of one hold in time order, as rows of floats: time, time error and each channel's value."""
 
     def __init__(self, channels: tuple[Channel, ...]) -> None:
+        self._dated_readings: dict[tuple[int, str], DatedReading] = {}  # By row index and channel id.
+        self._origin = 0.0  # The start of the hold.
         self._missing_values = {channel.id: math.nan for channel in channels}
         self._row_length = 2 + len(channels)
         self._rows = array("d")
@@ -36,6 +50,10 @@ class SampleLog:
         return len(self._rows) // self._row_length
 
     def append_sample(self, sample: Sample) -> None:
+        for channel_id, value in sample.values.items():
+            if type(value) is DatedReading:
+                self._dated_readings[len(self), channel_id] = value
+                self._origin = sample.origin or 0.0
         row = [sample.time, sample.time_error, *(self._missing_values | sample.values).values()]
         self._rows.fromlist(row[: self._row_length])  # The values of unknown channels come last.
 
@@ -45,6 +63,7 @@ class SampleLog:
 
     def truncate_samples(self, count: int) -> None:
         del self._rows[count * self._row_length :]
+        self._dated_readings = {key: value for key, value in self._dated_readings.items() if key[0] < count}
 
     def add_time_error(self, first_index: int, seconds: float) -> None:
         for index in range(first_index, len(self)):
@@ -53,11 +72,38 @@ class SampleLog:
     def get_last_time(self) -> float:
         return self._rows[-self._row_length]
 
-    def list_columns(self, end: float) -> tuple[list[float], list[float], dict[str, list[float]]]:
+    def list_columns(self, end: float) -> _Columns:
         """Return the times up to `end`, their errors, and the values by channel id."""
         rows = self._rows[: self.count_samples(end) * self._row_length]
         times, errors, *values = [rows[i :: self._row_length].tolist() for i in range(self._row_length)]
-        return times, errors, dict(zip(self._missing_values, values, strict=True))
+        columns = times, errors, dict(zip(self._missing_values, values, strict=True))
+        return self._move_dated_readings(*columns) if self._dated_readings and times else columns
+
+    def _move_dated_readings(
+        self, times: list[float], errors: list[float], values: dict[str, list[float]]
+    ) -> _Columns:
+        """Return the columns with each measurement once, at the time when it was made."""
+        trial_seconds = (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else math.inf
+        rows: dict[int, dict[str, _Measurement]] = {}
+        for channel_id, column in values.items():
+            measured_until = -math.inf
+            for index, (time, error, value) in enumerate(zip(times, errors, column, strict=True)):
+                if (reading := self._dated_readings.get((index, channel_id))) is not None:
+                    if reading.measured_at - reading.spread_seconds <= measured_until:
+                        continue
+                    measured_until = reading.measured_at
+                    time += reading.spread_seconds / 2 - reading.age_seconds
+                    error += reading.spread_seconds / 2
+                if self._origin < time <= times[-1] and not math.isnan(value):
+                    row = rows.setdefault(int((time - self._origin) / trial_seconds * MAX_ROWS_PER_TRIAL), {})
+                    row[channel_id] = _Measurement(time, error, value)
+        times, errors, values = [], [], {channel_id: [] for channel_id in values}
+        for _, row in sorted(rows.items()):
+            times.append(sum(entry.time for entry in row.values()) / len(row))
+            errors.append(max(abs(entry.time - times[-1]) + entry.time_error for entry in row.values()))
+            for channel_id, column in values.items():
+                column.append(row[channel_id].value if channel_id in row else math.nan)
+        return times, errors, values
 
 
 def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[GuardrailViolation]:

@@ -10,38 +10,50 @@ from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
 from vantra.cli.output import escape_text, format_sample, print_json, print_table
 
+MAX_LISTED_RISKS = 5
+
 
 async def apply_fleet(
     session: Session,
     path: Annotated[Path, typer.Argument(metavar="FLEET", help="A YAML or JSON file.")],
     dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the difference.")] = False,
-    yes: Annotated[bool, typer.Option("--yes", "-y", help="Remove loops without asking.")] = False,
+    yes: Annotated[
+        bool, typer.Option("--yes", "-y", help="Remove loops, widen pushes and loosen limits without asking.")
+    ] = False,
 ) -> None:
     """Show the difference to the cluster's fleet, and apply it."""
     import msgspec
 
-    from vantra.fleet.loading import FleetError, load_fleet
+    from vantra.fleet.loading import load_fleet
+    from vantra.fleet.model import Fleet
+    from vantra.fleet.risks import list_risky_changes
 
-    try:
-        body = msgspec.json.encode(load_fleet(path))
-    except FleetError as error:
-        raise CommandError(str(error)) from None
+    fleet = load_fleet(path)
+    body = msgspec.json.encode(fleet)
     preview = await session.client.put("/v1/fleet", body, dry_run=True)
     if dry_run or not any(preview["difference"].values()):
         session.print_result(preview, _print_difference)
         return
     if not session.is_json:
         _print_difference(preview)
-    if (removed_loops := preview["difference"]["removed_loops"]) and not yes:
-        _confirm_removal(removed_loops)
+    risks = []
+    if removed_loops := preview["difference"]["removed_loops"]:
+        risks.append(
+            f"removes {format_sample(removed_loops, MAX_LISTED_RISKS)} from the fleet, "
+            "and their verdicts from the live map"
+        )
+    if preview["version"] and preview["difference"]["changes"] and not yes:
+        risks += list_risky_changes(msgspec.convert(await session.client.get("/v1/fleet"), Fleet), fleet)
+    if risks and not yes:
+        _confirm_risks(risks)
     update = await session.client.put("/v1/fleet", body, expected_version=preview["version"])
     session.print_result(update, _print_update)
 
 
-def _confirm_removal(loop_ids: list[str]) -> None:
-    message = (
-        f"this removes {format_sample(loop_ids, 5)} from the fleet, and their verdicts from the live map"
-    )
+def _confirm_risks(risks: list[str]) -> None:
+    message = "this " + escape_text("; ".join(risks[:MAX_LISTED_RISKS]))
+    if len(risks) > MAX_LISTED_RISKS:
+        message += f"; and makes {len(risks) - MAX_LISTED_RISKS} more such changes"
     if not (sys.stdin.isatty() and typer.confirm(f"Warning: {message}. Continue?", err=True)):
         raise CommandError(f"nothing was applied, because {message}; pass --yes to confirm")
 

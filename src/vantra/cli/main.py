@@ -9,6 +9,7 @@ from typing import Annotated
 import typer
 
 from vantra.cli.errors import CommandError
+from vantra.documents.errors import DocumentError
 
 _COMMAND_MODULES = (
     "demo",
@@ -59,6 +60,6 @@ def main() -> None:
         os.environ.setdefault(variable, "1")
     try:
         create_app()(prog_name="vantra")
-    except (CommandError, OSError) as error:
+    except (CommandError, DocumentError, OSError) as error:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(error.exit_code if isinstance(error, CommandError) else 1)

@@ -42,6 +42,8 @@ async def set_schedule(
     ] = None,
 ) -> None:
     """Change the given settings and keep the others."""
+    from vantra.planning.sweeps.calendar import normalize_timezone
+
     expected = await session.client.get(_PATH)
     policy = copy.deepcopy(expected)
     if weekday is not None:
@@ -51,7 +53,7 @@ async def set_schedule(
             raise CommandError(f"--time {time} needs --weekday, because no weekly sweep is scheduled", 2)
         policy["schedule"]["time"] = time
     if timezone is not None:
-        policy["timezone"] = timezone
+        policy["timezone"] = normalize_timezone(timezone)
     if hold_budget_hours is not None:
         if not hold_budget_hours >= 0:
             raise CommandError(f"--hold-budget-hours must be at least 0, got {hold_budget_hours}", 2)
@@ -73,11 +75,13 @@ async def _update_policy(session: Session, expected: object, policy: object) -> 
 
 
 def _parse_weekday(option: str, text: str) -> str:
+    from vantra.documents.conversion import match_choice
     from vantra.protocol.sweeps import Weekday
 
-    if text.lower() not in get_args(Weekday):
+    weekday: str | None = match_choice(text, get_args(Weekday))
+    if weekday is None:
         raise CommandError(f"{option} has the day {text!r}: must be one of {', '.join(get_args(Weekday))}", 2)
-    return text.lower()
+    return weekday
 
 
 def _parse_blackout(text: str) -> dict[str, object]:
@@ -97,20 +101,17 @@ async def apply_schedule(
     session: Session, path: Annotated[Path, typer.Argument(metavar="FILE", help="A YAML or JSON file.")]
 ) -> None:
     """Replace all settings with those in a file."""
-    import msgspec
+    from msgspec.structs import replace
 
-    from vantra.fleet.yaml_document import parse_yaml
+    from vantra.documents.loading import load_document
+    from vantra.planning.sweeps.calendar import normalize_timezone
     from vantra.protocol.sweeps import SweepPolicy
 
-    try:
-        policy = msgspec.convert(parse_yaml(path.read_text(encoding="utf-8")), SweepPolicy)
-    except (ValueError, msgspec.ValidationError) as error:
-        raise CommandError(f"{path}: {error}") from None
+    policy = load_document(path, SweepPolicy, "schedule")
     budget = policy.weekly_hold_budget_seconds
-    if budget is not None and not math.isfinite(
-        budget
-    ):  # JSON would turn it into null, which means no limit.
+    if not math.isfinite(budget or 0):  # JSON would turn it into null, which means no limit.
         raise CommandError(f"{path}: weekly_hold_budget_seconds must be finite, got {budget}")
+    policy = replace(policy, timezone=normalize_timezone(policy.timezone))
     session.print_result(await session.client.put(_PATH, policy), _print_policy)
 
 

@@ -5,7 +5,7 @@ import re
 from collections import Counter
 from collections.abc import Collection, Iterator, Sequence, Set
 
-from vantra.fleet.errors import format_value, raise_problems
+from vantra.documents.errors import format_value, raise_problems
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 
 MAX_LOOPS = 100_000
@@ -40,7 +40,7 @@ def is_valid_identifier(text: str) -> bool:
 
 
 def validate_fleet(fleet: Fleet) -> None:
-    """Raise `FleetError` if `fleet` violates a rule or exceeds a limit."""
+    """Raise `DocumentError` if `fleet` violates a rule or exceeds a limit."""
     raise_problems(_find_size_problems(fleet))
     raise_problems(_find_value_problems(fleet))
     raise_problems(_find_receiver_size_problems(fleet))

@@ -16,11 +16,15 @@ from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.limits import OwnerLimits, Values
 from vantra.agent.sidecar.configuration import Seconds
-from vantra.agent.sidecar.plant_client import PlantError, SourceReader
+from vantra.agent.sidecar.http_client import PlantError
+from vantra.agent.sidecar.sources import SourceReader
 from vantra.agent.trial import Trial
 from vantra.files import write_atomically
 
 MAX_OPEN_TRIAL_COUNT = 1000
+HEALTH_PATH = "/healthz"
+
+_ENCODER = msgspec.json.Encoder(enc_hook=float)  # For a `DatedReading`.
 
 
 class _TrialRequest(msgspec.Struct, forbid_unknown_fields=True):
@@ -34,9 +38,7 @@ class _Participation(msgspec.Struct, forbid_unknown_fields=True):
 
 
 def _build_response(body: object, status: int = HTTPStatus.OK) -> web.Response:
-    return web.Response(
-        body=msgspec.json.encode(body) + b"\n", status=status, content_type="application/json"
-    )
+    return web.Response(body=_ENCODER.encode(body) + b"\n", status=status, content_type="application/json")
 
 
 class SidecarApi:
@@ -69,6 +71,7 @@ class SidecarApi:
                 web.put("/v1/participation", self._set_participation),
                 web.post("/v1/abort", self._abort_experiment),
                 web.get("/v1/status", self._get_status),
+                web.get(HEALTH_PATH, self._get_health),
             ]
         )
         return application
@@ -76,8 +79,9 @@ class SidecarApi:
     @web.middleware
     async def _handle_request(self, request: web.Request, handler: Handler) -> web.StreamResponse:
         authorization = request.headers.get("Authorization", "")
+        has_key = authorization.isascii() and hmac.compare_digest(authorization, self._authorization)
         try:
-            if not (authorization.isascii() and hmac.compare_digest(authorization, self._authorization)):
+            if not has_key and request.path != HEALTH_PATH:
                 raise web.HTTPUnauthorized(
                     text="Authorization must be 'Bearer KEY', with the key in api_key_file"
                 )
@@ -182,6 +186,10 @@ class SidecarApi:
     async def _abort_experiment(self, request: web.Request) -> web.Response:
         self._agent.abort_experiment()
         return await self._get_status(request)
+
+    async def _get_health(self, request: web.Request) -> web.Response:
+        """A sidecar serves trials without a coordinator, so an outage of the service must not restart it."""
+        return _build_response({"status": "ok"})
 
     async def _get_status(self, request: web.Request) -> web.Response:
         return _build_response(

@@ -1,7 +1,6 @@
 """Assembles a sidecar from its configuration file and serves its API."""
 
 import contextlib
-import functools
 import secrets
 from collections.abc import AsyncIterator
 from pathlib import Path
@@ -11,9 +10,10 @@ from aiohttp import web
 from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.limits import OwnerLimits
+from vantra.agent.sidecar.actuator import SidecarActuator
 from vantra.agent.sidecar.api import SidecarApi
 from vantra.agent.sidecar.configuration import load_configuration
-from vantra.agent.sidecar.plant_client import SourceReader, apply_actuation
+from vantra.agent.sidecar.sources import SourceReader
 from vantra.clock import Clock
 from vantra.files import write_atomically
 
@@ -35,15 +35,15 @@ class Sidecar:
             ".key"
         )
         self._channels = SourceReader(configuration.channels)
-        target, readback = configuration.apply, configuration.read_parameters
-        self._apply = functools.partial(apply_actuation, target, directory) if target else None
+        actuator = SidecarActuator(configuration, directory)
+        self._apply = actuator.write_parameters if configuration.apply else None
         credential_path = resolve_path(configuration.credential_file)
         self.agent = AsyncAgent(
             configuration.loop,
             configuration.endpoints,
             apply=self._apply,
             read=self._channels.read_values,
-            read_parameters=SourceReader(readback).read_values if readback else None,
+            read_parameters=actuator.read_parameters if configuration.read_parameters else None,
             can_participate=lambda: not self._veto_path.exists(),
             limits=configuration.limits,
             max_hold_seconds=configuration.max_hold_seconds,

@@ -2,7 +2,7 @@
 
 import math
 
-from vantra.fleet.errors import format_value
+from vantra.documents.errors import format_value
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.calendar import SweepCalendar
 from vantra.planning.sweeps.rules import LoopLimit

@@ -1,4 +1,4 @@
-"""Parses YAML into dicts, lists, strings and None.
+"""Parses YAML into dicts, lists, strings, None and `BLANK`.
 
 Scalars remain strings so that the schema determines their type. PyYAML's YAML 1.1 resolver
 would read `1e-3` as a string, the id `no` as False and the id `010` as 8, and its constructor
@@ -9,12 +9,12 @@ from typing import Any, NoReturn
 
 import yaml
 
-from vantra.fleet.errors import FleetError, format_value
+from vantra.documents.errors import BLANK, DocumentError, DocumentSyntaxError, format_value
 
 MAX_DEPTH = 32
 MAX_EXPANDED_NODES = 20_000_000
 
-_NULL_SPELLINGS = frozenset({"", "~", "null", "Null", "NULL"})
+_NULL_SPELLINGS = {"": BLANK, "~": None, "null": None, "Null": None, "NULL": None}
 _MERGE_KEY = "<<"
 _STANDARD_TAGS = frozenset(
     f"tag:yaml.org,2002:{name}" for name in ("str", "int", "float", "bool", "map", "seq")
@@ -26,17 +26,14 @@ def parse_yaml(text: str) -> object:
     try:
         return _DocumentBuilder(text).build_document()
     except yaml.MarkedYAMLError as error:
-        position = ""
-        if mark := error.problem_mark:
-            excerpt = text[mark.index - min(mark.column, 40) : mark.index + 40].partition("\n")[0]
-            position = f" at line {mark.line + 1}, column {mark.column + 1}, near {format_value(excerpt)}"
-        raise FleetError(f"invalid YAML{position}: {error.problem} {error.context or ''}".rstrip()) from None
+        index = error.problem_mark.index if error.problem_mark else 0
+        raise DocumentSyntaxError("YAML", index, f"{error.problem} {error.context or ''}".rstrip()) from None
     except yaml.YAMLError as error:
-        raise FleetError(f"invalid YAML: {error}") from None
+        raise DocumentError(f"invalid YAML: {error}") from None
 
 
 def _reject_event(event: Any, problem: str) -> NoReturn:
-    raise FleetError(f"line {event.start_mark.line + 1}: {problem}")
+    raise DocumentError(f"line {event.start_mark.line + 1}: {problem}")
 
 
 class _DocumentBuilder:
@@ -50,10 +47,11 @@ class _DocumentBuilder:
         while not isinstance(event := self._get_event(), yaml.StreamEndEvent):
             if isinstance(event, yaml.DocumentStartEvent):
                 value = self._build_node(self._get_event(), 0)
-                if document is None:
-                    document = value
-                elif value is not None:
-                    _reject_event(event, "a second YAML document starts here; a fleet is one document")
+                if value is None or value is BLANK:
+                    continue
+                if document is not None:
+                    _reject_event(event, "a second YAML document starts here; the file must have one")
+                document = value
         return document
 
     def _build_node(self, event: Any, depth: int) -> object:
@@ -66,7 +64,7 @@ class _DocumentBuilder:
         self._node_count += 1
         value: object
         if event_type is yaml.ScalarEvent:
-            value = None if event.value in _NULL_SPELLINGS and event.implicit[0] else event.value
+            value = _NULL_SPELLINGS.get(event.value, event.value) if event.implicit[0] else event.value
         elif depth >= MAX_DEPTH:
             _reject_event(event, f"nesting exceeds the limit of {MAX_DEPTH} levels")
         elif event_type is yaml.MappingStartEvent:

@@ -1,0 +1,32 @@
+"""The placeholder `{NAME}`, which stands for a parameter's value in a target."""
+
+import re
+from collections.abc import Collection, Mapping, Sequence
+
+# A word in braces, with any format specification. It excludes a shell's `${NAME}` and a template's `{{end}}`.
+_PLACEHOLDER_PATTERN = re.compile(r"(?<![$%{])\{\s*(?:\w[\w.-]*(?::[\d.]*[defg]?)?)\s*\}")
+
+
+def fill_placeholders(template: str, values: Mapping[str, float]) -> str:
+    for name, value in values.items():
+        template = template.replace(f"{{{name}}}", repr(value))
+    return template
+
+
+def validate_placeholders(
+    field: str, templates: Sequence[str], names: Collection[str], has_json: bool
+) -> None:
+    """Raise `ValueError` if a value may not reach the actuator, so that a push would move nothing.
+
+    A target that `has_json` with all values may have no placeholder at all.
+    """
+    for template in templates:
+        if match := _PLACEHOLDER_PATTERN.search(fill_placeholders(template, dict.fromkeys(names, 0))):
+            expected = ", ".join(f"{{{name}}}" for name in names)
+            raise ValueError(
+                f"{field} has the unknown placeholder {match[0]}; it may have {expected or 'none'}. "
+                "If the braces are literal, move them into a script"
+            )
+    missing = [name for name in names if not any(f"{{{name}}}" in template for template in templates)]
+    if missing and not (has_json and len(missing) == len(names)):
+        raise ValueError(f"{field} has no placeholder for the parameters {missing}")

@@ -1,0 +1,76 @@
+"""The sidecar's writes to its plant, by HTTP or by a command."""
+
+import asyncio
+import contextlib
+import os
+import signal
+from http import HTTPStatus
+from pathlib import Path
+
+import msgspec
+from yarl import URL
+
+from vantra.agent.actuation import Actuation, WriteRejectedError
+from vantra.agent.sidecar.configuration import HttpTarget, Target
+from vantra.agent.sidecar.http_client import NotConnectedError, PlantError, StatusError, send_request
+from vantra.agent.sidecar.placeholders import fill_placeholders
+
+
+async def apply_actuation(target: Target, working_directory: Path, actuation: Actuation) -> None:
+    """Raises `WriteRejectedError` if the write certainly failed, else `PlantError`."""
+    fields = {
+        "Token": actuation.token,
+        "Deadline-Seconds": actuation.deadline_seconds,
+        "Revoked-Token": actuation.revoked_token,
+    }
+    headers = {f"Vantra-{name}": str(value) for name, value in fields.items() if value is not None}
+    # A parser of integers rejects 8.0, and a parser of floats accepts 8.
+    values = {name: int(value) if value % 1 == 0 else value for name, value in actuation.items()}
+    try:
+        async with asyncio.timeout(target.timeout_seconds):
+            if target.http:
+                await _apply_by_http(target.http, values, headers)
+            else:
+                await _apply_by_command(target.command, working_directory, values, headers)
+    except TimeoutError as error:
+        raise PlantError(f"no result within timeout_seconds={target.timeout_seconds:g}") from error
+
+
+async def _apply_by_http(target: HttpTarget, values: dict[str, float], headers: dict[str, str]) -> None:
+    body = (
+        msgspec.json.encode(values)
+        if target.body is None
+        else fill_placeholders(target.body, values).encode()
+    )
+    try:
+        await send_request(target, target.method, URL(fill_placeholders(target.url, values)), headers, body)
+    except NotConnectedError as error:
+        raise WriteRejectedError(str(error)) from error
+    except StatusError as error:
+        if error.status // 100 == 4 and error.status != HTTPStatus.REQUEST_TIMEOUT:
+            raise WriteRejectedError(str(error)) from error
+        raise
+
+
+async def _apply_by_command(
+    command: tuple[str, ...], working_directory: Path, values: dict[str, float], headers: dict[str, str]
+) -> None:
+    arguments = [fill_placeholders(argument, values) for argument in command]
+    environment = {name: value for name, value in os.environ.items() if not name.startswith("VANTRA_")}
+    environment |= {name.upper().replace("-", "_"): value for name, value in headers.items()}
+    try:
+        process = await asyncio.create_subprocess_exec(
+            *arguments, stdin=asyncio.subprocess.PIPE, cwd=working_directory, env=environment, process_group=0
+        )
+    except OSError as error:
+        raise WriteRejectedError(f"cannot start command {command[0]!r}: {error}") from error
+    try:
+        await process.communicate(msgspec.json.encode(values) + b"\n")
+    except asyncio.CancelledError:
+        with contextlib.suppress(ProcessLookupError):
+            os.killpg(process.pid, signal.SIGKILL)
+        await process.wait()
+        raise
+    if process.returncode:
+        error_type = WriteRejectedError if process.returncode == os.EX_DATAERR else PlantError
+        raise error_type(f"command {command[0]!r} exited with status {process.returncode}")
