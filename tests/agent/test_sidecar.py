@@ -1,62 +1,21 @@
 """`vantra agent` with a real Prometheus, and with a tuner written in Bash."""
 
-import asyncio
 import json
-import os
-import shutil
 
 import aiohttp
 import pytest
-import yaml
 from aiohttp import web
-from aiohttp.test_utils import unused_port
 
-from tests.agent.harness import EXAMPLE_DIRECTORY, wait_until
+from tests.agent.harness import wait_until
+from tests.agent.sidecar_harness import start_prometheus, write_configuration
 from vantra import Actuation, WriteRejectedError
-from vantra.agent.sidecar.configuration import HttpTarget, PrometheusSource, Source, Target
+from vantra.agent.sidecar.configuration import HttpSource, HttpTarget, Source, Target, load_configuration
 from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.server import Sidecar
 from vantra.agent.sidecar.sources import SourceReader
 from vantra.agent.sidecar.targets import apply_actuation
 
 NEUTRAL, HIGH = 8, 14
-
-
-def write_configuration(live, **changes):
-    text = (EXAMPLE_DIRECTORY / "sidecar.yaml").read_text().replace("http://127.0.0.1:7470", live.plant_url)
-    path = live.directory / "sidecar.yaml"
-    path.write_text(yaml.safe_dump(yaml.safe_load(text) | {"listen_port": 0} | changes))
-    return path
-
-
-async def query_prometheus(url, query, **options):
-    reader = SourceReader({"value": Source(prometheus=PrometheusSource(query, url=url, **options))})
-    return (await reader.read_values())["value"]
-
-
-@pytest.fixture
-async def prometheus_url(live):
-    binary = os.environ.get("VANTRA_PROMETHEUS") or shutil.which("prometheus")
-    assert binary, "install prometheus or set VANTRA_PROMETHEUS; `make test` does this"
-    job = {
-        "job_name": "plant",
-        "scrape_interval": "500ms",
-        "static_configs": [{"targets": [live.plant_url.removeprefix("http://")]}],
-    }
-    path = live.directory / "prometheus.yaml"
-    path.write_text(json.dumps({"scrape_configs": [job]}))
-    address = f"127.0.0.1:{unused_port()}"
-    await live.start_process(
-        binary,
-        f"--config.file={path}",
-        f"--storage.tsdb.path={live.directory / 'tsdb'}",
-        f"--web.listen-address={address}",
-        "--log.level=warn",
-    )
-    async with asyncio.timeout(90):
-        while await query_prometheus(f"http://{address}", "throughput") is None:
-            await asyncio.sleep(0.2)
-    return f"http://{address}"
 
 
 @pytest.fixture
@@ -73,11 +32,8 @@ async def call_sidecar(live):
         yield send_request
 
 
-async def test_bash_tuner_waits_out_a_push_with_channels_from_prometheus(live, prometheus_url):
-    assert await query_prometheus(prometheus_url, "throughput offset 100ms", max_age_seconds=0.05) is None
-    assert await query_prometheus(prometheus_url, 'throughput or label_replace(up, "a", "b", "", "")') is None
-    assert await query_prometheus(prometheus_url, "throughput{") is None
-    assert await query_prometheus(prometheus_url, "count(throughput) # comment") == 1
+async def test_bash_tuner_waits_out_a_push_with_channels_from_prometheus(live):
+    prometheus_url = await start_prometheus(live, live.plant_url, "metrics")
     channels = {"throughput": {"prometheus": {"url": prometheus_url, "query": 'throughput{loop="batch-2"}'}}}
     sidecar = await live.start_command(write_configuration(live, channels=channels))
     words = (await sidecar.stdout.readline()).decode().split()
@@ -131,6 +87,12 @@ async def test_abandoned_trial_expires_and_a_veto_ends_the_push(live, call_sidec
     ("changes", "message"),
     [
         ({"listen_host": "0.0.0.0"}, "loopback address, got '0.0.0.0'"),
+        ({"apply": {"command": ["set", "--value={concurency}"]}}, "unknown placeholder {concurency}"),
+        ({"apply": {"command": ["set", "{concurrency:.1f}"]}}, "unknown placeholder"),
+        ({"apply": {"http": {"url": "http://127.0.0.1/?a={Concurrency}"}}}, "unknown placeholder"),
+        ({"apply": {"http": {"url": "http://127.0.0.1/", "body": "{}"}}}, "no placeholder for"),
+        ({"read_parameters": {"concurency": {"http": {"url": "http://127.0.0.1/"}}}}, "no source for"),
+        ({"listen_port": 70_000}, "listen_port is 70000: must be at most 65535"),
         ({"limits": {}}, "requires `limits`"),
         ({"channel": {}}, "unknown field 'channel'"),
         ({"channels": {"throughput": {}}}, "exactly one of `http` and `prometheus`"),
@@ -173,3 +135,69 @@ async def test_failed_request_is_rejected_only_if_it_certainly_had_no_effect(liv
     target = Target(http=HttpTarget(url=await live.start_server(application)))
     with pytest.raises(error_type, match=str(status)):
         await apply_actuation(target, live.directory, Actuation({"cap": 200.0}))
+
+
+@pytest.mark.parametrize("method", ["PUT", "POST", "PATCH"])
+async def test_write_is_sent_once_and_may_take_effect_after_a_lost_connection(live, method):
+    requests = []
+
+    async def drop_first_connection(request):
+        requests.append((request.query_string, request.content_type, await request.text()))
+        if len(requests) == 1:
+            request.transport.close()
+        return web.Response(status=409)
+
+    application = web.Application()
+    application.router.add_route(method, "/", drop_first_connection)
+    target = Target(http=HttpTarget(method, url=await live.start_server(application) + "/?n={workers}"))
+    with pytest.raises(PlantError):
+        await apply_actuation(target, live.directory, Actuation({"workers": 8.0, "ratio": 0.5}))
+    assert requests == [("n=8", "application/json", '{"workers":8,"ratio":0.5}')]
+
+
+def test_configuration_accepts_ordinary_spellings_and_literal_braces(tmp_path):
+    path = tmp_path / "sidecar.yaml"
+    command = """[sh, -c, 'echo ${HOME} {"a": {cap}} {{end}} %{http_code}']"""
+    path.write_text(f"{{loop: 7, limits: {{cap: [.5, +2]}}, apply: {{command: {command}}}}}", "utf-8-sig")
+    configuration = load_configuration(path)
+    assert (configuration.loop, configuration.limits) == ("7", {"cap": (0.5, 2)})
+
+
+@pytest.mark.parametrize(
+    "text",
+    [
+        'apply: {http: {url: "http://user:SECRET@127.0.0.1:1x/?token=SECRET"}}',
+        'apply: {http: {url: "http://user:SECRET/x@127.0.0.1/"}}',
+        'apply: {http: "http://user:SECRET@127.0.0.1/"}',
+        "apply: {http: {url:http://user:SECRET@127.0.0.1/, header: {Authorization: SECRET}}}",
+        'apply: {http: {url: "http://user:SECRET@127.0.0.1/"]}',
+        'endpoints: ["https://user:SECRET@127.0.0.1:1"]',
+    ],
+)
+def test_configuration_error_omits_credentials(tmp_path, text):
+    (tmp_path / "sidecar.yaml").write_text(f"loop: a\n{text}")
+    with pytest.raises(ValueError) as error:
+        Sidecar(tmp_path / "sidecar.yaml")
+    assert "SECRET" not in str(error.value)
+
+
+async def test_log_omits_credentials(live, caplog):
+    async def send_error(request):
+        if request.path == "/malformed":
+            request.transport.write(b"not HTTP\r\n\r\n")
+        return web.Response(status=404, text=f"Cannot GET {request.path_qs}")
+
+    application = web.Application()
+    application.router.add_get("/{name}", send_error)
+    url = (await live.start_server(application)).replace("//", "//user:SECRET1@")
+    sources = {name: Source(HttpSource(url=f"{url}/{name}?token=SECRET2")) for name in ("malformed", "echo")}
+    assert await SourceReader(sources).read_values() == {"malformed": None, "echo": None}
+    assert caplog.text.count("cannot read") == 2
+    assert "SECRET" not in caplog.text
+
+
+async def test_only_the_health_route_needs_no_key(live):
+    async with Sidecar(write_configuration(live)).serve_api() as url, aiohttp.ClientSession(url) as session:
+        for path, expected in (("/healthz", 200), ("/v1/status", 401)):
+            async with session.get(path) as response:
+                assert response.status == expected

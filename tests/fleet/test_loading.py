@@ -2,6 +2,7 @@
 
 import json
 import re
+import tracemalloc
 from pathlib import Path
 
 import msgspec
@@ -48,6 +49,7 @@ def encode_uniform_fleet(loop_count, resource_count=1, **fields):
 def test_schema_determines_scalar_types():
     assert parse_edited_fleet("1e-3", "1e-4").settings.false_alarm_rate == 0.0001
     assert parse_edited_fleet("actuator: no", "actuator: Yes").loops[0].fenced_actuator is True
+    assert parse_edited_fleet("minimize", "Minimize") == FLEET
     assert FLEET.loops[0].fenced_actuator is False
     assert FLEET.loops[0].channels[0].unit == "°C"
 
@@ -94,6 +96,11 @@ def test_merge_keys_supply_defaults():
         ("fenced_actuator: no", "trial_seconds: 600", "must be at least 4 times trial_seconds (600)"),
         ("fenced_actuator: no", "max_hold_seconds: 0", "max_hold_seconds is 0.0: must be above 0"),
         ("fenced_actuator: no", "min_dwell_seconds: 1800", "must be below max_hold_seconds (1800)"),
+        ("max: 40", "max: ", "loop 'monitor-1': channels['power'].max is blank"),
+        ("max: 40", "max", "channels['power'].max is blank"),
+        ("fenced_actuator: no", "max_pushes_per_day:  # 5", "loop 'cooling-7': max_pushes_per_day is blank"),
+        ("high: 22", "high: 22, max_slew_rate: ", "setpoint.max_slew_rate is blank"),
+        ("minimize", "m", "goal is 'm': must be one of"),
         ("1e-3", "0", "settings.false_alarm_rate is 0.0"),
         ("1e-3", "0.95", "settings.detection_probability is 0.9: must exceed false_alarm_rate (0.95)"),
         ("1e-3", "1e-3, max_held_fraction: 0.5", "max_held_fraction is 0.5: must allow 2 of the 2 loops"),
@@ -133,6 +140,21 @@ def test_ids_unsafe_in_keys_or_urls_are_rejected(replaced_id, identifier):
 def test_malformed_document_error_names_the_cause(data, message):
     with expect_error(message):
         parse_fleet(data)
+
+
+def test_aliases_are_not_copied():
+    channels = "[&c {id: y, max: 1}" + ",*c" * 1900 + "]"
+    text = (
+        f"resources: [{{id: r}}]\nloops:\n- &l {{id: a, resources: [r], channels: {channels}}}\n"
+        + "- *l\n" * 900
+    )
+    tracemalloc.start()
+    try:
+        with expect_error("the number of channels is 1901"):
+            parse_fleet(text.encode())
+        assert tracemalloc.get_traced_memory()[1] < 2**23
+    finally:
+        tracemalloc.stop()
 
 
 def test_alias_expansion_is_limited():

@@ -1,5 +1,6 @@
 import math
 from datetime import datetime
+from zoneinfo import ZoneInfo
 
 import pytest
 
@@ -21,6 +22,28 @@ def test_schedule_keeps_its_local_time_when_the_utc_offset_changes():
         ("10-25T00:30", "11-01T01:30"),
     ]:
         assert calendar.find_next_start(parse_time(after)) == parse_time(expected)
+
+
+@pytest.mark.parametrize("is_dated", [False, True])
+@pytest.mark.parametrize(
+    ("timezone", "day", "start", "end", "expected_minutes"),
+    [
+        ("Europe/Berlin", "2027-03-28", "02:30", "06:00", 180),
+        ("Europe/Berlin", "2027-03-28", "02:45", "03:45", 45),
+        ("Europe/Berlin", "2027-03-28", "01:00", "02:30", 60),
+        ("Europe/Berlin", "2027-10-31", "00:00", "02:30", 210),
+        ("Europe/Berlin", "2027-10-31", "02:30", "04:00", 150),
+        ("Australia/Lord_Howe", "2027-10-03", "02:15", "03:00", 30),
+    ],
+)
+def test_blackout_covers_skipped_and_repeated_hours(timezone, day, start, end, expected_minutes, is_dated):
+    blackout = Blackout(f"{day}T{start}", f"{day}T{end}") if is_dated else Blackout(start, end)
+    calendar, zone = SweepCalendar(SweepPolicy(timezone=timezone, blackouts=(blackout,))), ZoneInfo(timezone)
+    midnight = int(datetime.fromisoformat(day).replace(tzinfo=zone).timestamp())
+    times = range(midnight + 1, midnight + 8 * 3600, 60)
+    blocked = {time for time in times if calendar.has_blackout(time, time + 1)}
+    assert blocked >= {time for time in times if start <= f"{datetime.fromtimestamp(time, zone):%H:%M}" < end}
+    assert len(blocked) == expected_minutes
 
 
 def test_windows_avoid_overnight_and_dated_blackouts():

@@ -3,6 +3,7 @@
 import bisect
 import math
 from array import array
+from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 import msgspec
@@ -17,8 +18,9 @@ from vantra.protocol.messages import GuardrailViolation
 READ_TIMEOUT_TRIALS = 0.9
 # A sensor that is merely slow must not end every push, so a read may take this multiple of the slowest.
 SLOW_READ_FACTOR = 2
-# The limit of a coordinator. Dated readings within one such part of a trial share a row.
+# A coordinator refuses an observation with more rows.
 MAX_ROWS_PER_TRIAL = 3
+MIN_ROW_SECONDS = 0.001  # So that rounding cannot give two rows one time.
 
 _Columns = tuple[list[float], list[float], dict[str, list[float]]]
 
@@ -31,6 +33,7 @@ class Sample(msgspec.Struct, frozen=True, gc=False):
 
 
 class _Measurement(NamedTuple):
+    channel_id: str
     time: float
     time_error: float
     value: float
@@ -77,14 +80,15 @@ class SampleLog:
         rows = self._rows[: self.count_samples(end) * self._row_length]
         times, errors, *values = [rows[i :: self._row_length].tolist() for i in range(self._row_length)]
         columns = times, errors, dict(zip(self._missing_values, values, strict=True))
-        return self._move_dated_readings(*columns) if self._dated_readings and times else columns
+        if not self._dated_readings or not times:
+            return columns
+        measurements = [m for m in self._iterate_measurements(*columns) if self._origin < m.time <= times[-1]]
+        return _tabulate_measurements(measurements, self._missing_values, MAX_ROWS_PER_TRIAL * len(times))
 
-    def _move_dated_readings(
+    def _iterate_measurements(
         self, times: list[float], errors: list[float], values: dict[str, list[float]]
-    ) -> _Columns:
-        """Return the columns with each measurement once, at the time when it was made."""
-        trial_seconds = (times[-1] - times[0]) / (len(times) - 1) if len(times) > 1 else math.inf
-        rows: dict[int, dict[str, _Measurement]] = {}
+    ) -> Iterator[_Measurement]:
+        """Yield each measurement once, with the time at which it was made."""
         for channel_id, column in values.items():
             measured_until = -math.inf
             for index, (time, error, value) in enumerate(zip(times, errors, column, strict=True)):
@@ -94,16 +98,28 @@ class SampleLog:
                     measured_until = reading.measured_at
                     time += reading.spread_seconds / 2 - reading.age_seconds
                     error += reading.spread_seconds / 2
-                if self._origin < time <= times[-1] and not math.isnan(value):
-                    row = rows.setdefault(int((time - self._origin) / trial_seconds * MAX_ROWS_PER_TRIAL), {})
-                    row[channel_id] = _Measurement(time, error, value)
-        times, errors, values = [], [], {channel_id: [] for channel_id in values}
-        for _, row in sorted(rows.items()):
-            times.append(sum(entry.time for entry in row.values()) / len(row))
-            errors.append(max(abs(entry.time - times[-1]) + entry.time_error for entry in row.values()))
-            for channel_id, column in values.items():
-                column.append(row[channel_id].value if channel_id in row else math.nan)
-        return times, errors, values
+                if not math.isnan(value):
+                    yield _Measurement(channel_id, time, error, value)
+
+
+def _tabulate_measurements(
+    measurements: list[_Measurement], channel_ids: Iterable[str], max_row_count: int
+) -> _Columns:
+    """Give each time a row. Beyond `max_row_count`, close times share a row, with a larger error."""
+    times = sorted({measurement.time for measurement in measurements})
+    row_seconds = (times[-1] - times[0]) / (max_row_count - 1) if len(times) > max_row_count else 0.0
+    rows: dict[float, dict[str, _Measurement]] = {}
+    for measurement in measurements:
+        index = (measurement.time - times[0]) // max(row_seconds, MIN_ROW_SECONDS)
+        rows.setdefault(index, {})[measurement.channel_id] = measurement
+    times, errors = [], []
+    values: dict[str, list[float]] = {channel_id: [] for channel_id in channel_ids}
+    for _, row in sorted(rows.items()):
+        times.append(sum(entry.time for entry in row.values()) / len(row))
+        errors.append(max(abs(entry.time - times[-1]) + entry.time_error for entry in row.values()))
+        for channel_id, column in values.items():
+            column.append(row[channel_id].value if channel_id in row else math.nan)
+    return times, errors, values
 
 
 def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[GuardrailViolation]:

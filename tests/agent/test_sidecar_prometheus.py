@@ -1,0 +1,112 @@
+"""Readings from a real Prometheus, and the observations that they become."""
+
+import asyncio
+import math
+import time
+
+import pytest
+from aiohttp import web
+
+from tests.agent.sidecar_harness import query_prometheus, start_prometheus
+from vantra import Actuation, DatedReading
+from vantra.agent.sampling import Sample, SampleLog
+from vantra.agent.sidecar.actuator import SidecarActuator
+from vantra.agent.sidecar.configuration import PrometheusSource, SidecarConfiguration, Source, Target
+from vantra.agent.sidecar.promql import Selector, list_selectors
+from vantra.fleet.model import Channel
+
+
+@pytest.mark.parametrize(
+    ("query", "expected"),
+    [
+        ("vector(1e3) > bool Inf # x", []),
+        ("job:x:rate5m offset -1m30s", [Selector("job:x:rate5m", 0, -90)]),
+        ("sum by (le) (rate(x[5m] offset 5s)) / SUM(y) WITHOUT (a)", [Selector("x", 300, 5), Selector("y")]),
+        ("a * on(b) group_left(c) d or order_count", [Selector("a"), Selector("d"), Selector("order_count")]),
+        (
+            "max_over_time((a + rate(b[1m]))[10m:1m] offset 1h)",
+            [Selector("a", 600, 3600), Selector("b", 660, 3600)],
+        ),
+        (r"""x{a=~`\.}`, b="\"#", c='{'}[500ms]""", [Selector(r"""x{a=~`\.}`, b="\"#", c='{'}""", 0.5)]),
+        ('label_replace({job="a"} @ 100, "b", "c", "", "")', [Selector('{job="a"}', has_fixed_time=True)]),
+    ],
+)
+def test_selectors_are_found_with_their_ranges_and_offsets(query, expected):
+    assert list_selectors(query) == expected
+
+
+async def test_reading_is_missing_exactly_if_a_series_is_stale(live):
+    failed_paths, started_at = set(), time.time()
+    # Samples with their own timestamps get no staleness marker. These two are a minute apart.
+    slow_times = [started_at - 100, started_at - 40]
+
+    async def export_metrics(request):
+        if request.path in failed_paths:
+            raise web.HTTPServiceUnavailable
+        text = f"temperature 21.5\nenergy_total {time.monotonic()}\n"
+        if request.path == "/a":
+            text += f"slow 7 {1000 * (slow_times.pop(0) if slow_times[1:] else slow_times[0]):.0f}\n"
+            text += f"abandoned 7 {1000 * (started_at - 40):.0f}\n"
+        return web.Response(text=text)
+
+    application = web.Application()
+    application.router.add_get("/{job}", export_metrics)
+    url = await start_prometheus(live, await live.start_server(application), "a", "b")
+
+    async def wait_for_value(query, expected, **options):
+        async with asyncio.timeout(60):
+            while await query_prometheus(url, query, **options) != expected:
+                await asyncio.sleep(0.2)
+
+    await wait_for_value("sum(temperature offset 3s)", 43, max_age_seconds=2)
+    await wait_for_value('temperature{job="a"} offset 3s', 21.5, max_age_seconds=2)
+    for query, expected in {
+        'scalar(temperature{job="a"})': 21.5,
+        "sum(max_over_time(temperature[5m])) # comment": 43,
+        'count({__name__=~"temperature|energy_total"})': 4,
+        "sum(errors_total) or vector(0)": 0,
+        "temperature": None,
+        "temperature{": None,
+        "slow[5m]": None,
+        "sum(abandoned)": None,
+    }.items():
+        assert await query_prometheus(url, query) == expected, query
+    reading = await query_prometheus(url, "2 * max_over_time(slow[5m])")
+    assert (reading, reading.measured_at) == (14, pytest.approx(slow_times[0], abs=0.01))
+    assert await query_prometheus(url, "sum(slow)", max_age_seconds=30) is None
+
+    sources = {"cap": Source(prometheus=PrometheusSource("slow", max_age_seconds=200, url=url))}
+    configuration = SidecarConfiguration("a", {}, Target(command=("true",)), sources, {"cap": (1, 9)})
+    actuator = SidecarActuator(configuration, live.directory)
+    assert await actuator.read_parameters() == {"cap": 7}
+    await actuator.write_parameters(Actuation({"cap": 9}))
+    assert await actuator.read_parameters() == {}
+
+    failed_paths.add("/b")
+    await wait_for_value('up{job="b"}', 0)
+    assert await query_prometheus(url, 'rate(energy_total{job="b"}[5m])') is None
+    assert await query_prometheus(url, 'max_over_time(temperature{job="b"}[5m:1s]) or vector(0)') is None
+    await wait_for_value("sum(rate(energy_total[5m]))", None, max_age_seconds=2)
+    assert await query_prometheus(url, 'rate(energy_total{job="a"}[5m])') > 0
+
+
+def test_each_measurement_is_observed_once_at_its_own_time():
+    log, source_offset = SampleLog((Channel("scraped"), Channel("summed"), Channel("direct"))), 5000
+    for index in range(12):
+        now = 7.5 + 15 * index
+        scraped_at = (now - 17) // 60 * 60 + 17
+        values = {
+            "scraped": DatedReading(scraped_at, scraped_at + source_offset, now + source_offset),
+            "summed": DatedReading(now, now - 1, now, spread_seconds=40),
+            "direct": now,
+        }
+        log.append_sample(Sample(1000 + now, 0.01, values, origin=1000.0))
+    times, errors, readings = log.list_columns(math.inf)
+    scraped, summed, direct = (
+        [(t - 1000, error, x) for t, error, x in zip(times, errors, column, strict=True) if not math.isnan(x)]
+        for column in readings.values()
+    )
+    assert times == sorted(set(times))
+    assert scraped == [(17, 0.01, 17), (77, 0.01, 77), (137, 0.01, 137)]
+    assert summed == [(31.5, 20.01, 52.5), (76.5, 20.01, 97.5), (121.5, 20.01, 142.5)]
+    assert direct == [(7.5 + 15 * index, 0.01, 7.5 + 15 * index) for index in range(12)]
