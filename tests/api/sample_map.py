@@ -37,7 +37,7 @@ EFFECTS = {("a", "b"): 2.0, ("a", "c"): 1.0, ("c", "b"): -0.5}
 async def save_verdicts(server, effects):
     """Save a verdict for every pair: coupled if it is in `effects`."""
     topology = (await server.coordinator.fleets.load_current()).topology
-    repository = server.coordinator.services.receivers
+    repository = server.coordinator.receivers
     for receiver, loop in topology.loops.items():
         stored = await repository.load_receiver(receiver)
         state = stored.state or open_pairs(topology, receiver, None, 0, ())

@@ -103,7 +103,7 @@ async def test_store_failure_during_read_ahead_fails_the_export(empty_server):
     await save_verdicts(server, {})
     store = PartitionableStore(server.services.store)
     exporter = MapExporter(store, max_buffered_bytes=1)
-    batches = exporter.export_rows(await server.coordinator.services.snapshots.open_map(None), False)
+    batches = exporter.export_rows(await server.coordinator.snapshots.open_map(None), False)
     assert await anext(batches)
     store.is_connected.clear()
     with pytest.raises(StoreUnavailableError):

@@ -153,6 +153,7 @@ async def test_responses_match_the_openapi_document(server):
     validate_document(document)
     await archive_map(server)
     await save_verdicts(server, {("a", "b"): 5.0})
+    await archive_map(server)
     await server.operator.post("/v1/stops")
     for path, operations in document["paths"].items():
         operation = operations.get("get", {"responses": {}})

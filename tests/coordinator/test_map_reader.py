@@ -13,18 +13,30 @@ from vantra.api.export_process import EncoderPool
 from vantra.api.routes.export import encode_live_map
 from vantra.clock import MonotonicClock
 from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maps.export import MapExporter
+from vantra.coordinator.maps.reader import MapReader
+from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.tasks import run_inline
 from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import ConflictError, PairScope, Sweep, SweepPolicy, SweepState
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
 from vantra.store.chunks import CHUNK_BYTES
 from vantra.store.fleets import FleetRecord
-from vantra.store.history import LOOPS_PER_SHARD, MAX_HISTORY_BYTES, HistoryRecord, build_history_put
+from vantra.store.history import (
+    LOOPS_PER_SHARD,
+    MAX_HISTORY_BYTES,
+    HistoryRecord,
+    HistoryRepository,
+    build_history_put,
+)
 from vantra.store.interface import CompactedError, Compare
 from vantra.store.memory import MemoryStore
+from vantra.store.receivers import ReceiverRepository
 
 FLEET = build_fleet(
     [
@@ -60,11 +72,24 @@ class LaggingStore:
             yield changes
 
 
+class MapNode:
+    def __init__(self, store, clock, audit):
+        self.store, self.receivers, self.history = store, ReceiverRepository(store), HistoryRepository(store)
+        self.fleets = FleetRegistry(store, audit, run_inline)
+        self.snapshots = MapSnapshots(store, self.fleets, run_inline)
+        self.maps = MapReader(store, self.fleets, self.snapshots, run_inline)
+        rounds = RoundFeed(store, self.fleets, run_inline)
+        self.sweeps = SweepService(store, self.fleets, rounds, clock, audit, run_inline)
+
+    async def run(self):
+        await asyncio.gather(self.fleets.run(), self.snapshots.run(), self.snapshots.heads.run())
+
+
 @pytest.fixture
 async def nodes():
     store, clock = MemoryStore(), ServiceClock(MonotonicClock(), lambda: 1e9, 0.0)
     audit = AuditLog(store, clock, random.Random(1))
-    nodes = [SweepServices(store, clock, audit), SweepServices(LaggingStore(store), clock, audit)]
+    nodes = [MapNode(store, clock, audit), MapNode(LaggingStore(store), clock, audit)]
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(node.run()) for node in nodes]
         await nodes[0].fleets.apply_fleet(FLEET)
@@ -284,7 +309,15 @@ async def test_child_processes_export_the_same_bytes_as_the_worker(nodes, export
         state = replace(build_state(receiver, [build_verdict("a", receiver, 0.0)]), evidence=evidence)
         await repository.save_receiver(await repository.load_receiver(receiver), state, None)
     pooled, inline = [
-        b"".join([x async for x in encode_live_map(nodes[0], export_format, count)]) for count in (0, 401)
+        b"".join(
+            [
+                x
+                async for x in encode_live_map(
+                    nodes[0].snapshots, nodes[0].maps.exporter, export_format, count
+                )
+            ]
+        )
+        for count in (0, 401)
     ]
     assert pooled == inline
     assert pooled.count(b"\n") == 400 + (export_format == "csv")

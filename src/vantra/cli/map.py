@@ -7,8 +7,7 @@ import typer
 
 from vantra.cli import map_output
 from vantra.cli.connection import Session, connect_command
-from vantra.cli.errors import CommandError
-from vantra.cli.map_output import print_couplings
+from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 
 SweepOption = Annotated[
@@ -21,12 +20,13 @@ class ChangeKind(StrEnum):
     NEW = "new"
     RESOLVED = "resolved"
     CHANGED = "changed"
+    UNCONFIRMED = "unconfirmed"
 
 
 async def list_couplings(
     session: Session,
     harmful: Annotated[
-        bool, typer.Option("--harmful", help="Omit couplings that help the channel's goal.")
+        bool, typer.Option("--harmful", help="Omit couplings whose effects all help their goals.")
     ] = False,
     loop: Annotated[str | None, typer.Option(help="Only couplings from or to this loop.")] = None,
     sender: Annotated[str | None, typer.Option(help="Only couplings from this loop.")] = None,
@@ -50,7 +50,16 @@ async def list_couplings(
         owner=owner,
         sweep=sweep,
     )
-    session.print_result(page, print_couplings)
+    session.print_result(page, map_output.print_couplings)
+    await _print_coverage(session, sweep, loop or sender or receiver, resource)
+
+
+async def _print_coverage(
+    session: Session, sweep: int | None, loop: str | None = None, resource: str | None = None
+) -> None:
+    if not session.is_json:
+        coverage = await session.client.get("/v1/coverage", sweep=sweep, loop=loop, resource=resource)
+        map_output.print_coverage(coverage)
 
 
 async def show_pair(session: Session, sender: str, receiver: str, sweep: SweepOption = None) -> None:
@@ -63,11 +72,19 @@ async def show_pair(session: Session, sender: str, receiver: str, sweep: SweepOp
 async def list_pairs(
     session: Session,
     status: Annotated[PairStatus | None, typer.Option(help="Only pairs with this status.")] = None,
+    reason: Annotated[
+        UndecidedReason | None,
+        typer.Option("--reason", metavar="REASON", help="Only pairs undecided for this reason."),
+    ] = None,
+    loop: Annotated[str | None, typer.Option(help="Only pairs from or to this loop.")] = None,
+    resource: Annotated[str | None, typer.Option(help="Only pairs on this resource.")] = None,
     sweep: SweepOption = None,
     limit: LimitOption = 100,
 ) -> None:
     """List each candidate pair's status."""
-    page = await session.fetch_pages("/v1/pairs", limit, status=status, sweep=sweep)
+    page = await session.fetch_pages(
+        "/v1/pairs", limit, status=status, reason=reason, loop=loop, resource=resource, sweep=sweep
+    )
     session.print_result(page, map_output.print_pair_page)
 
 
@@ -104,20 +121,11 @@ async def list_changes(
     limit: LimitOption = 0,
 ) -> None:
     """List the couplings that are new, resolved or changed since an earlier sweep."""
-    since = since or await _find_previous_sweep(session, sweep)
-    page = await session.fetch_pages("/v1/changes", limit, since=since, kind=kind, sweep=sweep)
-    session.print_result(page | {"since": since}, map_output.print_changes)
-
-
-async def _find_previous_sweep(session: Session, sweep_id: int | None) -> int:
-    sweeps = [sweep for sweep in await session.client.get("/v1/sweeps") if sweep["kind"] == "full"]
-    sweep_id = sweep_id or max((sweep["id"] for sweep in sweeps), default=0)
-    earlier_ids: list[int] = [s["id"] for s in sweeps if s["state"] == "completed" and s["id"] < sweep_id]
-    if not earlier_ids:
-        raise CommandError(
-            "there is no earlier completed sweep; pass an id from `vantra sweep list` as --since"
-        )
-    return max(earlier_ids)
+    # The first request fixes `since`, which a new sweep could otherwise change between pages.
+    summary = await session.client.get("/v1/changes", since=since, sweep=sweep, limit=1)
+    page = await session.fetch_pages("/v1/changes", limit, since=summary["since"], kind=kind, sweep=sweep)
+    session.print_result(summary | page, map_output.print_changes)
+    await _print_coverage(session, sweep)
 
 
 async def show_history(session: Session, sender: str, receiver: str, limit: LimitOption = 10) -> None:

@@ -1,6 +1,8 @@
 """Text renderings of the API's map responses."""
 
+import math
 from collections import Counter
+from itertools import pairwise
 from typing import Any
 
 from vantra.cli.output import (
@@ -16,16 +18,26 @@ Document = dict[str, Any]
 _PLOT_LEVELS = "▁▂▃▄▅▆▇█"
 _PLOT_WIDTH = 70
 _MATRIX_LEGEND = (
-    "H harmful, C otherwise coupled, E coupled through another resource, . uncoupled,\n"
+    "H harmful, G coupled without a goal, C helpful, E coupled through another resource, . uncoupled,\n"
     "R uncoupled at a reduced amplitude, X undecided, O open, N not measured, - not a pair"
 )
 
 
 def print_couplings(page: Document) -> None:
-    _print_coupling_table(
-        page["items"], "No coupling is saved that matches. `vantra status` shows the progress."
-    )
+    _print_coupling_table(page["items"], "No coupling is saved that matches.")
     _print_page_footer(page)
+
+
+def print_coverage(coverage: Document) -> None:
+    """State what a list omits, so that it is not mistaken for a complete one."""
+    counts = {
+        "being measured": coverage["open_count"],
+        "undecided": coverage["undecided_count"],
+        "not measured": coverage["not_measured_count"],
+    }
+    if missing_count := sum(counts.values()):
+        details = ", ".join(f"{count} {label}" for label, count in counts.items() if count)
+        print(f"\n{missing_count} of {coverage['pair_count']} pairs have no current verdict: {details}.")
 
 
 def print_pair_page(page: Document) -> None:
@@ -36,29 +48,22 @@ def print_pair_page(page: Document) -> None:
 def print_pair(pair: Document, now: float) -> None:
     fields = {
         "pair": f"{pair['sender']} -> {pair['receiver']}",
-        "status": pair["status"],
+        "status": _format_status(pair),
         "being measured": pair["is_open"] or None,
         "undecided because": pair["reason"],
+        **(pair["reason_description"] or {}),
     }
     if verdict := pair["verdict"]:
-        unit = verdict["unit"]
+        unit, is_coupled = verdict["unit"], verdict["coupled"]
         fields |= {
-            "push": format_setpoints(verdict["push_values"]),
+            "pushes covered": "; ".join(map(format_setpoints, verdict["covered_pushes"])),
             "neutral": format_setpoints(verdict["neutral_values"]),
             "amplitude": f"{verdict['amplitude']:.0%}",
-            "through": verdict["resources"],
+            "could not be held": verdict["unheld_loops"] or None,
+            "path": _format_path(verdict) if is_coupled else None,
+            "impact": _format_impact(verdict) if is_coupled else None,
             "channel": verdict["channel"],
-        }
-        if verdict["coupled"]:
-            fields["change"] = f"{_format_change(verdict)}, standard error {verdict['effect_error']:.2g}"
-            fields["impact"] = _format_impact(verdict) + (
-                f" (goal: {verdict['goal']})" if verdict["goal"] else ""
-            )
-        else:
-            fields["ruled out"] = f"{verdict['ruled_out_effect']:.3g} {unit}".strip() + " or more"
-            lag_seconds = verdict.get("ruled_out_lag_seconds")
-            fields["lags tested"] = "not recorded" if lag_seconds is None else f"up to {lag_seconds:.0f} s"
-        fields |= {
+            "push": format_setpoints(verdict["push_values"]),
             "rise": f"{verdict['rise']:+.3g} {unit}",
             "fall": f"{verdict['fall']:+.3g} {unit}",
             "threshold": f"{verdict['threshold']:.3g} {unit}",
@@ -69,6 +74,12 @@ def print_pair(pair: Document, now: float) -> None:
             "outdated": "a loop's configuration has changed since" if verdict["is_outdated"] else None,
         }
     print_fields(fields)
+    _print_bounds("Ruled out before the sweep stopped", pair["undecided_bounds"])
+    if verdict:
+        _print_effects(verdict["effects"])
+        _print_bounds(f"Ruled out in sweep {verdict['sweep_id']}", verdict["bounds"])
+        if verdict["probe_count"] is None:
+            print("\nThis verdict is from an earlier release, which recorded only one channel.")
     if pair["trace"]:
         _print_trace(pair["trace"])
 
@@ -83,13 +94,17 @@ def print_loop(result: Document) -> None:
             "resources": loop["resources"],
             "parameters": list(loop.get("parameters", {})),
             "channels": [channel["id"] for channel in loop.get("channels", ())],
-            "incoming pairs": Counter(pair["status"] for pair in result["incoming"]),
-            "outgoing pairs": Counter(pair["status"] for pair in result["outgoing"]),
+            "incoming pairs": Counter(map(_format_status, result["incoming"])),
+            "outgoing pairs": Counter(map(_format_status, result["outgoing"])),
         }
     )
     for direction in ("incoming", "outgoing"):
         print(f"\n{direction.capitalize()} couplings")
-        _print_coupling_table(result["couplings"][direction], "None.")
+        pairs = result[direction]
+        missing_count = sum(bool(x["is_open"] or x["reason"] or x["status"] == "not_measured") for x in pairs)
+        _print_coupling_table(result["couplings"][direction], "None known." if missing_count else "None.")
+        if missing_count:
+            print(f"{missing_count} of {len(pairs)} pairs have no current verdict.")
     if undecided := [pair for pair in result["incoming"] + result["outgoing"] if pair["reason"]]:
         print("\nUndecided pairs")
         _print_pair_table(undecided)
@@ -99,7 +114,10 @@ def print_matrix(matrix: Document) -> None:
     senders = matrix["senders"]
     column_numbers = {sender: str(index + 1) for index, sender in enumerate(senders)}
     cells = {
-        name: row.replace("U", ".") for name, row in zip(matrix["receivers"], matrix["rows"], strict=True)
+        name: "".join(
+            "G" if note == "G" else status.replace("U", ".") for status, note in zip(row, notes, strict=True)
+        )
+        for name, row, notes in zip(matrix["receivers"], matrix["rows"], matrix["notes"], strict=True)
     }
     print(f"Resource {matrix['resource']['id']}: each row is a receiver, and column N is loop N as a sender.")
     digits = zip(*(number.rjust(len(str(len(senders)))) for number in column_numbers.values()), strict=True)
@@ -110,6 +128,8 @@ def print_matrix(matrix: Document) -> None:
     ]
     print_table((), rows, "It has no members.")
     print(_MATRIX_LEGEND)
+    if stale_count := sum(notes.count("X") for notes in matrix["notes"]):
+        print(f"A later sweep could not renew {stale_count} of these verdicts; see `vantra pairs`.")
 
 
 def print_search_results(results: Document) -> None:
@@ -126,15 +146,17 @@ def print_changes(page: Document) -> None:
             change["kind"],
             change["sender"],
             change["receiver"],
-            _format_channel_change(change["before"]) or change["before_status"],
-            _format_channel_change(change["after"]) or "uncoupled",
+            _summarize_verdict(change["before"]) or change["before_status"],
+            _summarize_verdict(change["after"] or change["clearance"]) or "uncoupled",
             _format_impact(change["after"] or change["before"]),
         )
         for change in page["items"]
     )
     headers = ("kind", "sender", "receiver", f"in sweep {page['since']}", "after", "impact")
-    print_table(headers, rows, f"Nothing changed since sweep {page['since']}.")
+    print_table(headers, rows, f"No change was found since sweep {page['since']}.")
     _print_page_footer(page)
+    if unconfirmed_count := page["kind_counts"].get("unconfirmed"):
+        print(f"\nCouplings neither found again nor ruled out (--kind unconfirmed): {unconfirmed_count}.")
 
 
 def print_history(page: Document) -> None:
@@ -144,7 +166,7 @@ def print_history(page: Document) -> None:
             format_time(entry["finished_at"]),
             entry["pair"]["status"],
             entry["pair"]["reason"],
-            _format_channel_change(entry["pair"]["verdict"]),
+            _summarize_verdict(entry["pair"]["verdict"]),
         )
         for entry in page["items"]
     )
@@ -153,23 +175,54 @@ def print_history(page: Document) -> None:
 
 
 def _print_coupling_table(verdicts: list[Document], empty_message: str) -> None:
+    """Print one row per effect."""
+    headers = ["sender", "push", "receiver", "channel", "change", "impact", "sweep"]
+    if any(verdict["unheld_loops"] for verdict in verdicts):
+        headers.append("path")
     rows = (
         (
             verdict["sender"],
-            format_setpoints(verdict["push_values"]),
+            format_setpoints(effect["push_values"]),
             verdict["receiver"],
-            verdict["channel"],
-            _format_change(verdict),
-            _format_impact(verdict),
+            effect["channel"],
+            _format_change(effect),
+            _format_impact(effect),
             f"{verdict['sweep_id']} (outdated)" if verdict["is_outdated"] else verdict["sweep_id"],
-        )
+            _format_path(verdict),
+        )[: len(headers)]
         for verdict in verdicts
+        for effect in verdict["effects"]
     )
-    print_table(("sender", "push", "receiver", "channel", "change", "impact", "sweep"), rows, empty_message)
+    print_table(headers, rows, empty_message)
+
+
+def _print_effects(effects: list[Document]) -> None:
+    rows = [
+        (
+            format_setpoints(effect["push_values"]),
+            effect["channel"],
+            effect["resources"],
+            _format_change(effect),
+            f"{effect['effect_error']:.2g}",
+            None if effect["lag_seconds"] is None else f"{effect['lag_seconds']:.0f} s",
+            _format_impact(effect) + (f" (goal: {effect['goal']})" if effect["goal"] else ""),
+        )
+        for effect in effects
+    ]
+    if rows:
+        print("\nEffects")
+        print_table(("push", "channel", "through", "change", "standard error", "lag", "impact"), rows)
+
+
+def _print_bounds(title: str, bounds: list[Document]) -> None:
+    rows = [(x["channel"], x["resources"], f"{_format_bound(x)} or more", _format_lags(x)) for x in bounds]
+    if rows:
+        print(f"\n{title}")
+        print_table(("channel", "through", "effect", "lags tested"), rows)
 
 
 def _print_pair_table(pairs: list[Document]) -> None:
-    rows = ([pair[name] for name in ("sender", "receiver", "status", "is_open", "reason")] for pair in pairs)
+    rows = ((x["sender"], x["receiver"], _format_status(x), x["is_open"], x["reason"]) for x in pairs)
     print_table(("sender", "receiver", "status", "being measured", "reason"), rows, "No pair matches.")
 
 
@@ -181,31 +234,79 @@ def _print_page_footer(page: Document) -> None:
 
 def _print_trace(trace: Document) -> None:
     """Plot one character per reading above a mark for each reading within a push window."""
-    values = [value for value in trace["readings"] if value is not None]
-    low, high = min(values, default=0.0), max(values, default=0.0)
-    scale = (len(_PLOT_LEVELS) - 1) / (high - low or 1)
-    levels = "".join(" " if x is None else _PLOT_LEVELS[round((x - low) * scale)] for x in trace["readings"])
-    pushes = "".join(
+    series = {"reading": "readings", "adjusted": "adjusted_readings", "fitted": "fitted_readings"}
+    # Drift can be much larger than the effect, so the raw readings have their own scale.
+    raw_range = _find_range(trace["readings"])
+    adjusted_range = _find_range(trace["adjusted_readings"] + trace["fitted_readings"])
+    lines = {
+        label: _format_levels(trace[name], *(raw_range if name == "readings" else adjusted_range))
+        for label, name in series.items()
+        if trace[name]
+    }
+    lines["push"] = "".join(
         "^" if any(start <= time < end for start, end in trace["push_windows"]) else " "
         for time in trace["times"]
     )
-    print(f"\nConfirmation under token {trace['token']}: readings from {low:.6g} to {high:.6g}")
-    for start in range(0, len(levels), _PLOT_WIDTH):
-        print("reading", levels[start : start + _PLOT_WIDTH])
-        print("push   ", pushes[start : start + _PLOT_WIDTH].rstrip())
+    print(
+        f"\nConfirmation under token {trace['token']}: readings from {raw_range[0]:.6g} to {raw_range[1]:.6g}"
+    )
+    for first, last in pairwise([*(trace["train_start_indexes"] or [0]), len(trace["times"])]):
+        for start in range(first, last, _PLOT_WIDTH):
+            for label, line in lines.items():
+                print(
+                    label.ljust(max(map(len, lines))), line[start : min(start + _PLOT_WIDTH, last)].rstrip()
+                )
 
 
-def _format_change(verdict: Document) -> str:
-    percent = "" if verdict["percent"] is None else f" ({_format_signed(verdict['percent'], 2)}%)"
-    return f"{_format_signed(verdict['effect'], 3)} {verdict['unit']}".strip() + percent
+def _find_range(values: list[float | None]) -> tuple[float, float]:
+    numbers = [value for value in values if value is not None]
+    return min(numbers, default=0.0), max(numbers, default=0.0)
+
+
+def _format_levels(values: list[float | None], low: float, high: float) -> str:
+    scale = (len(_PLOT_LEVELS) - 1) / (high - low or 1)
+    return "".join(" " if x is None else _PLOT_LEVELS[round((x - low) * scale)] for x in values)
+
+
+def _format_status(pair: Document) -> str:
+    status: str = pair["status"]
+    return f"undecided (earlier: {status})" if pair["reason"] and status != "undecided" else status
+
+
+def _format_path(verdict: Document) -> str | None:
+    return "directly or through " + " or ".join(verdict["unheld_loops"]) if verdict["unheld_loops"] else None
+
+
+def _format_bound(bound: Document) -> str:
+    size = bound["ruled_out_effect"]  # JSON has null for infinity.
+    return f"{math.inf if size is None else size:.3g} {bound['unit']}".strip()
+
+
+def _format_lags(bound: Document) -> str:
+    if bound["lag_seconds"] is None:
+        return "not recorded"
+    return f"up to {bound['lag_seconds']:.0f} s" if bound["lag_seconds"] >= 1 else "within one trial"
+
+
+def _format_change(effect: Document) -> str:
+    prefix = "standard deviation " if effect["moment"] == "variance" else ""
+    percent = "" if effect["percent"] is None else f" ({_format_signed(effect['percent'], 2)}%)"
+    return prefix + f"{_format_signed(effect['effect'], 3)} {effect['unit']}".strip() + percent
 
 
 def _format_signed(value: float, digit_count: int) -> str:
     return f"{float(f'{value:.{digit_count}g}'):+.10g}"
 
 
-def _format_channel_change(verdict: Document | None) -> str | None:
-    return f"{verdict['channel']} {_format_change(verdict)}" if verdict and verdict["coupled"] else None
+def _summarize_verdict(verdict: Document | None) -> str | None:
+    if verdict is None:
+        return None
+    if not verdict["coupled"]:
+        return "uncoupled: " + ", ".join(
+            f"{x['channel']} below {_format_bound(x)}" for x in verdict["bounds"]
+        )
+    effects = [f"{effect['channel']} {_format_change(effect)}" for effect in verdict["effects"]]
+    return ", ".join(filter(None, [*effects, _format_path(verdict)]))
 
 
 def _format_impact(verdict: Document) -> str:

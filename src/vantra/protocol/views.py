@@ -10,6 +10,7 @@ from msgspec.structs import astuple
 
 from vantra.fleet.difference import FleetDifference
 from vantra.fleet.model import Loop
+from vantra.protocol.reasons import ReasonDescription
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason, Verdict
 
 DEFAULT_PAGE_SIZE = 100
@@ -107,7 +108,7 @@ class EffectView(EffectRow, frozen=True, gc=False):
     push_values: dict[str, float]  # Empty if the sender has changed since.
     unit: str
     goal: Literal["minimize", "maximize"] | None
-    percent: float | None  # `effect` relative to |baseline|; None if that is within noise of zero.
+    percent: float | None  # Of |baseline|. None if that is within noise of zero, and for a variance.
     harmful: bool | None  # Against `goal`, or a rise of the standard deviation. None without a goal.
 
 
@@ -150,7 +151,7 @@ class PairSummary(msgspec.Struct, frozen=True, gc=False):
 
 
 class PairView(msgspec.Struct, frozen=True):
-    """An archived map has no `trace`, and a `verdict` only for coupled pairs."""
+    """An archived map has no `trace` or `undecided_bounds`, and a `verdict` only for a pair once coupled."""
 
     sender: str
     receiver: str
@@ -159,6 +160,31 @@ class PairView(msgspec.Struct, frozen=True):
     reason: UndecidedReason | None
     verdict: VerdictView | None
     trace: EvidenceTrace | None
+    revision: int
+    reason_description: ReasonDescription | None
+    undecided_bounds: list[BoundView]  # What the sweep had ruled out when it stopped.
+
+
+class PairFilter(msgspec.Struct, frozen=True):
+    """All given conditions must hold. The statuses OPEN and UNDECIDED ignore an older verdict."""
+
+    status: PairStatus | None = None
+    reason: UndecidedReason | None = None
+    loop: str | None = None
+    resource: str | None = None
+
+
+class MapCoverage(msgspec.Struct, frozen=True):
+    """The counts add up to `pair_count`. An open or undecided pair is one despite an older verdict."""
+
+    pair_count: int
+    coupled_count: int
+    uncoupled_count: int
+    reduced_amplitude_count: int
+    open_count: int
+    undecided_count: int
+    not_measured_count: int
+    undecided_reasons: dict[UndecidedReason, int]
     revision: int
 
 
@@ -205,6 +231,9 @@ class ResourceMatrix(msgspec.Struct, frozen=True):
 
     H: harmful. E: coupled through another resource. C: otherwise coupled. U: uncoupled.
     R: uncoupled at a reduced amplitude. X: undecided. O: open. N: not measured. -: not a pair.
+
+    `notes[i][j]` qualifies it. G: an effect is on a channel without a goal, so it may be harmful.
+    X: a later sweep could not renew the verdict. -: neither.
     """
 
     resource: ResourceSummary
@@ -212,6 +241,7 @@ class ResourceMatrix(msgspec.Struct, frozen=True):
     receivers: list[str]
     rows: list[str]
     revision: int
+    notes: list[str]
 
 
 class SearchResults(msgspec.Struct, frozen=True):
@@ -221,7 +251,8 @@ class SearchResults(msgspec.Struct, frozen=True):
     resource_count: int
 
 
-ChangeKind = Literal["new", "resolved", "changed"]
+# "unconfirmed": no longer coupled, but without a bound below the earlier effect.
+ChangeKind = Literal["new", "resolved", "changed", "unconfirmed"]
 
 
 class PairChange(msgspec.Struct, frozen=True):
@@ -233,6 +264,12 @@ class PairChange(msgspec.Struct, frozen=True):
     before_status: PairStatus
     before: VerdictView | None
     after: VerdictView | None
+    clearance: VerdictView | None  # The uncoupled verdict that replaced `before`.
+
+
+class ChangePage(ResultPage[PairChange], frozen=True):
+    since: int
+    kind_counts: dict[ChangeKind, int]
 
 
 class HeldLoop(msgspec.Struct, frozen=True):

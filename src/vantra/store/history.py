@@ -32,6 +32,8 @@ class ArchivedMap(msgspec.Struct, frozen=True):
     # For each receiver, a pair code for each of `Topology.list_senders`.
     pair_codes: list[bytes]
     couplings: list[Verdict]
+    # The uncoupled verdicts of pairs that an earlier map has as coupled. None in format 1.
+    clearances: list[Verdict] | None = None
 
 
 class HistoryRecord(msgspec.Struct, frozen=True):
@@ -106,6 +108,17 @@ class HistoryRepository:
         if entry is None:
             raise _build_missing_error(sweep_id)
         return ARCHIVE_CODEC.decode(entry.value)
+
+    async def load_formerly_coupled_pairs(self) -> set[tuple[str, str]]:
+        """Return the sender and receiver of every pair that is coupled in any archived map."""
+        pairs: set[tuple[str, str]] = set()
+        for record in reversed(await self.list_records()):
+            for shard_index in range(record.shard_count):
+                shard = await self.load_shard(record.sweep.id, shard_index)
+                pairs.update((x.sender, x.receiver) for x in (*shard.couplings, *(shard.clearances or ())))
+            if shard.clearances is not None:  # They cover all earlier maps.
+                break
+        return pairs
 
     async def save_archive(
         self, sweep_id: int, shards: Sequence[bytes], compares: Sequence[Compare]

@@ -35,3 +35,6 @@ def decode_pair_code(code: int) -> tuple[PairStatus, bool, UndecidedReason | Non
     is_open, reason = code & ~3 == _OPEN, _REASONS.get(code & ~3)
     status = PairStatus.OPEN if is_open else PairStatus.UNDECIDED if reason else PairStatus.NOT_MEASURED
     return _VERDICT_STATUSES.get(code & 3, status), is_open, reason
+
+
+DECODED_PAIR_CODES = [decode_pair_code(code) for code in range(256)]

@@ -15,8 +15,8 @@ from vantra.api.export_formats import ROW_ENCODERS, CsvEncoder, encode_csv, enco
 from vantra.api.export_process import EncoderPool
 from vantra.api.routing import READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
-from vantra.coordinator.maps.export import map_in_order
-from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.maps.export import MapExporter, map_in_order
+from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView, build_verdict_row
 from vantra.store.chunks import is_inline
 from vantra.store.interface import Entry
@@ -60,7 +60,9 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
     maps = context.coordinator.maps
     if query.format != "graphml" and not (query.coupled_only or query.sweep):
-        async with aclosing(encode_live_map(context.coordinator.services, query.format)) as records:
+        async with aclosing(
+            encode_live_map(context.coordinator.snapshots, maps.exporter, query.format)
+        ) as records:
             chunks = await _prefetch_item(records)
             return await _send_export(context.request, query, chunks)
     list_couplings = partial(maps.list_couplings, CouplingFilter(), sweep_id=query.sweep)
@@ -73,9 +75,9 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
 
 
 async def encode_live_map(
-    services: SweepServices, export_format: str, min_pool_loops: int = _MIN_POOL_LOOPS
+    snapshots: MapSnapshots, exporter: MapExporter, export_format: str, min_pool_loops: int = _MIN_POOL_LOOPS
 ) -> AsyncGenerator[bytes, None]:
-    snapshot, exporter = await services.snapshots.open_map(None), services.maps.exporter
+    snapshot = await snapshots.open_map(None)
     uses_pool = len(snapshot.fleet.topology.loops) >= min_pool_loops and exporter.active_count < _MAX_POOLS
     pool = EncoderPool(export_format)
 

@@ -8,13 +8,16 @@ import msgspec
 
 from vantra.api.routing import READERS, RequestContext, RouteTable
 from vantra.api.schemas import Identifier, Input, ListPage, PageQuery, PageSize, SweepId
+from vantra.protocol.reasons import REASON_DESCRIPTIONS, ReasonDescription
+from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import (
     ChangeKind,
+    ChangePage,
     CouplingFilter,
     LoopCouplings,
     LoopPairs,
     LoopSummary,
-    PairChange,
+    MapCoverage,
     PairStatus,
     PairSummary,
     PairView,
@@ -45,10 +48,19 @@ class CouplingsQuery(PageQuery, frozen=True):
 class PairsQuery(PageQuery, frozen=True):
     sweep: SweepId | None = None
     status: PairStatus | None = None
+    reason: UndecidedReason | None = None
+    loop: Identifier | None = None
+    resource: Identifier | None = None
+
+
+class CoverageQuery(Input, frozen=True):
+    sweep: SweepId | None = None
+    loop: Identifier | None = None
+    resource: Identifier | None = None
 
 
 class ChangesQuery(PageQuery, frozen=True):
-    since: SweepId
+    since: SweepId | None = None
     sweep: SweepId | None = None
     kind: ChangeKind | None = None
 
@@ -84,7 +96,7 @@ class PairHistoryEntry(msgspec.Struct, frozen=True):
 
 @routes.register_route("GET", "/v1/couplings", READERS, requires_time=False)
 async def list_couplings(context: RequestContext, query: CouplingsQuery) -> ResultPage[VerdictView]:
-    """List couplings, the largest relative effect first.
+    """List couplings, ranked by their largest relative effect that matches `harmful` and `resource`.
 
     `loop` and `owner` match either end. `harmful=true` includes channels that have no goal.
     """
@@ -104,8 +116,31 @@ async def list_verdicts(context: RequestContext, query: PageQuery) -> ResultPage
 async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[PairSummary]:
     """List each candidate pair's status."""
     return await context.coordinator.maps.list_pairs(
-        status=query.status, sweep_id=query.sweep, cursor=query.cursor, limit=query.limit
+        status=query.status,
+        reason=query.reason,
+        loop=query.loop,
+        resource=query.resource,
+        sweep_id=query.sweep,
+        cursor=query.cursor,
+        limit=query.limit,
     )
+
+
+@routes.register_route("GET", "/v1/coverage", READERS, requires_time=False)
+async def get_coverage(context: RequestContext, query: CoverageQuery) -> MapCoverage:
+    """Count the candidate pairs by status, and the undecided ones by reason.
+
+    During a sweep of a large fleet, the count of the whole map may be a minute old.
+    """
+    return await context.coordinator.maps.get_coverage(
+        loop=query.loop, resource=query.resource, sweep_id=query.sweep
+    )
+
+
+@routes.register_route("GET", "/v1/reasons", READERS, requires_ready=False)
+async def list_reasons(context: RequestContext) -> dict[UndecidedReason, ReasonDescription]:
+    """List the reasons for an undecided pair, each with its cause and remedy."""
+    return REASON_DESCRIPTIONS
 
 
 @routes.register_route("GET", "/v1/pair", READERS, requires_time=False)
@@ -133,8 +168,12 @@ async def get_pair_history(context: RequestContext, query: HistoryQuery) -> List
 
 
 @routes.register_route("GET", "/v1/changes", READERS, requires_time=False)
-async def list_changes(context: RequestContext, query: ChangesQuery) -> ResultPage[PairChange]:
-    """List the couplings that are new, resolved or changed since the sweep `since`."""
+async def list_changes(context: RequestContext, query: ChangesQuery) -> ChangePage:
+    """List the couplings that are new, resolved or changed since the sweep `since`.
+
+    The default is the last completed full sweep before the map's own. `kind=unconfirmed` lists the pairs
+    that are no longer coupled, but have no bound below their earlier effect.
+    """
     return await context.coordinator.maps.list_changes(
         query.since, sweep_id=query.sweep, kind=query.kind, cursor=query.cursor, limit=query.limit
     )

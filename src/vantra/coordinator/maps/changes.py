@@ -1,89 +1,88 @@
 """The new, resolved and changed couplings between two maps."""
 
 import asyncio
-import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping, Sequence
 
-from vantra.coordinator.maps import views as map_views
-from vantra.coordinator.maps.index import compute_rank_key
-from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
+from vantra.coordinator.maps.effects import RankKey, compute_rank_key
+from vantra.coordinator.maps.snapshots import MapSnapshot, Pair
+from vantra.coordinator.maps.views import describe_verdict, summarize_any_pair
 from vantra.coordinator.tasks import RunBlocking
+from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
+from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import Verdict
-from vantra.protocol.views import PairChange, PairStatus
+from vantra.protocol.views import ChangeKind, PairChange, PairStatus
 
-PAIRS_PER_YIELD = 1000  # To the event loop.
-# An effect has changed if it differs by both this fraction and this many standard errors.
-MIN_CHANGE_FRACTION = 0.25
-MIN_CHANGE_STANDARD_ERRORS = 4.0
+PAIRS_PER_YIELD = 200  # To the event loop.
 
 Rows = Mapping[str, Mapping[str, Verdict]]  # By receiver and sender.
+Difference = tuple[RankKey, Verdict | None, Verdict | None]  # With the couplings before and after.
+
+
+def select_previous_sweep(finished_sweeps: Sequence[Sweep], sweep_id: int) -> int:
+    """Return the last completed full sweep before `sweep_id`, or else the last sweep before it."""
+    earlier = [sweep for sweep in finished_sweeps if sweep.id < sweep_id]
+    if not earlier:
+        raise LookupError("there is no earlier sweep to compare this map with")
+    return max(earlier, key=lambda x: (x.kind == "full" and x.state is SweepState.COMPLETED, x.id)).id
 
 
 async def compare_maps(
     before: MapSnapshot, after: MapSnapshot, run_blocking: RunBlocking
-) -> list[PairChange]:
-    """A coupling is resolved only by an uncoupled verdict at full amplitude."""
+) -> list[tuple[RankKey, PairChange]]:
+    """Return the changes in the order of their rank."""
+    topology = after.fleet.topology
     rows = [snapshot.view_couplings().copy_rows() for snapshot in (before, after)]
-    differences = await run_blocking(_list_differences, *rows)
-    before_statuses = await _load_statuses(before, [x for x, old, _ in differences if old is None])
-    after_statuses = await _load_statuses(after, [x for x, _, new in differences if new is None])
+    differences = await run_blocking(_list_differences, topology, *rows)
+    before_statuses = await _load_statuses(before, [key[1:] for key, old, _ in differences if old is None])
+    missing_pairs = [key[1:] for key, _, new in differences if new is None]
+    after_statuses = await _load_statuses(after, missing_pairs)
+    clearances = await after.load_clearances(missing_pairs)
     changes = []
-    for index, (newest, old, new) in enumerate(differences):
-        pair = newest.sender, newest.receiver
+    for index, (key, old, new) in enumerate(differences):
         if index % PAIRS_PER_YIELD == 0:
             await asyncio.sleep(0)
-        if is_candidate_pair(after.fleet.topology, *pair) and (
-            new or after_statuses[pair] is PairStatus.UNCOUPLED
-        ):
-            changes.append(
-                PairChange(
-                    "changed" if old and new else "new" if new else "resolved",
-                    *pair,
-                    before_statuses.get(pair, PairStatus.COUPLED),
-                    map_views.describe_verdict(before.fleet, old) if old else None,
-                    map_views.describe_verdict(after.fleet, new) if new else None,
-                )
-            )
+        pair = key[1:]
+        clearance = clearances.get(pair)
+        kind: ChangeKind = "changed" if old else "new"
+        if old and not new:
+            # An archive of format 1 has no bounds, so its uncoupled status stands as it was published.
+            is_cleared = after_statuses[pair] is PairStatus.UNCOUPLED
+            has_bound = clearance is None or is_resolved(topology, old, clearance)
+            kind = "resolved" if is_cleared and has_bound else "unconfirmed"
+        change = PairChange(
+            kind,
+            *pair,
+            before_statuses.get(pair, PairStatus.COUPLED),
+            describe_verdict(before.fleet, old) if old else None,
+            describe_verdict(after.fleet, new) if new else None,
+            describe_verdict(after.fleet, clearance) if clearance else None,
+        )
+        changes.append((key, change))
     return changes
 
 
-async def _load_statuses(snapshot: MapSnapshot, verdicts: list[Verdict]) -> dict[tuple[str, str], PairStatus]:
-    """Return the status in `snapshot` of the pair of each verdict."""
-    topology = snapshot.fleet.topology
-    statuses = {(verdict.sender, verdict.receiver): PairStatus.NOT_MEASURED for verdict in verdicts}
+async def _load_statuses(snapshot: MapSnapshot, pairs: Iterable[Pair]) -> dict[Pair, PairStatus]:
+    topology, statuses = snapshot.fleet.topology, dict.fromkeys(pairs, PairStatus.NOT_MEASURED)
     senders: dict[str, list[str]] = {}
     for sender, receiver in statuses:
         if receiver in topology.loops:
             senders.setdefault(receiver, []).append(sender)
     async for receiver, codes in snapshot.iterate_pair_codes(list(senders)):
         for sender in senders[receiver]:
-            statuses[sender, receiver] = map_views.summarize_any_pair(
-                topology, sender, receiver, codes
-            ).status
+            statuses[sender, receiver] = summarize_any_pair(topology, sender, receiver, codes).status
     return statuses
 
 
-def _list_differences(before: Rows, after: Rows) -> list[tuple[Verdict, Verdict | None, Verdict | None]]:
-    """Return, ranked, the newest coupling and those before and after, of each pair where they differ."""
-    differences: list[tuple[Verdict, Verdict | None, Verdict | None]] = []
-    for receiver, row in after.items():
-        for sender, new in row.items():
-            old = before.get(receiver, {}).get(sender)
-            if old is None or _has_effect_changed(old, new):
-                differences.append((new, old, new))
-    for receiver, row in before.items():
-        differences += (
-            (old, old, None) for sender, old in row.items() if sender not in after.get(receiver, {})
-        )
-    return sorted(differences, key=lambda difference: compute_rank_key(difference[0]))
-
-
-def _has_effect_changed(old: Verdict, new: Verdict) -> bool:
-    # A verdict names one of possibly several coupled channels and probes, so only equal tests compare.
-    if (old.channel, old.probe_index, old.amplitude) != (new.channel, new.probe_index, new.amplitude):
-        return False
-    return abs(new.effect - old.effect) > max(
-        MIN_CHANGE_FRACTION * max(abs(old.effect), abs(new.effect)),
-        MIN_CHANGE_STANDARD_ERRORS * math.hypot(old.effect_error, new.effect_error),
-    )
+def _list_differences(topology: Topology, before: Rows, after: Rows) -> list[Difference]:
+    """Return, ranked, the candidate pairs of `topology` whose couplings differ."""
+    differences: list[Difference] = []
+    for receiver in (before.keys() | after.keys()) & topology.loops.keys():
+        old_row, new_row = before.get(receiver, {}), after.get(receiver, {})
+        for sender, newest in {**old_row, **new_row}.items():
+            old, new = old_row.get(sender), new_row.get(sender)
+            is_unchanged = old and new and (old == new or not list_effect_changes(topology, old, new))
+            if not is_unchanged and is_candidate_pair(topology, sender, receiver):
+                differences.append((compute_rank_key(newest, newest.list_effects()), old, new))
+    return sorted(differences, key=lambda difference: difference[0])

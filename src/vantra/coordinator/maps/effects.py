@@ -10,6 +10,8 @@ from vantra.protocol.views import BoundRow
 # A difference of this many standard errors is not noise.
 SIGNIFICANT_STANDARD_ERRORS = 4.0
 
+RankKey = tuple[float, str, str]  # The negated size, the sender and the receiver.
+
 
 def find_channel(receiver: Loop, channel_id: str) -> Channel:
     """A channel that has left the fleet has no goal or unit, and all of the receiver's resources."""
@@ -78,3 +80,8 @@ def compute_relative_size(verdict: Verdict, effect: Effect) -> float:
     """Return the effect relative to the channel's level, or to its noise floor if that is larger."""
     scale = max(abs(effect.baseline), compute_noise_floor(verdict, effect))
     return abs(effect.effect) / scale if scale > 0 else 1.0
+
+
+def compute_rank_key(verdict: Verdict, effects: Iterable[Effect]) -> RankKey:
+    """Order verdicts by the largest relative size among `effects`."""
+    return -max([compute_relative_size(verdict, x) for x in effects]), verdict.sender, verdict.receiver

@@ -4,51 +4,57 @@ import asyncio
 import heapq
 from collections import OrderedDict, deque
 from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from dataclasses import dataclass
 
-from sortedcontainers import SortedKeyList
+from sortedcontainers import SortedList
 
+from vantra.coordinator.maps.effects import RankKey
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.verdicts import Verdict
-from vantra.protocol.views import VerdictRow
 from vantra.store.interface import CompactedError
 
 MAX_UNDO_ENTRIES = 50_000
-MAX_CACHED_COUNTS = 256
+MAX_CACHED_RANKINGS = 256
+# Allows all couplings and the harmful ones, for the whole fleet and for the owners of both ends.
+MAX_CACHED_KEYS_PER_COUPLING = 6
+# A ranking that is further behind is built again outside the event loop.
+MAX_UPDATED_ROWS = 500
 
-RankKey = tuple[float, str, str]
+Row = dict[str, Verdict]  # A receiver's couplings by sender. A row is never modified.
+RankFunction = Callable[[Verdict], RankKey | None]  # None omits the coupling.
 
 
-def compute_rank_key(verdict: Verdict | VerdictRow) -> RankKey:
-    """Order by the effect relative to the channel's level, or to its threshold if that is larger."""
-    scale = max(abs(verdict.baseline), verdict.threshold)
-    return -abs(verdict.effect) / scale if scale > 0 else -1.0, verdict.sender, verdict.receiver
+def iterate_keys(rank_verdict: RankFunction, rows: Iterable[Row]) -> Iterator[RankKey]:
+    return (key for row in rows for verdict in row.values() if (key := rank_verdict(verdict)))
+
+
+@dataclass
+class Ranking:
+    rank_verdict: RankFunction
+    keys: "SortedList[RankKey]"
+    revision: int
 
 
 class CouplingIndex:
     def __init__(self, couplings: Sequence[Verdict], revision: int) -> None:
         """`couplings` were last changed at `revision`."""
         self.revision = self._oldest_revision = revision
-        self.ranked = SortedKeyList(couplings, key=compute_rank_key)
-        self.rows: dict[str, dict[str, Verdict]] = {}  # By receiver and sender. A row is never modified.
+        self.rows: dict[str, Row] = {}  # By receiver.
         for verdict in couplings:
             self.rows.setdefault(verdict.receiver, {})[verdict.sender] = verdict
-        self._undo_log: deque[tuple[int, str, dict[str, Verdict]]] = deque()
-        self._counts: OrderedDict[Hashable, tuple[int, int]] = OrderedDict()
-        self._scan_lock = asyncio.Lock()
+        self._undo_log: deque[tuple[int, str, Row]] = deque()
+        self._rankings: OrderedDict[Hashable, Ranking] = OrderedDict()
+        self._build_lock = asyncio.Lock()
 
     def replace_row(self, receiver: str, couplings: Sequence[Verdict], revision: int) -> None:
-        old_row = self.rows.pop(receiver, {})
-        for verdict in old_row.values():
-            del self.ranked[self.ranked.bisect_key_left(compute_rank_key(verdict))]
+        self._undo_log.append((revision, receiver, self.rows.pop(receiver, {})))
         if couplings:
             self.rows[receiver] = {verdict.sender: verdict for verdict in couplings}
-            self.ranked.update(couplings)
         self.revision = revision
-        self._undo_log.append((revision, receiver, old_row))
         if len(self._undo_log) > MAX_UNDO_ENTRIES:
             self._oldest_revision = self._undo_log.popleft()[0]
 
-    def find_replaced_rows(self, revision: int) -> dict[str, dict[str, Verdict]]:
+    def find_replaced_rows(self, revision: int) -> dict[str, Row]:
         """Return, as of `revision`, the rows that have changed since."""
         if revision < self._oldest_revision:
             raise CompactedError(f"the couplings at revision {revision} are no longer retained")
@@ -59,35 +65,35 @@ class CouplingIndex:
             rows[receiver] = old_row
         return rows
 
-    async def count_matches(
-        self,
-        cache_key: Hashable,
-        is_match: Callable[[Verdict], bool],
-        revision: int,
-        run_blocking: RunBlocking,
-    ) -> int:
-        """Count at `revision`. A repeated `cache_key` only examines the rows that have changed."""
-        if not self._has_count(cache_key):
-            async with self._scan_lock:
-                if not self._has_count(cache_key):
-                    counted_revision, couplings = self.revision, list(self.ranked)
-                    count = await run_blocking(lambda: sum(map(is_match, couplings)))
-                    self._counts[cache_key] = counted_revision, count
-        counted_revision, count = self._counts.pop(cache_key)
-        count += self._count_increase(is_match, counted_revision)
-        self._counts[cache_key] = self.revision, count
-        if len(self._counts) > MAX_CACHED_COUNTS:
-            self._counts.popitem(last=False)
-        return count - self._count_increase(is_match, revision)
+    async def load_ranking(
+        self, cache_key: Hashable, rank_verdict: RankFunction, run_blocking: RunBlocking
+    ) -> Ranking:
+        """Return the current ranking. A repeated `cache_key` only examines the rows that have changed."""
+        if not self._has_recent_ranking(cache_key):
+            async with self._build_lock:
+                if not self._has_recent_ranking(cache_key):
+                    revision, rows = self.revision, list(self.rows.values())
+                    keys = await run_blocking(lambda: SortedList(iterate_keys(rank_verdict, rows)))
+                    self._evict_rankings(MAX_CACHED_KEYS_PER_COUPLING * sum(map(len, rows)) - len(keys))
+                    self._rankings[cache_key] = Ranking(rank_verdict, keys, revision)
+        self._rankings.move_to_end(cache_key)
+        ranking = self._rankings[cache_key]
+        for receiver, old_row in self.find_replaced_rows(ranking.revision).items():
+            for key in iterate_keys(ranking.rank_verdict, [old_row]):
+                ranking.keys.remove(key)
+            ranking.keys.update(iterate_keys(ranking.rank_verdict, [self.rows.get(receiver, {})]))
+        ranking.revision = self.revision
+        return ranking
 
-    def _has_count(self, cache_key: Hashable) -> bool:
-        return cache_key in self._counts and self._counts[cache_key][0] >= self._oldest_revision
+    def _has_recent_ranking(self, cache_key: Hashable) -> bool:
+        has_long_log = len(self._undo_log) > MAX_UPDATED_ROWS
+        min_revision = self._undo_log[-MAX_UPDATED_ROWS][0] if has_long_log else self._oldest_revision
+        return cache_key in self._rankings and self._rankings[cache_key].revision >= min_revision
 
-    def _count_increase(self, is_match: Callable[[Verdict], bool], revision: int) -> int:
-        return sum(
-            sum(map(is_match, self.rows.get(receiver, {}).values())) - sum(map(is_match, old_row.values()))
-            for receiver, old_row in self.find_replaced_rows(revision).items()
-        )
+    def _evict_rankings(self, max_key_count: int) -> None:
+        key_count = sum(len(ranking.keys) for ranking in self._rankings.values())
+        while key_count > max_key_count or len(self._rankings) >= MAX_CACHED_RANKINGS:
+            key_count -= len(self._rankings.popitem(last=False)[1].keys)
 
 
 class CouplingView:
@@ -97,26 +103,30 @@ class CouplingView:
         self._index = index
         self._replaced_rows = index.find_replaced_rows(revision)
 
-    def get_row(self, receiver: str) -> dict[str, Verdict]:
+    def get_row(self, receiver: str) -> Row:
         """Return the receiver's couplings by sender."""
         if receiver in self._replaced_rows:
             return self._replaced_rows[receiver]
         return self._index.rows.get(receiver, {})
 
-    def copy_rows(self) -> dict[str, dict[str, Verdict]]:
+    def copy_rows(self) -> dict[str, Row]:
         """Return the couplings by receiver and sender, in a form that stays valid."""
         return self._index.rows | self._replaced_rows
 
     def list_outgoing(self, sender: str, receivers: Iterable[str]) -> list[Verdict]:
         return [verdict for receiver in receivers if (verdict := self.get_row(receiver).get(sender))]
 
-    def iterate_ranked(self, after: RankKey | None = None) -> Iterator[Verdict]:
-        current = self._index.ranked.irange_key(after, inclusive=(False, True))
-        replaced = [
-            verdict
-            for row in self._replaced_rows.values()
-            for verdict in row.values()
-            if after is None or compute_rank_key(verdict) > after
-        ]
-        unchanged = (verdict for verdict in current if verdict.receiver not in self._replaced_rows)
-        return iter(heapq.merge(unchanged, sorted(replaced, key=compute_rank_key), key=compute_rank_key))
+    def iterate_ranking(self, ranking: Ranking, after: RankKey | None) -> tuple[Iterator[RankKey], int]:
+        """Return the keys after `after`, and the count of all keys. `ranking` is of the current index."""
+        replaced_rows, rank_verdict = self._replaced_rows, ranking.rank_verdict
+        old_keys = sorted(iterate_keys(rank_verdict, replaced_rows.values()))
+        new_keys = list(iterate_keys(rank_verdict, [self._index.rows.get(x, {}) for x in replaced_rows]))
+        keys = heapq.merge(
+            (
+                key
+                for key in ranking.keys.irange(after, inclusive=(False, True))
+                if key[2] not in replaced_rows
+            ),
+            (key for key in old_keys if after is None or key > after),
+        )
+        return iter(keys), len(ranking.keys) - len(new_keys) + len(old_keys)

@@ -1,50 +1,29 @@
 """Queries on the live map and on archived maps."""
 
 from bisect import bisect_left, bisect_right
+from collections import Counter
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 from itertools import islice
+from operator import itemgetter
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maps import views as map_views
-from vantra.coordinator.maps.changes import compare_maps
+from vantra.coordinator.maps.changes import compare_maps, select_previous_sweep
 from vantra.coordinator.maps.cursors import Position, build_page, check_limit, parse_cursor, slice_page
-from vantra.coordinator.maps.effects import assess_harm, select_effects
+from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, resolve_name
+from vantra.coordinator.maps.effects import RankKey
 from vantra.coordinator.maps.export import MapExporter
-from vantra.coordinator.maps.index import compute_rank_key
-from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
+from vantra.coordinator.maps.matrix import build_resource_matrix
+from vantra.coordinator.maps.pairs import CoverageCache, count_pairs, find_pairs, is_count_cheap
+from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
 from vantra.coordinator.tasks import RunBlocking
-from vantra.fleet.errors import format_value
-from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.scope import check_resource, get_loop, is_candidate_pair
+from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol import views
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.reasons import REASON_DESCRIPTIONS
+from vantra.protocol.verdicts import ChannelBound, UndecidedReason, Verdict
 from vantra.protocol.views import DEFAULT_PAGE_SIZE, PairStatus, ResultPage
 from vantra.store.interface import Store
-from vantra.store.pair_codes import NOT_MEASURED_CODE, decode_pair_code
-
-MAX_STATES_PER_READ = 32
-
-_MATRIX_CHARACTERS = {
-    PairStatus.COUPLED: "C",
-    PairStatus.UNCOUPLED: "U",
-    PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE: "R",
-    PairStatus.UNDECIDED: "X",
-    PairStatus.OPEN: "O",
-    PairStatus.NOT_MEASURED: "N",
-}
-_CHARACTERS_BY_CODE = [_MATRIX_CHARACTERS[decode_pair_code(code)[0]] for code in range(256)]
-
-
-class _Directory:
-    """The loops and resources of one fleet version, by id."""
-
-    def __init__(self, topology: Topology) -> None:
-        self.topology = topology
-        self.loops = [map_views.summarize_loop(loop) for loop in topology.loops.values()]
-        resources = sorted(topology.fleet.resources, key=lambda resource: resource.id)
-        self.resources = [map_views.summarize_resource(topology, resource) for resource in resources]
-        self.loop_texts = [f"{loop.id}\n{loop.owner}".casefold() for loop in self.loops]
 
 
 class MapReader:
@@ -60,9 +39,10 @@ class MapReader:
         self.exporter = MapExporter(store)
         self._snapshots = snapshots
         self._run_blocking = run_blocking
-        self._directory = _Directory(fleets.topology)
+        self._directory = FleetDirectory(fleets.topology)
+        self._coverage_cache = CoverageCache()
         # The last comparison, with the revisions of its two maps.
-        self._changes: tuple[tuple[int, int], list[views.PairChange]] = ((0, 0), [])
+        self._changes: tuple[tuple[int, int], list[tuple[RankKey, views.PairChange]]] = ((0, 0), [])
 
     async def list_couplings(
         self,
@@ -72,46 +52,37 @@ class MapReader:
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
     ) -> ResultPage[views.VerdictView]:
-        """Return couplings, the largest relative effect first."""
-        start, selection = parse_cursor(cursor, limit), selection or views.CouplingFilter()
+        """Return couplings, ranked by their largest relative effect that matches `selection`."""
+        start = parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_couplings(sweep_id, start.revision)
-        if selection.owner is not None and selection.owner not in snapshot.fleet.owners:
-            raise LookupError(f"owner {format_value(selection.owner)} has no loop in the fleet")
-        is_match = map_views.build_predicate(snapshot.fleet.topology, selection)
-        matches: Iterable[Verdict]
-        if (candidates := _list_candidates(snapshot, selection)) is None:
-            cache_key = snapshot.fleet.version, selection
-            count = await snapshot.index.count_matches(
-                cache_key, is_match, snapshot.revision, self._run_blocking
-            )
-            matches = filter(is_match, snapshot.view_couplings().iterate_ranked(start.after))
+        selection = resolve_filter(snapshot.fleet, selection or views.CouplingFilter())
+        keys: Iterable[RankKey]
+        if selection.loop or selection.sender or selection.receiver or selection.resource:
+            ranked = _rank_neighborhood(snapshot, selection)
+            keys, count = ranked[bisect_right(ranked, start.after) if start.after else 0 :], len(ranked)
         else:
-            ranked = sorted(filter(is_match, candidates), key=compute_rank_key)
-            matches = ranked[bisect_right(ranked, start.after, key=compute_rank_key) if start.after else 0 :]
-            count = len(ranked)
-        items = [
-            map_views.describe_verdict(snapshot.fleet, x) for x in islice(matches, min(count, limit + 1))
-        ]
-        return build_page(items, limit, count, snapshot.revision, compute_rank_key)
+            rank_verdict = map_views.build_rank_function(snapshot.fleet.topology, selection)
+            cache_key = snapshot.fleet.version, selection
+            ranking = await snapshot.index.load_ranking(cache_key, rank_verdict, self._run_blocking)
+            keys, count = snapshot.view_couplings().iterate_ranking(ranking, start.after)
+        page = build_page(list(islice(keys, limit + 1)), limit, count, snapshot.revision, lambda key: key)
+        return ResultPage(_describe_couplings(snapshot, page.items), count, page.revision, page.next_cursor)
 
     async def get_loop_couplings(self, loop_id: str, *, sweep_id: int | None = None) -> views.LoopCouplings:
-        snapshot, selection = (
-            await self._snapshots.open_couplings(sweep_id),
-            views.CouplingFilter(loop=loop_id),
+        snapshot = await self._snapshots.open_couplings(sweep_id)
+        loop_id = resolve_name("loop", loop_id, snapshot.fleet.topology.loops)
+        items = _describe_couplings(
+            snapshot, _rank_neighborhood(snapshot, views.CouplingFilter(loop=loop_id))
         )
-        is_match = map_views.build_predicate(snapshot.fleet.topology, selection)
-        ranked = sorted(filter(is_match, _list_candidates(snapshot, selection) or ()), key=compute_rank_key)
-        items = [map_views.describe_verdict(snapshot.fleet, verdict) for verdict in ranked]
-        incoming, outgoing = (
-            [x for x in items if x.sender != loop_id],
-            [x for x in items if x.sender == loop_id],
-        )
+        incoming = [item for item in items if item.sender != loop_id]
+        outgoing = [item for item in items if item.sender == loop_id]
         return views.LoopCouplings(loop_id, incoming, outgoing, snapshot.revision)
 
     async def get_loop_pairs(self, loop_id: str, *, sweep_id: int | None = None) -> views.LoopPairs:
         snapshot = await self._snapshots.open_map(sweep_id)
         topology = snapshot.fleet.topology
-        loop, receivers = get_loop(topology, loop_id), topology.list_receivers(loop_id)
+        loop_id = resolve_name("loop", loop_id, topology.loops)
+        loop, receivers = topology.loops[loop_id], topology.list_receivers(loop_id)
         codes = {receiver: row async for receiver, row in snapshot.iterate_pair_codes([loop_id, *receivers])}
         return views.LoopPairs(
             loop,
@@ -123,79 +94,79 @@ class MapReader:
     async def get_pair(self, sender: str, receiver: str, *, sweep_id: int | None = None) -> views.PairView:
         snapshot = await self._snapshots.open_map(sweep_id, receiver=receiver)
         topology, revision = snapshot.fleet.topology, snapshot.revision
-        if get_loop(topology, sender) is get_loop(topology, receiver):
+        sender, receiver = (resolve_name("loop", text, topology.loops) for text in (sender, receiver))
+        if sender == receiver:
             raise ValueError(f"sender and receiver are both {sender!r}: they must differ")
+        if snapshot.archived_codes is not None and receiver not in snapshot.archived_codes:
+            snapshot = await self._snapshots.open_map(sweep_id, receiver=receiver)
         [codes] = [codes async for _, codes in snapshot.iterate_pair_codes([receiver])]
-        pair, verdict, trace = map_views.summarize_any_pair(topology, sender, receiver, codes), None, None
+        pair = map_views.summarize_any_pair(topology, sender, receiver, codes)
+        verdict, trace = snapshot.archived_clearances.get((sender, receiver)), None
+        bounds: tuple[ChannelBound, ...] = ()
         if pair.status is PairStatus.COUPLED:
             verdict = snapshot.view_couplings().get_row(receiver)[sender]
             trace = await snapshot.receivers.load_trace(verdict, revision=revision if snapshot.is_live else 0)
-        elif snapshot.is_live and is_candidate_pair(topology, sender, receiver):
-            state = (await snapshot.receivers.load_receiver(receiver, revision=revision)).state
-            verdict = next((x for x in state.verdicts if x.sender == sender), None) if state else None
-        view = map_views.describe_verdict(snapshot.fleet, verdict) if verdict else None
-        return views.PairView(sender, receiver, pair.status, pair.is_open, pair.reason, view, trace, revision)
+        needs_state = (
+            snapshot.is_live
+            and (pair.reason or not verdict)
+            and is_candidate_pair(topology, sender, receiver)
+        )
+        if needs_state and (
+            state := (await snapshot.receivers.load_receiver(receiver, revision=revision)).state
+        ):
+            verdict = next((x for x in state.verdicts if x.sender == sender), None)
+            bounds = state.undecided_bounds.get(sender, ()) if pair.reason else ()
+        return views.PairView(
+            sender,
+            receiver,
+            pair.status,
+            pair.is_open,
+            pair.reason,
+            map_views.describe_verdict(snapshot.fleet, verdict) if verdict else None,
+            trace,
+            revision,
+            REASON_DESCRIPTIONS[pair.reason] if pair.reason else None,
+            [map_views.describe_bound(topology.loops[sender], topology.loops[receiver], x) for x in bounds],
+        )
 
     async def get_resource_matrix(
         self, resource_id: str, *, sweep_id: int | None = None
     ) -> views.ResourceMatrix:
         snapshot = await self._snapshots.open_map(sweep_id)
-        topology = snapshot.fleet.topology
-        check_resource(topology, resource_id)
-        senders, receivers = (
-            topology.senders_by_resource[resource_id],
-            topology.receivers_by_resource[resource_id],
-        )
-        columns, view = {sender: index for index, sender in enumerate(senders)}, snapshot.view_couplings()
-        couplings = {receiver: view.get_row(receiver) for receiver in receivers}
-        rows = []
-        async for receiver, codes in snapshot.iterate_pair_codes(receivers):
-            row = [_CHARACTERS_BY_CODE[codes.get(sender, NOT_MEASURED_CODE)] for sender in senders]
-            for sender, verdict in couplings[receiver].items():
-                if sender in columns:
-                    effects = select_effects(topology, verdict, resource=resource_id)
-                    is_harmed = assess_harm(topology.loops[receiver], effects)
-                    row[columns[sender]] = "H" if is_harmed else "C" if effects else "E"
-            if receiver in columns:
-                row[columns[receiver]] = "-"
-            rows.append("".join(row))
-        resource = next(resource for resource in topology.fleet.resources if resource.id == resource_id)
-        summary = map_views.summarize_resource(topology, resource)
-        return views.ResourceMatrix(summary, senders, receivers, rows, snapshot.revision)
+        resource_id = resolve_name("resource", resource_id, snapshot.fleet.topology.senders_by_resource)
+        return await build_resource_matrix(snapshot, resource_id)
 
     async def list_pairs(
         self,
         *,
         status: PairStatus | None = None,
+        reason: UndecidedReason | None = None,
+        loop: str | None = None,
+        resource: str | None = None,
         sweep_id: int | None = None,
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
     ) -> ResultPage[views.PairSummary]:
-        """Return candidate pairs by receiver and sender. OPEN and UNDECIDED ignore an older verdict."""
+        """Return the candidate pairs that match a `PairFilter`, by receiver and sender."""
         start = parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(sweep_id, start.revision)
-        topology, after = snapshot.fleet.topology, start.after or (0.0, "", "")
-        selected_codes = {
-            code
-            for code, (code_status, is_open, reason) in enumerate(map(decode_pair_code, range(256)))
-            if status in (None, code_status)
-            or (status is PairStatus.OPEN and is_open)
-            or (status is PairStatus.UNDECIDED and reason)
-        }
-        receivers, items = list(topology.loops), list[views.PairSummary]()
-        async for receiver, codes in snapshot.iterate_pair_codes(
-            receivers[bisect_left(receivers, after[1]) :]
-        ):
-            if NOT_MEASURED_CODE in selected_codes or not selected_codes.isdisjoint(codes.values()):
-                items += (
-                    map_views.summarize_pair(sender, receiver, codes)
-                    for sender in topology.list_senders(receiver)
-                    if codes.get(sender, NOT_MEASURED_CODE) in selected_codes
-                    and (receiver, sender) > after[1:]
-                )
-            if len(items) > limit:
-                break
-        return build_page(items, limit, None, snapshot.revision, _get_pair_position)
+        selection = resolve_filter(snapshot.fleet, views.PairFilter(status, reason, loop, resource))
+        items, count = await find_pairs(snapshot, selection, start.after, limit + 1), None
+        if status is PairStatus.UNDECIDED and is_count_cheap(snapshot.fleet.topology, selection):
+            count = (await count_pairs(snapshot, selection)).pair_count
+        return build_page(items, limit, count, snapshot.revision, _get_pair_position)
+
+    async def get_coverage(
+        self, *, loop: str | None = None, resource: str | None = None, sweep_id: int | None = None
+    ) -> views.MapCoverage:
+        """Count pairs by status. During a sweep, the count of a large map may be of an earlier revision."""
+        # Read first, so that the snapshot has every save of a sweep that is finished.
+        last_sweep = await self._snapshots.load_last_sweep()
+        snapshot = await self._snapshots.open_map(sweep_id)
+        selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
+        if is_count_cheap(snapshot.fleet.topology, selection):
+            return await count_pairs(snapshot, selection)
+        return await self._coverage_cache.get_coverage(snapshot, selection, last_sweep)
 
     async def list_verdicts(
         self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
@@ -209,7 +180,7 @@ class MapReader:
             for stored in await snapshot.receivers.load_receivers(batch, revision=snapshot.revision):
                 verdicts = sorted(stored.state.verdicts if stored.state else (), key=_get_pair_position)
                 items += (views.build_verdict_row(x) for x in verdicts if _get_pair_position(x) > after)
-            index, batch_size = index + batch_size, min(2 * batch_size, MAX_STATES_PER_READ)
+            index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ)
         return build_page(items, limit, None, snapshot.revision, _get_pair_position)
 
     async def export_verdicts(
@@ -223,15 +194,22 @@ class MapReader:
 
     async def list_changes(
         self,
-        since: int,
+        since: int | None = None,
         *,
         sweep_id: int | None = None,
         kind: views.ChangeKind | None = None,
         cursor: str | None = None,
         limit: int = DEFAULT_PAGE_SIZE,
-    ) -> ResultPage[views.PairChange]:
-        """Return what differs from the map of sweep `since`, the largest relative effect first."""
+    ) -> views.ChangePage:
+        """Return what differs from the map of sweep `since`, the largest relative effect first.
+
+        Unconfirmed pairs are always counted, but listed only if `kind` selects them.
+        """
         start = parse_cursor(cursor, limit)
+        if since is None:
+            last_sweep = await self._snapshots.load_last_sweep()
+            finished_sweeps = await self._snapshots.list_finished_sweeps()
+            since = select_previous_sweep(finished_sweeps, sweep_id or (last_sweep.id if last_sweep else 0))
         if sweep_id is not None and sweep_id < since:
             raise ValueError(f"since is {since}: must not be after sweep {sweep_id}")
         before = await self._snapshots.open_map(since)
@@ -244,8 +222,12 @@ class MapReader:
         if revisions != (before.revision, after.revision):
             changes = await compare_maps(before, after, self._run_blocking)
             self._changes = (before.revision, after.revision), changes
-        changes = [change for change in changes if kind in (None, change.kind)]
-        return slice_page(changes, start, limit, after.revision, _get_change_position)
+        kinds = [kind] if kind else ["new", "resolved", "changed"]
+        matches = [entry for entry in changes if entry[1].kind in kinds]
+        page = slice_page(matches, start, limit, after.revision, itemgetter(0))
+        kind_counts = dict(Counter(change.kind for _, change in changes))
+        items = [change for _, change in page.items]
+        return views.ChangePage(items, page.total_count, page.revision, page.next_cursor, since, kind_counts)
 
     async def list_loops(
         self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
@@ -262,45 +244,37 @@ class MapReader:
         return slice_page(directory.resources, start, limit, revision, _get_id_position)
 
     async def search_fleet(self, query: str, *, limit: int = DEFAULT_PAGE_SIZE) -> views.SearchResults:
-        """Match `query` as a substring of ids and owners, ignoring case. Shorter ids come first."""
         check_limit(limit)
         directory, _ = await self._open_directory(0)
-        text = query.strip().casefold()
-        loops = [
-            x for x, loop_text in zip(directory.loops, directory.loop_texts, strict=True) if text in loop_text
-        ]
-        resources = [resource for resource in directory.resources if text in resource.id.casefold()]
-        loops.sort(key=lambda loop: len(loop.id))
-        resources.sort(key=lambda resource: len(resource.id))
-        return views.SearchResults(loops[:limit], resources[:limit], len(loops), len(resources))
+        return directory.search_entries(query, limit)
 
-    async def _open_directory(self, revision: int) -> tuple[_Directory, int]:
+    async def _open_directory(self, revision: int) -> tuple[FleetDirectory, int]:
         snapshot = await self._snapshots.open_couplings(None, revision)
         if self._directory.topology is not snapshot.fleet.topology:
-            self._directory = await self._run_blocking(_Directory, snapshot.fleet.topology)
+            self._directory = await self._run_blocking(FleetDirectory, snapshot.fleet.topology)
         return self._directory, snapshot.revision
 
 
-def _list_candidates(snapshot: MapSnapshot, selection: views.CouplingFilter) -> list[Verdict] | None:
-    """Return a superset of the selected couplings, or None if `selection` names no loop or resource."""
+def _rank_neighborhood(snapshot: MapSnapshot, selection: views.CouplingFilter) -> list[RankKey]:
+    """Rank the matches of `selection`, which names a loop or a resource."""
     topology, view = snapshot.fleet.topology, snapshot.view_couplings()
-    loop_ids = [
-        get_loop(topology, x).id
-        for x in (selection.loop, selection.sender, selection.receiver)
-        if x is not None
-    ]
-    if selection.resource is not None:
-        check_resource(topology, selection.resource)
-    if loop_ids:
-        loop_id = loop_ids[0]
-        return [
+    if loop_id := selection.loop or selection.sender or selection.receiver:
+        candidates = [
             *view.get_row(loop_id).values(),
             *view.list_outgoing(loop_id, topology.list_receivers(loop_id)),
         ]
-    if selection.resource is not None:
-        receivers = topology.receivers_by_resource[selection.resource]
-        return [verdict for receiver in receivers for verdict in view.get_row(receiver).values()]
-    return None
+    else:
+        receivers = topology.receivers_by_resource[selection.resource or ""]
+        candidates = [verdict for receiver in receivers for verdict in view.get_row(receiver).values()]
+    return sorted(filter(None, map(map_views.build_rank_function(topology, selection), candidates)))
+
+
+def _describe_couplings(snapshot: MapSnapshot, keys: Iterable[RankKey]) -> list[views.VerdictView]:
+    view = snapshot.view_couplings()
+    return [
+        map_views.describe_verdict(snapshot.fleet, view.get_row(receiver)[sender])
+        for _, sender, receiver in keys
+    ]
 
 
 def _get_pair_position(pair: Verdict | views.VerdictRow | views.PairSummary) -> Position:
@@ -309,7 +283,3 @@ def _get_pair_position(pair: Verdict | views.VerdictRow | views.PairSummary) -> 
 
 def _get_id_position(entry: views.LoopSummary | views.ResourceSummary) -> Position:
     return 0.0, entry.id, ""
-
-
-def _get_change_position(change: views.PairChange) -> Position:
-    return next(compute_rank_key(verdict) for verdict in (change.after, change.before) if verdict)

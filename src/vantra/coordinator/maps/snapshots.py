@@ -2,13 +2,14 @@
 
 import asyncio
 from collections import OrderedDict
-from collections.abc import AsyncIterator, Sequence
-from dataclasses import dataclass
+from collections.abc import AsyncIterator, Collection, Sequence
+from dataclasses import dataclass, field
 
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.maps.heads import HeadReader
 from vantra.coordinator.maps.index import CouplingIndex, CouplingView
 from vantra.coordinator.tasks import RunBlocking
+from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
 from vantra.store.history import (
@@ -29,6 +30,9 @@ from vantra.store.sweeps import SweepRepository
 MAX_CACHED_ARCHIVES = 2
 RECEIVERS_PER_READ = 128
 SYNCHRONIZATION_TIMEOUT_SECONDS = 3.0
+STATES_PER_READ = 32
+
+Pair = tuple[str, str]  # The sender and the receiver.
 
 
 @dataclass(frozen=True)
@@ -38,6 +42,7 @@ class MapSnapshot:
     index: CouplingIndex
     receivers: ReceiverRepository
     archived_codes: dict[str, bytes] | None = None  # None for the live map.
+    archived_clearances: dict[Pair, Verdict] = field(default_factory=dict)
 
     @property
     def is_live(self) -> bool:
@@ -60,6 +65,21 @@ class MapSnapshot:
                 rows = [dict(zip(list_senders(x), self.archived_codes[x], strict=True)) for x in batch]
             for item in zip(batch, rows, strict=True):
                 yield item
+
+    async def load_clearances(self, pairs: Collection[Pair]) -> dict[Pair, Verdict]:
+        """Return the uncoupled verdicts of `pairs`. An archive has those of formerly coupled pairs only."""
+        if not self.is_live:
+            return {
+                pair: self.archived_clearances[pair] for pair in pairs if pair in self.archived_clearances
+            }
+        selected_pairs, receivers, clearances = set(pairs), sorted({receiver for _, receiver in pairs}), {}
+        for start in range(0, len(receivers), STATES_PER_READ):
+            batch = receivers[start : start + STATES_PER_READ]
+            for stored in await self.receivers.load_receivers(batch, revision=self.revision):
+                for verdict in stored.state.verdicts if stored.state else ():
+                    if not verdict.coupled and (verdict.sender, verdict.receiver) in selected_pairs:
+                        clearances[verdict.sender, verdict.receiver] = verdict
+        return clearances
 
 
 class MapSnapshots:
@@ -124,10 +144,17 @@ class MapSnapshots:
             None, revision or (await self._store.get_range(COUPLING_HEAD_KEY)).revision
         )
 
+    async def load_last_sweep(self) -> Sweep | None:
+        """Return the active sweep, or else the last."""
+        return (await SweepRepository(self._store).load_control())[0].sweep
+
+    async def list_finished_sweeps(self) -> list[Sweep]:
+        return [record.sweep for record in await self._history.list_records()]
+
     async def find_current_archive(self) -> int | None:
         """Return the id of the finished sweep whose archive equals the live map, if there is one."""
         fleet = await self._fleets.load_current()
-        sweep = (await SweepRepository(self._store).load_control())[0].sweep
+        sweep = await self.load_last_sweep()
         return (
             sweep.id if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version else None
         )
@@ -138,6 +165,8 @@ class MapSnapshots:
         topology, rows = snapshot.fleet.topology, snapshot.view_couplings().copy_rows()
         # Revision 0 reads the current values, which a compaction cannot interrupt.
         current = MapSnapshot(0, snapshot.fleet, snapshot.index, self._receivers)
+        pairs = await self._history.load_formerly_coupled_pairs()
+        clearances = await current.load_clearances([x for x in pairs if x[0] not in rows.get(x[1], ())])
         shards, shard_count = [], compute_shard_count(topology)
         for shard_index in range(shard_count):
             receivers = list_shard_receivers(topology, shard_index, shard_count)
@@ -146,7 +175,11 @@ class MapSnapshots:
                 async for receiver, codes in current.iterate_pair_codes(receivers)
             ]
             couplings = [verdict for receiver in receivers for verdict in rows.get(receiver, {}).values()]
-            shards.append(ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings)))
+            receiver_set = set(receivers)
+            shard_clearances = [
+                verdict for verdict in clearances.values() if verdict.receiver in receiver_set
+            ]
+            shards.append(ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings, shard_clearances)))
         return shards
 
     async def _load_index(self) -> int:
@@ -207,9 +240,11 @@ class MapSnapshots:
         topology, count = fleet.topology, record.shard_count
         codes: dict[str, bytes] = {}
         couplings: list[Verdict] = []
+        clearances: dict[Pair, Verdict] = {}
         for index in range(count) if receiver is None else [find_shard_index(topology, receiver, count)]:
             shard = await self._history.load_shard(record.sweep.id, index)
             codes.update(zip(list_shard_receivers(topology, index, count), shard.pair_codes, strict=True))
             couplings += shard.couplings
+            clearances |= {(x.sender, x.receiver): x for x in shard.clearances or ()}
         coupling_index = await self._run_blocking(CouplingIndex, couplings, revision)
-        return MapSnapshot(revision, fleet, coupling_index, self._receivers, codes)
+        return MapSnapshot(revision, fleet, coupling_index, self._receivers, codes, clearances)

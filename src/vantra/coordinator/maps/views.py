@@ -1,21 +1,25 @@
-"""Pure functions that describe, select and compare verdicts."""
+"""Pure functions that describe and select verdicts."""
 
 import math
-from collections.abc import Callable, Mapping
+from collections.abc import Mapping
 from typing import Any
 
 from msgspec.structs import astuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.effects import (
+    RankKey,
     compute_noise_floor,
+    compute_rank_key,
     find_channel,
     is_effect_harmful,
     is_harmful,
     list_bounds,
     list_shared_resources,
+    select_effects,
 )
-from vantra.fleet.model import Loop, Resource
+from vantra.coordinator.maps.index import RankFunction
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.verdicts import ChannelBound, Effect, Verdict
@@ -24,10 +28,8 @@ from vantra.protocol.views import (
     BoundView,
     CouplingFilter,
     EffectView,
-    LoopSummary,
     PairStatus,
     PairSummary,
-    ResourceSummary,
     VerdictView,
     get_copied_fields,
 )
@@ -87,7 +89,7 @@ def _describe_effect(
         pushes.get(effect.probe_index, {}),
         channel.unit,
         channel.goal,
-        _compute_percent(effect, compute_noise_floor(verdict, effect)),
+        _compute_percent(effect, compute_noise_floor(verdict, effect)) if effect.moment == "mean" else None,
         is_effect_harmful(receiver, effect),
     )
     return EffectView(*fields)
@@ -114,36 +116,23 @@ def summarize_any_pair(
     return PairSummary(sender, receiver, PairStatus.MONITOR_ONLY_SENDER)
 
 
-def summarize_loop(loop: Loop) -> LoopSummary:
-    return LoopSummary(loop.id, loop.kind, loop.owner, loop.resources)
-
-
-def summarize_resource(topology: Topology, resource: Resource) -> ResourceSummary:
-    members = {*topology.senders_by_resource[resource.id], *topology.receivers_by_resource[resource.id]}
-    return ResourceSummary(resource.id, resource.kind, len(members))
-
-
-def build_predicate(topology: Topology, selection: CouplingFilter) -> Callable[[Verdict], bool]:
-    """The predicate is false for a loop that has left the fleet and whose verdicts are not yet removed."""
+def build_rank_function(topology: Topology, selection: CouplingFilter) -> RankFunction:
+    """Rank a coupling by its largest effect that matches `selection`."""
     loops = topology.loops
 
-    def is_match(verdict: Verdict) -> bool:
+    def rank_verdict(verdict: Verdict) -> RankKey | None:
         sender, receiver = verdict.sender, verdict.receiver
-        return (
+        # The verdicts of a loop that has left the fleet are removed only later.
+        if not (
             sender in loops
             and receiver in loops
             and selection.sender in (None, sender)
             and selection.receiver in (None, receiver)
             and selection.loop in (None, sender, receiver)
             and (selection.owner is None or selection.owner in (loops[sender].owner, loops[receiver].owner))
-            and (
-                selection.harmful is None or selection.harmful == (is_harmful(topology, verdict) is not False)
-            )
-            and (
-                selection.resource is None
-                or selection.resource
-                in list_shared_resources(loops[sender], loops[receiver], verdict.channel)
-            )
-        )
+        ):
+            return None
+        effects = select_effects(topology, verdict, resource=selection.resource, harmful=selection.harmful)
+        return compute_rank_key(verdict, effects) if effects else None
 
-    return is_match
+    return rank_verdict

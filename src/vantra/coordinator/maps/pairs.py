@@ -1,0 +1,126 @@
+"""Lists and counts candidate pairs by their status."""
+
+import asyncio
+from bisect import bisect_left
+from collections import Counter
+from collections.abc import AsyncIterator, Hashable
+from itertools import repeat
+
+from vantra.coordinator.maps.cursors import Position
+from vantra.coordinator.maps.snapshots import RECEIVERS_PER_READ, MapSnapshot
+from vantra.fleet.topology import Topology
+from vantra.protocol.sweeps import Sweep
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.protocol.views import MapCoverage, PairFilter, PairStatus, PairSummary
+from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
+
+# A count that takes more reads of the store is cached.
+MAX_UNCACHED_READS = 16
+MAX_COVERAGE_AGE_SECONDS = 60.0
+
+
+def list_receivers(topology: Topology, selection: PairFilter) -> list[str]:
+    """Return the sorted receivers of the pairs that the loop and resource of `selection` select."""
+    receivers = topology.loop_ids
+    if selection.resource is not None:
+        receivers = topology.receivers_by_resource[selection.resource]
+    if selection.loop is not None:
+        receivers = sorted({selection.loop, *topology.list_receivers(selection.loop)}.intersection(receivers))
+    return receivers
+
+
+def is_count_cheap(topology: Topology, selection: PairFilter) -> bool:
+    return len(list_receivers(topology, selection)) <= MAX_UNCACHED_READS * RECEIVERS_PER_READ
+
+
+async def find_pairs(
+    snapshot: MapSnapshot, selection: PairFilter, after: Position | None, min_count: int
+) -> list[PairSummary]:
+    """Return at least `min_count` matches after the position `after`, or all of them."""
+    selected_codes, (_, first_receiver, after_sender) = _select_codes(selection), after or (0.0, "", "")
+    pairs: list[PairSummary] = []
+    async for receiver, codes in _iterate_codes(snapshot, selection, first_receiver):
+        if NOT_MEASURED_CODE in selected_codes or not selected_codes.isdisjoint(codes.values()):
+            pairs += (
+                PairSummary(sender, receiver, *DECODED_PAIR_CODES[code])
+                for sender in _list_senders(snapshot.fleet.topology, selection, receiver)
+                if (code := codes.get(sender, NOT_MEASURED_CODE)) in selected_codes
+                and (receiver, sender) > (first_receiver, after_sender)
+            )
+        if len(pairs) >= min_count:
+            break
+    return pairs
+
+
+async def count_pairs(snapshot: MapSnapshot, selection: PairFilter) -> MapCoverage:
+    code_counts = Counter[int]()
+    async for receiver, codes in _iterate_codes(snapshot, selection):
+        senders = _list_senders(snapshot.fleet.topology, selection, receiver)
+        code_counts.update(map(codes.get, senders, repeat(NOT_MEASURED_CODE)))
+    counts, reason_counts = Counter[PairStatus](), Counter[UndecidedReason]()
+    for code in sorted(_select_codes(selection).intersection(code_counts)):
+        status, is_open, reason = DECODED_PAIR_CODES[code]
+        counts[PairStatus.OPEN if is_open else PairStatus.UNDECIDED if reason else status] += code_counts[
+            code
+        ]
+        if reason:
+            reason_counts[reason] += code_counts[code]
+    return MapCoverage(
+        pair_count=counts.total(),
+        coupled_count=counts[PairStatus.COUPLED],
+        uncoupled_count=counts[PairStatus.UNCOUPLED],
+        reduced_amplitude_count=counts[PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE],
+        open_count=counts[PairStatus.OPEN],
+        undecided_count=counts[PairStatus.UNDECIDED],
+        not_measured_count=counts[PairStatus.NOT_MEASURED],
+        undecided_reasons=dict(reason_counts.most_common()),
+        revision=snapshot.revision,
+    )
+
+
+class CoverageCache:
+    """The last count of a large map. Without an active sweep, only a new fleet version changes it."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._entry: tuple[Hashable, float, MapCoverage] | None = None
+
+    async def get_coverage(
+        self, snapshot: MapSnapshot, selection: PairFilter, last_sweep: Sweep | None
+    ) -> MapCoverage:
+        sweep_key = last_sweep and (last_sweep.id, last_sweep.state)
+        key = selection, snapshot.fleet.version, sweep_key if snapshot.is_live else snapshot.revision
+        is_changing = snapshot.is_live and last_sweep and not last_sweep.state.is_finished
+        async with self._lock:
+            now = asyncio.get_running_loop().time()
+            if not self._entry or self._entry[0] != key or (is_changing and now > self._entry[1]):
+                self._entry = key, now + MAX_COVERAGE_AGE_SECONDS, await count_pairs(snapshot, selection)
+            return self._entry[2]
+
+
+def _iterate_codes(
+    snapshot: MapSnapshot, selection: PairFilter, first_receiver: str = ""
+) -> AsyncIterator[tuple[str, dict[str, int]]]:
+    receivers = list_receivers(snapshot.fleet.topology, selection)
+    return snapshot.iterate_pair_codes(receivers[bisect_left(receivers, first_receiver) :])
+
+
+def _list_senders(topology: Topology, selection: PairFilter, receiver: str) -> list[str]:
+    if selection.resource is None:
+        senders = topology.list_senders(receiver)
+    else:
+        senders = [x for x in topology.senders_by_resource[selection.resource] if x != receiver]
+    return senders if selection.loop in (None, receiver) else [x for x in senders if x == selection.loop]
+
+
+def _select_codes(selection: PairFilter) -> set[int]:
+    return {
+        code
+        for code, (status, is_open, reason) in enumerate(DECODED_PAIR_CODES)
+        if selection.reason in (None, reason)
+        and (
+            selection.status in (None, status)
+            or (selection.status is PairStatus.OPEN and is_open)
+            or (selection.status is PairStatus.UNDECIDED and reason)
+        )
+    }

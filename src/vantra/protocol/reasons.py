@@ -1,0 +1,59 @@
+"""What each reason for an undecided pair means to an operator."""
+
+import msgspec
+
+from vantra.protocol.verdicts import UndecidedReason
+
+
+class ReasonDescription(msgspec.Struct, frozen=True):
+    cause: str
+    remedy: str  # The action or setting that would let a retest decide the pair.
+
+
+_TEXTS = {
+    "loop_offline": ("A required loop was offline.", "Connect its agent."),
+    "loop_excluded": ("The sweep policy excludes a required loop.", "Remove it from excluded_loops."),
+    "owner_veto": ("A loop's owner refused the experiments.", "Agree on a time with the owner."),
+    "guardrail": (
+        "Pushes violated a guardrail, also at reduced amplitude.",
+        "Narrow the sender's low and high, or check the channel's min and max.",
+    ),
+    "quarantined": ("A shared resource was quarantined.", "Restart the sender or release the quarantine."),
+    "hold_budget": (
+        "A loop exhausted its hold budget.",
+        "Raise weekly_hold_budget_seconds or loop_hold_budget_seconds.",
+    ),
+    "repeated_voids": (
+        "The experiments were voided repeatedly.",
+        "Remove the most frequent of the sweep's void reasons.",
+    ),
+    "too_slow_for_cap": ("The channel responds too slowly for the hold cap.", "Raise max_hold_seconds."),
+    "held_fraction": ("The required loops may not hold together.", "Raise max_held_fraction."),
+    "push_limit": ("The sender reached its limit on pushes.", "Raise its max_pushes_per_day."),
+    "stuck_sensor": ("The receiver's sensor appears to be stuck.", "Repair it or remove the channel."),
+    "missing_readings": (
+        "Too many of the receiver's readings were missing.",
+        "Have its tuner report every channel in each trial.",
+    ),
+    "inconclusive": (
+        "The evidence remained inconclusive within the effort limit.",
+        "Raise min_effect or the channel's min_effect_absolute.",
+    ),
+    "sweep_cancelled": ("The sweep was cancelled before it measured the pair.", "Retest it."),
+    "emergency_stop": ("An emergency stop was in force.", "Release the stop."),
+    "plan_limit": ("A loop reached a bound of the sweep plan.", "Raise its bounds in the plan."),
+    "blackout": ("The blackout windows left no time for the experiments.", "Shorten the blackouts."),
+    "unknown_lag": (
+        "No fast effect was found, but drift or the hold cap hides a slow one.",
+        "Declare the channel's max_lag_seconds, or raise max_hold_seconds.",
+    ),
+    "coarse_sensor": (
+        "The receiver's sensor is too coarse to show the smallest effect at its current level.",
+        "Set the channel's min_effect_absolute to at least the sensor's resolution.",
+    ),
+    "deadline": (
+        "The sweep reached its deadline.",
+        "Use a longer deadline, or set the channel's min_effect_absolute to the bound reached.",
+    ),
+}
+REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}
