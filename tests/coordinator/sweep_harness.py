@@ -57,6 +57,16 @@ class SweepHarness(Deployment):
     async def wait_for_push(self, loop_id):
         await self.wait_until(lambda: self.plant.get_mode(loop_id) == "push", f"a push of {loop_id}", DAY)
 
+    async def restart_coordinators(self, outage_seconds):
+        for node in self.nodes:
+            await self.start_fault("crash", "coordinator", node.id)
+        await asyncio.sleep(outage_seconds)
+        for node in self.nodes:
+            await self.end_fault("crash", "coordinator", node.id)
+
+    async def read_last_sweep(self):
+        return (await self.call_service("sweeps.get_status")).sweep
+
     async def read_pairs(self, **options):
         page = await self.call_service("maps.list_pairs", limit=MAX_PAGE_SIZE, **options)
         return {pair.sender + pair.receiver: pair for pair in page.items}

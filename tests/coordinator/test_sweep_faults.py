@@ -14,14 +14,6 @@ from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 
 
-async def restart_coordinators(harness, outage_seconds):
-    for node in harness.nodes:
-        await harness.start_fault("crash", "coordinator", node.id)
-    await asyncio.sleep(outage_seconds)
-    for node in harness.nodes:
-        await harness.end_fault("crash", "coordinator", node.id)
-
-
 def test_sweep_resumes_after_an_outage_of_all_coordinators_longer_than_its_timeout():
     harness = SweepHarness(node_count=3)
 
@@ -29,7 +21,7 @@ def test_sweep_resumes_after_an_outage_of_all_coordinators_longer_than_its_timeo
     async def run_test():
         sweep = await harness.start_sweep()
         await harness.wait_for_push("a")
-        await restart_coordinators(harness, 1.1 * DAY)
+        await harness.restart_coordinators(1.1 * DAY)
         await harness.finish_sweep(sweep)
         await harness.assert_complete_map()
 
@@ -44,8 +36,8 @@ def test_new_leader_knows_that_a_cancelled_round_was_futile():
         await harness.start_fault("partition", "receiver", "b")  # The round waits for its report.
         harness.loops["a"].agent.abort_experiment()
         await asyncio.sleep(200)
-        await restart_coordinators(harness, 1)
-        active_round = await harness.retry_request(lambda node: node.services.rounds.load_round(1))
+        await harness.restart_coordinators(1)
+        active_round = await harness.retry_request(lambda node: node.rounds.load_round(1))
         assert active_round.is_cancelled and active_round.is_futile
 
 
@@ -76,7 +68,7 @@ def test_wait_for_an_offline_loop_is_bounded_across_restarts_and_delays_no_other
         for _ in range(3):
             await asyncio.sleep(7 * HOUR)
             assert set(await harness.read_verdicts()) == {"ab", "ba"}
-            await restart_coordinators(harness, 10)
+            await harness.restart_coordinators(10)
         await harness.finish_sweep(sweep, timeout=7 * HOUR)
         assert await harness.read_reasons() == dict.fromkeys(["cd", "dc"], UndecidedReason.LOOP_OFFLINE)
 
@@ -93,15 +85,20 @@ def test_quarantine_without_proof_is_named_as_the_reason():
         assert (await harness.read_reasons())["ab"] is UndecidedReason.QUARANTINED
 
 
-def test_emergency_stop_that_stays_in_force_is_named_as_the_reason():
+def test_emergency_stop_neither_ends_the_sweep_nor_counts_toward_its_deadline():
     harness = SweepHarness()
 
     @harness.run_script
     async def run_test():
-        await harness.call_service("stops.create_stop", ["feed"], "maintenance", "operator")
-        sweep = await harness.finish_sweep(timeout=1.5 * DAY)
-        assert sweep.progress.round_count == 0
-        assert list((await harness.read_reasons()).values()) == [UndecidedReason.EMERGENCY_STOP] * 6
+        status = await harness.call_service("stops.create_stop", ["feed"], "maintenance", "operator")
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(1.1 * DAY)
+        progress = (await harness.read_last_sweep()).progress
+        assert (progress.open_count, progress.waiting_for) == (6, {UndecidedReason.EMERGENCY_STOP: 3})
+        assert progress.is_stopped and progress.expected_end_at is None and progress.active_seconds < 60
+        await harness.call_service("stops.clear_stop", status.stop.id, "operator")
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
 
 
 def test_owner_who_always_aborts_gets_a_bounded_number_of_retries():
@@ -146,16 +143,14 @@ def test_reduced_amplitude_lasts_until_it_is_reset_or_the_push_values_change():
     @harness.run_script
     async def run_test():
         assert await run_sweep() == (True, 0.5)
-        await restart_coordinators(harness, 10)
+        await harness.restart_coordinators(10)
         assert await run_sweep() == (False, 0.5)
         await harness.call_service("amplitudes.reset_amplitude", "a", "operator", "")
         assert await run_sweep() == (True, 0.5)
         narrowed = build_loop("a", parameters={"cap": Parameter(0.6, 1.0, 1.4)})
         await harness.call_service("fleets.apply_fleet", build_fleet([narrowed, loops[1]]))
         assert await run_sweep() == (False, 1.0)
-        assert not (
-            await harness.retry_request(lambda node: node.services.store.get_range("amplitude/"))
-        ).entries
+        assert not (await harness.retry_request(lambda node: node.store.get_range("amplitude/"))).entries
 
 
 def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_restart():
@@ -178,7 +173,7 @@ def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_re
         await asyncio.sleep(1)
         with pytest.raises(ConflictError, match="sweep 1 is active"):
             await harness.call_service("amplitudes.reset_amplitude", "a", "operator", "")
-        await restart_coordinators(harness, 10)
+        await harness.restart_coordinators(10)
         await harness.finish_sweep(sweep)
         verdict = (await harness.read_verdicts())["ab"]
         assert (verdict.coupled, verdict.amplitude) == (True, 0.5)

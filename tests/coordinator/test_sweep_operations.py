@@ -268,16 +268,6 @@ def test_cancelled_rounds_do_not_use_up_the_retries():
         await harness.assert_complete_map()
 
 
-def test_excluded_neighbor_is_the_reason_for_a_coupling_that_cannot_be_confirmed():
-    harness = SweepHarness()
-
-    @harness.run_script
-    async def run_test():
-        await harness.call_service("sweeps.set_policy", SweepPolicy(excluded_loops=("c",)))
-        await harness.finish_sweep(timeout=DAY)
-        assert (await harness.read_reasons())["ab"] is UndecidedReason.LOOP_EXCLUDED
-
-
 def test_changes_commit_with_their_audit_records_and_a_stale_policy_is_refused():
     harness = SweepHarness()
 

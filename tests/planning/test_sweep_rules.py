@@ -2,8 +2,9 @@ import pytest
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.backoff import MAX_BACKOFF_SECONDS
 from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage, SweepLedger
-from vantra.planning.sweeps.rules import MAX_BACKOFF_SECONDS, FleetConditions, SweepRules
+from vantra.planning.sweeps.rules import FleetStatus, SweepRules
 from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
@@ -27,10 +28,8 @@ def test_only_lasting_failures_cause_a_backoff_and_it_is_bounded(failures, expec
         ledger.add_round(
             RoundUsage(round_id, 1, 100.0, loops={"a": LoopUsage(100.0, 0.0, hold_failure=reason)})
         )
-    rules, conditions = SweepRules(SweepPolicy(), ledger), FleetConditions({"a": 0.0})
-    constraints = rules.compute_constraints(topology, conditions, 101.0)
-    assert [obstacle.reason for obstacle in constraints.obstacles.get("a", ())] == expected
+    rules, status = SweepRules(SweepPolicy(), ledger), FleetStatus({"a": 0.0})
+    constraints = rules.compute_constraints(topology, status, 101.0)
+    assert [condition.reason for condition in constraints.conditions.get("a", ())] == expected
     assert constraints.loops["a"].is_available == (not expected)
-    assert (
-        rules.compute_constraints(topology, conditions, 100.0 + MAX_BACKOFF_SECONDS).loops["a"].is_available
-    )
+    assert rules.compute_constraints(topology, status, 100.0 + MAX_BACKOFF_SECONDS).loops["a"].is_available

@@ -32,14 +32,11 @@ def plan_sweep(
     """Estimate a sweep's cost without a cluster. Exit with status 1 if a setting cannot work."""
     import msgspec
 
-    from vantra.fleet.loading import FleetError, load_fleet
+    from vantra.fleet.loading import load_fleet
     from vantra.fleet.topology import Topology
     from vantra.planning.sweeps.review import build_sweep_plan
 
-    try:
-        topology = Topology(load_fleet(fleet_path))
-    except FleetError as error:
-        raise CommandError(str(error)) from None
+    topology = Topology(load_fleet(fleet_path))
     if output_path and output_path.is_file():
         if output_path.samefile(fleet_path):
             raise CommandError(f"--output is {output_path}: must not be the fleet file")

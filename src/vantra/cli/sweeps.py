@@ -1,5 +1,6 @@
 """`vantra status`, `vantra holds` and `vantra sweep`."""
 
+import math
 import sys
 from contextlib import suppress
 from pathlib import Path
@@ -14,6 +15,9 @@ from vantra.cli.output import format_duration, format_time, print_fields, print_
 _POLL_SECONDS = 1.0
 
 WaitOption = Annotated[bool, typer.Option("--wait", help="Wait for the end; fail if it is cancelled.")]
+ActiveSweepArgument = Annotated[
+    int | None, typer.Argument(metavar="[ID]", min=1, help="Fail unless this is the active sweep.")
+]
 
 
 async def show_status(session: Session) -> None:
@@ -32,20 +36,48 @@ def _print_status(status: dict[str, Any]) -> None:
             "blackout until": format_time(status["blackout_until"]),
             "next sweep": format_time(status["next_scheduled_at"]) or "not scheduled",
             **(_describe_sweep(sweep) if sweep else {"sweep": "none; `vantra sweep start` starts one"}),
+            "next round": format_time(status.get("next_round_at")),
         }
     )
+    if sweep:
+        _print_blocking_loops(sweep["progress"])
+
+
+def _print_blocking_loops(progress: dict[str, Any]) -> None:
+    if loops := progress.get("blocking_loops"):
+        print()
+        print_table(
+            ("blocking loop", "reason", "detail"), ((x["loop"], x["reason"], x["detail"]) for x in loops)
+        )
+        if unlisted_count := progress["blocking_loop_count"] - len(loops):
+            print(f"and {unlisted_count} more")
+
+
+def _print_sweep(sweep: dict[str, Any]) -> None:
+    print_fields(_describe_sweep(sweep))
+    _print_blocking_loops(sweep["progress"])
 
 
 def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
     progress, finished_at = sweep["progress"], sweep["finished_at"]
+    remaining_hours, deadline_seconds = (
+        progress.get("remaining_held_loop_hours"),
+        sweep.get("deadline_seconds"),
+    )
+    deadline = None
+    if deadline_seconds and not finished_at:
+        deadline = f"{deadline_seconds / 3600:.4g} h, of which {progress['active_seconds'] / 3600:.1f} used"
     return {
-        "sweep": "{id} ({kind}), {state}".format(**sweep),
+        "sweep": f"{sweep['id']} ({sweep['kind']}), {_format_state(sweep)}",
         "started": format_time(sweep["started_at"]),
         "started by": sweep["started_by"],
         "duration": finished_at and format_duration(finished_at - sweep["started_at"]),
+        "expected end": format_time(progress.get("expected_end_at")),
+        "deadline": deadline,
         "pairs": _format_pair_counts(progress),
         **({"waiting for loops": progress["waiting_for"]} if progress["waiting_for"] else {}),
-        "held loop-hours": f"{progress['held_loop_hours']:.1f}",
+        "held loop-hours": f"{progress['held_loop_hours']:.1f}"
+        + ("" if remaining_hours is None else f", and about {remaining_hours:.1f} remaining"),
         "experiments": "{experiment_count} in {round_count} rounds".format(**progress),
         "voided experiments": progress["voids"] or 0,
         "voids at receivers": progress["receiver_voids"] or 0,
@@ -53,7 +85,13 @@ def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
 
 
 def _format_pair_counts(progress: dict[str, Any]) -> str:
-    return ", ".join(f"{progress[f'{x}_count']} {x}" for x in ("coupled", "uncoupled", "undecided", "open"))
+    text = ", ".join(f"{progress[f'{x}_count']} {x}" for x in ("coupled", "uncoupled", "undecided", "open"))
+    return f"{text}, {count} not measured" if (count := progress.get("not_measured_count")) else text
+
+
+def _format_state(sweep: dict[str, Any]) -> str:
+    is_stopped = sweep["state"] == "running" and sweep["progress"].get("is_stopped")
+    return "halted by an emergency stop" if is_stopped else str(sweep["state"])
 
 
 def _print_state(sweep: dict[str, Any]) -> None:
@@ -76,18 +114,23 @@ async def start_sweep(
     plan_path: Annotated[
         Path | None, typer.Option("--plan", help="Stay within this output of `vantra plan --output`.")
     ] = None,
+    deadline_hours: Annotated[
+        float | None,
+        typer.Option(
+            help="End within this time, without pauses, stops and blackouts. Default: the schedule's, or 168."
+        ),
+    ] = None,
     wait: WaitOption = False,
 ) -> None:
     """Start a sweep of the whole fleet. It moves setpoints."""
-    import msgspec
-
+    from vantra.documents.loading import load_document
     from vantra.protocol.sweeps import SweepPlan
 
-    try:
-        plan = msgspec.json.decode(plan_path.read_bytes(), type=SweepPlan) if plan_path else None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise CommandError(f"--plan {plan_path} is not an output of `vantra plan`: {error}") from None
-    await _report_start(session, await session.client.post("/v1/sweeps", {"plan": plan}), wait)
+    if deadline_hours is not None and not math.isfinite(deadline_hours):  # JSON would turn it into null.
+        raise CommandError(f"--deadline-hours must be finite, got {deadline_hours}", 2)
+    plan = load_document(plan_path, SweepPlan, "plan") if plan_path else None
+    body = {"plan": plan, **({} if deadline_hours is None else {"deadline_seconds": deadline_hours * 3600})}
+    await _report_start(session, await session.client.post("/v1/sweeps", body), wait)
 
 
 async def retest_pairs(
@@ -155,7 +198,7 @@ async def show_sweep(
         except asyncio.CancelledError:  # Ctrl-C.
             print(f"\nSweep {sweep_id} continues. To end it: vantra sweep cancel", file=sys.stderr)
             raise
-    session.print_result(sweep, lambda _: print_fields(_describe_sweep(sweep)))
+    session.print_result(sweep, _print_sweep)
     if wait and sweep["state"] != "completed":
         raise CommandError(f"sweep {sweep_id} was {sweep['state']}")
 
@@ -170,7 +213,7 @@ async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[
         await asyncio.sleep(_POLL_SECONDS)
         try:
             sweep = await session.client.get("/v1/sweep", id=sweep["id"])
-            line = f"Sweep {sweep['id']} is {sweep['state']}: {_format_pair_counts(sweep['progress'])}"
+            line = f"Sweep {sweep['id']} is {_format_state(sweep)}: {_format_pair_counts(sweep['progress'])}"
             if sweep["state"] == "running":
                 line = "\n".join([line, *await _fetch_warnings(session)])
         except ApiError as error:
@@ -182,19 +225,23 @@ async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[
     return sweep
 
 
-async def pause_sweep(session: Session) -> None:
+async def pause_sweep(session: Session, sweep_id: ActiveSweepArgument = None) -> None:
     """Pause the active sweep."""
-    session.print_result(await session.client.post("/v1/sweeps/pause"), _print_state)
+    await _change_state(session, "/v1/sweeps/pause", sweep_id)
 
 
-async def resume_sweep(session: Session) -> None:
+async def resume_sweep(session: Session, sweep_id: ActiveSweepArgument = None) -> None:
     """Resume the paused sweep."""
-    session.print_result(await session.client.post("/v1/sweeps/resume"), _print_state)
+    await _change_state(session, "/v1/sweeps/resume", sweep_id)
 
 
-async def cancel_sweep(session: Session) -> None:
+async def cancel_sweep(session: Session, sweep_id: ActiveSweepArgument = None) -> None:
     """Cancel the active sweep. Its saved verdicts stay in the map."""
-    session.print_result(await session.client.post("/v1/sweeps/cancel"), _print_state)
+    await _change_state(session, "/v1/sweeps/cancel", sweep_id)
+
+
+async def _change_state(session: Session, path: str, sweep_id: int | None) -> None:
+    session.print_result(await session.client.post(path, {"id": sweep_id} if sweep_id else {}), _print_state)
 
 
 async def list_sweeps(session: Session) -> None:

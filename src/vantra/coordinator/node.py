@@ -222,7 +222,7 @@ class Coordinator(SweepServices):
             await self.tasks.close()
 
     async def drive_sweeps(self, leadership: Leadership) -> None:
-        await SweepDriver(self, self, self.service_clock.local_clock, self._rng).run(leadership)
+        await SweepDriver(self, self._rng).run(leadership)
 
     async def _lead_cluster(self, leadership: Leadership) -> None:
         await self.wait_until_ready()

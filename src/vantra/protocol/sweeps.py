@@ -10,6 +10,10 @@ from vantra.protocol.verdicts import UndecidedReason
 
 Weekday = Literal["monday", "tuesday", "wednesday", "thursday", "friday", "saturday", "sunday"]
 
+DEFAULT_DEADLINE_SECONDS = 7 * 24 * 3600.0
+# `Sweep.started_by` of a retest that the service starts for loops that are available again.
+RETURN_ACTOR = "returned loops"
+
 
 class ConflictError(Exception):
     """A valid request that the current state does not allow, such as a second sweep."""
@@ -44,6 +48,8 @@ class SweepPolicy(_Input, frozen=True):
     # Limit on each loop's hold time in any 7 days; `loop_hold_budget_seconds` overrides it by loop id.
     weekly_hold_budget_seconds: float | None = None
     loop_hold_budget_seconds: dict[str, float] = msgspec.field(default_factory=dict)
+    # For later sweeps; a week if unset. It is encoded only if set, because nodes of f012e28 reject it.
+    deadline_seconds: float | msgspec.UnsetType = msgspec.UNSET
 
 
 class PairScope(_Input, frozen=True):
@@ -90,6 +96,14 @@ class SweepState(StrEnum):
         return self in (SweepState.CANCELLED, SweepState.COMPLETED)
 
 
+class BlockingLoop(msgspec.Struct, frozen=True):
+    """A loop whose own state or behavior prevents measurements."""
+
+    loop: str
+    reason: UndecidedReason
+    detail: str
+
+
 class SweepProgress(msgspec.Struct, frozen=True):
     """Counts for one sweep. Costs and voids cover its finished rounds."""
 
@@ -106,6 +120,16 @@ class SweepProgress(msgspec.Struct, frozen=True):
     receiver_voids: dict[VoidReason, int] = msgspec.field(default_factory=dict)  # (Experiment, receiver).
     # While no round can be planned for some open pairs: the count of constrained loops, by reason.
     waiting_for: dict[UndecidedReason, int] = msgspec.field(default_factory=dict)
+    not_measured_count: int = 0  # Pairs that were open when the sweep was cancelled.
+    blocking_loops: tuple[BlockingLoop, ...] = ()  # The first of `blocking_loop_count`.
+    blocking_loop_count: int = 0
+    is_stopped: bool = False  # An emergency stop is in force.
+    # The time that counts toward the deadline, up to `counted_at`. That is None during a pause or a stop.
+    active_seconds: float = 0.0
+    counted_at: float | None = None
+    # Estimates. The end is None during a pause or a stop, and both are None before the first round.
+    expected_end_at: float | None = None
+    remaining_held_loop_hours: float | None = None
 
 
 class Sweep(msgspec.Struct, frozen=True):
@@ -119,6 +143,11 @@ class Sweep(msgspec.Struct, frozen=True):
     has_plan: bool = False
     finished_at: float | None = None
     progress: SweepProgress = msgspec.field(default_factory=SweepProgress)
+    deadline_seconds: float | None = None  # Limit on `progress.active_seconds`; None in sweeps of f012e28.
+
+    @property
+    def is_for_returned_loops(self) -> bool:
+        return self.kind == "retest" and self.started_by == RETURN_ACTOR
 
 
 class SweepStatus(msgspec.Struct, frozen=True):
@@ -128,3 +157,4 @@ class SweepStatus(msgspec.Struct, frozen=True):
     sweep: Sweep | None  # The active sweep, or else the last.
     next_scheduled_at: float | None
     blackout_until: float | None
+    next_round_at: float | None  # The earliest start of a planned round that has not begun.

@@ -1,15 +1,25 @@
 """The control record of sweeps, with the policy and the active sweep's limits, progress and effort."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
 
-from vantra.planning.sweeps.rules import ComponentEffort, LoopLimit
+from vantra.planning.sweeps.effort import ComponentEffort
+from vantra.planning.sweeps.rules import LoopLimit
 from vantra.protocol.sweeps import PairScope, Sweep, SweepPolicy, SweepProgress
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
-from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store, StoreError
+from vantra.store.interface import (
+    MAX_TRANSACTION_OPERATIONS,
+    CompactedError,
+    Compare,
+    Delete,
+    Entry,
+    Put,
+    Store,
+    StoreError,
+)
 from vantra.store.mirror import load_prefix
 
 CONTROL_KEY = "sweep/control"
@@ -18,6 +28,7 @@ _PROGRESS_KEY = "sweep/progress"
 _LIMITS_KEY = "sweep/limits"
 _CLAIM_PREFIX = "sweep/claim/"
 _EFFORT_PREFIX = "sweep/effort/"
+_ABSENCE_PREFIX = "sweep/absence/"
 
 Result = TypeVar("Result")
 
@@ -46,10 +57,19 @@ class SweepControl(msgspec.Struct, frozen=True):
         return self.sweep if self.sweep and not self.sweep.state.is_finished else None
 
 
+class Absence(msgspec.Struct, frozen=True):
+    """A sweep went on without a loop, so some pairs must be measured when it returns."""
+
+    sweep_id: int
+    # It returned during that sweep. Pairs that were open at the time may still have ended with its name.
+    has_returned: bool = False
+
+
 CONTROL_CODEC = Codec(SweepControl)
 _PROGRESS_CODEC = Codec(SweepProgress)
 _LIMITS_CODEC = Codec(dict[str, LoopLimit])
 _EFFORT_CODEC = Codec(ComponentEffort)
+_ABSENCE_CODEC = Codec(Absence)
 
 
 class SweepRepository:
@@ -76,7 +96,7 @@ class SweepRepository:
         control: SweepControl,
         compares: Sequence[Compare],
         limits: dict[str, LoopLimit] | None = None,
-        operations: Sequence[Put] = (),
+        operations: Sequence[Put | Delete] = (),
     ) -> int | None:
         writes: list[Put | Delete] = [Put(CONTROL_KEY, CONTROL_CODEC.encode(control)), *operations]
         if limits is not None:
@@ -84,11 +104,7 @@ class SweepRepository:
                 self._store, _LIMITS_KEY, _LIMITS_CODEC.encode(limits), compares, writes
             )
         if control.active_sweep is None:
-            writes += (
-                Delete(_PROGRESS_KEY),
-                *(Delete(x, is_prefix=True) for x in (_EFFORT_PREFIX, _CLAIM_PREFIX)),
-            )
-            writes += list_chunked_deletes(_LIMITS_KEY)
+            writes += (*list_progress_deletes(), *list_chunked_deletes(_LIMITS_KEY))
         return await self._store.commit(compares, writes)
 
     async def claim_shard(self, shard_id: int, compares: Sequence[Compare]) -> int | None:
@@ -113,6 +129,30 @@ class SweepRepository:
     ) -> int | None:
         put = Put(_EFFORT_PREFIX + component_id, _EFFORT_CODEC.encode(effort))
         return await self._store.commit(compares, [put])
+
+    async def load_absences(self) -> dict[str, Absence]:
+        page = await load_prefix(self._store, _ABSENCE_PREFIX)
+        return {e.key.removeprefix(_ABSENCE_PREFIX): _ABSENCE_CODEC.decode(e.value) for e in page.entries}
+
+    async def save_absences(
+        self, absences: Mapping[str, Absence | None], compares: Sequence[Compare]
+    ) -> None:
+        """None deletes a loop's record. The save is not atomic, and raises `StaleStateError`."""
+        writes = [
+            Put(_ABSENCE_PREFIX + x, _ABSENCE_CODEC.encode(absence))
+            if absence
+            else Delete(_ABSENCE_PREFIX + x)
+            for x, absence in absences.items()
+        ]
+        for start in range(0, len(writes), MAX_TRANSACTION_OPERATIONS):
+            require_commit(
+                await self._store.commit(compares, writes[start : start + MAX_TRANSACTION_OPERATIONS])
+            )
+
+
+def list_progress_deletes() -> list[Delete]:
+    """Return the writes that discard the active sweep's progress."""
+    return [Delete(_PROGRESS_KEY), *(Delete(x, is_prefix=True) for x in (_EFFORT_PREFIX, _CLAIM_PREFIX))]
 
 
 def _decode_control(entry: Entry | None) -> tuple[SweepControl, Compare]:

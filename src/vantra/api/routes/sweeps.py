@@ -19,6 +19,13 @@ class ScheduleUpdate(Input, frozen=True):
 
 class SweepRequest(Input, frozen=True):
     plan: SweepPlan | None = None
+    deadline_seconds: float | None = None  # Default: that of the schedule, or else a week.
+
+
+class SweepSelector(Input, frozen=True):
+    """With `id`, the request fails with status 409 unless that is the active sweep."""
+
+    id: SweepId | None = None
 
 
 @routes.register_route("GET", "/v1/sweeps", READERS)
@@ -36,25 +43,25 @@ async def get_sweep(context: RequestContext, query: SweepQuery) -> Sweep:
 @routes.register_route("POST", "/v1/sweeps", OPERATORS, max_body_bytes=MAX_FLEET_BYTES)
 async def start_sweep(context: RequestContext, body: SweepRequest) -> Sweep:
     """Start a sweep. With `plan`, the output of `vantra plan`, it stays within the plan's bounds."""
-    return await context.coordinator.sweeps.start_sweep(actor=context.actor, plan=body.plan)
+    return await context.coordinator.sweeps.start_sweep(context.actor, body.plan, body.deadline_seconds)
 
 
 @routes.register_route("POST", "/v1/sweeps/pause", OPERATORS)
-async def pause_sweep(context: RequestContext) -> Sweep:
+async def pause_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
     """Pause the active sweep."""
-    return await context.coordinator.sweeps.pause_sweep(context.actor)
+    return await context.coordinator.sweeps.pause_sweep(context.actor, body.id)
 
 
 @routes.register_route("POST", "/v1/sweeps/resume", OPERATORS)
-async def resume_sweep(context: RequestContext) -> Sweep:
+async def resume_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
     """Resume the paused sweep."""
-    return await context.coordinator.sweeps.resume_sweep(context.actor)
+    return await context.coordinator.sweeps.resume_sweep(context.actor, body.id)
 
 
 @routes.register_route("POST", "/v1/sweeps/cancel", OPERATORS)
-async def cancel_sweep(context: RequestContext) -> Sweep:
+async def cancel_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
     """Cancel the active sweep. Its saved verdicts stay in the map."""
-    return await context.coordinator.sweeps.cancel_sweep(context.actor)
+    return await context.coordinator.sweeps.cancel_sweep(context.actor, body.id)
 
 
 @routes.register_route("POST", "/v1/sweeps/retest", OPERATORS)

@@ -6,30 +6,33 @@ import math
 import random
 from collections import Counter
 from collections.abc import Iterable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from vantra.clock import sleep_for
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.amplitudes import select_amplitudes
-from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.sweeps.absences import LoopAbsences
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.progress import ComponentProgress, ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
-from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.sweeps.rounds import SweepRounds, compute_report_timeout
 from vantra.coordinator.tasks import wait_for_event
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import RoundPlanner, RoundRequest, shift_round
-from vantra.planning.sweeps.ledger import RoundUsage, compute_takeover_seconds
-from vantra.planning.sweeps.rules import (
-    ComponentEffort,
-    FleetConditions,
+from vantra.planning.sweeps.blocking import (
+    LoopConditions,
     OpenPairs,
-    RoundConstraints,
-    SweepRules,
-    compute_round_limit,
     compute_stall_timeout,
+    select_final_conditions,
 )
+from vantra.planning.sweeps.deadline import add_active_seconds, forecast_completion
+from vantra.planning.sweeps.effort import ComponentEffort, compute_round_limit
+from vantra.planning.sweeps.ledger import RoundUsage, compute_takeover_seconds
+from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
+from vantra.planning.sweeps.scope import list_neighborhood
+from vantra.planning.sweeps.workload import Workload, WorkloadModel
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 from vantra.store.sweeps import require_commit
@@ -45,7 +48,7 @@ SCHEDULING_DELAY_SECONDS = 1.0
 # While more than this fraction of loops is offline, planning waits as long as more of them connect.
 MAX_OFFLINE_FRACTION = 0.02
 CONNECTION_INTERVAL_SECONDS = 3.0  # Event-loop time.
-REPLAN_INTERVAL_SECONDS = 600.0
+REPLAN_INTERVAL_TRIALS = 40
 
 
 class Component:
@@ -56,59 +59,165 @@ class Component:
         self.id = next(iter(topology.loops))
         self.topology = topology
         self.planner = RoundPlanner(topology)
+        self.workloads = WorkloadModel(topology)
+        self.replan_seconds = REPLAN_INTERVAL_TRIALS * settings.trial_seconds
+        self.guardrail_loops = [loop for loop in loops if any(x.has_guardrail for x in loop.channels)]
         self.round_limit = compute_round_limit(topology)
         self.takeover_seconds = max(compute_takeover_seconds(loop, settings) for loop in loops)
         self.max_hold_seconds = max(loop.get_max_hold_seconds(settings) for loop in loops)
         self.has_new_conditions = asyncio.Event()
-        self.waiting_for: Counter[UndecidedReason] = Counter()
 
 
 @dataclass
 class ComponentRunner:
     component: Component
-    services: SweepServices
     cluster: ClusterState
     context: SweepContext
     rules: SweepRules
     receivers: SweepReceivers
     rounds: SweepRounds
+    absences: LoopAbsences
+    publisher: ProgressPublisher
     rng: random.Random
     effort: ComponentEffort
     _open_pairs: OpenPairs | None = None  # Cached during a stall.
     _round_id: int = 0  # Allocated, and not yet saved.
+    _refusal_count: int = 0  # Consecutive rounds that ended before their planned start.
+    _rebuilt_receivers: set[str] = field(default_factory=set)  # Since the last round.
+    _final_conditions: LoopConditions = field(default_factory=dict)  # Their pairs are closed.
 
     async def run(self) -> None:
-        clock, topology = self.services.clock, self.component.topology
+        clock, topology = self.cluster.service_clock, self.component.topology
         while demands := self.receivers.select_open_demands(topology):
-            open_count = sum(demand.open_count for demand in demands.values())
-            if open_count != self.effort.open_count:
+            workload = await self._update_forecast(demands)
+            if receiver_ids := [x for x in workload.outdated_receivers if x not in self._rebuilt_receivers]:
+                self._rebuilt_receivers.update(receiver_ids)
+                await self.receivers.rebuild_demands(topology, receiver_ids)
+                continue
+            if workload.open_count != self.effort.open_count:
                 self._open_pairs = None
-                await self._save_effort(self.effort.reset_counts(open_count))
+                await self._save_effort(self.effort.reset_counts(workload.open_count))
             window, has_full_window = self._find_window()
-            await clock.sleep_until(window[0] - self._compute_lead_seconds())
+            await clock.sleep_until(min(window[0] - self._compute_lead_seconds(), self._find_deadline()))
             await self._wait_for_agents()
-            constraints = await self.services.run_blocking(
-                self.rules.compute_constraints, topology, self._read_conditions(), clock.get_time()
-            )
-            if self.effort.round_count >= self.component.round_limit:
-                await self._abandon_pairs(demands, constraints, UndecidedReason.REPEATED_VOIDS)
+            constraints = await self._update_constraints()
+            if await self._abandon_blocked_pairs(demands, constraints):
+                continue
+            if self._compute_remaining_seconds() <= self._compute_lead_seconds():
+                await self._abandon_overdue_pairs(demands, constraints)
+            elif reasons := await self._select_infeasible_pairs(demands, workload):
+                await self.receivers.abandon_pairs(topology, reasons)
+            elif self.effort.round_count >= self.component.round_limit:
+                await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
             elif plan := await self._plan_round(demands, constraints, window):
                 await self._run_round(plan)
             else:
                 await self._handle_stall(demands, constraints, has_full_window)
+        if self.component.id not in self.publisher.components and self.effort.open_count:
+            await self._update_constraints()  # The component has finished in an earlier step.
+        self._progress.end_seconds, self._progress.remaining_held_seconds = None, 0.0
         self._publish_wait(())
 
+    async def restore_progress(self) -> None:
+        """Report the forecast and the blocking loops during a round that an earlier step has planned."""
+        await self._update_forecast(self.receivers.select_open_demands(self.component.topology))
+        await self._update_constraints()
+
     async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
+        clock = self.cluster.service_clock
         if finished_round.is_futile or not finished_round.is_cancelled:
             await self._save_effort(self.effort.add_round(usage))
-            # Otherwise rounds that are refused at once would use up the limit within minutes.
-            if self.services.clock.get_time() < finished_round.index.plan.start:
-                await sleep_for(self.services.clock, REPLAN_INTERVAL_SECONDS)
+            is_refused = clock.get_time() < finished_round.index.plan.start
+            self._refusal_count = self._refusal_count + 1 if is_refused else 0
+            # Without a backoff, rounds that are refused at once would use up the limit within minutes.
+            if self._refusal_count > 1:
+                self._publish_wait([UndecidedReason.REPEATED_VOIDS])
+                seconds = self._compute_lead_seconds() * 2.0 ** min(self._refusal_count, 16)
+                await sleep_for(clock, min(seconds, self._compute_replan_seconds()))
         await self.receivers.synchronize_demands()
+
+    @property
+    def _progress(self) -> ComponentProgress:
+        return self.publisher.components.setdefault(self.component.id, ComponentProgress())
+
+    def _compute_remaining_seconds(self) -> float:
+        """Return the active time in which holds must end, so that the sweep can finish by its deadline."""
+        clock, component = self.cluster.service_clock, self.component
+        report_seconds = compute_report_timeout(component.topology.settings, clock.speed)
+        return self.publisher.compute_remaining_seconds() - 2 * (report_seconds + component.takeover_seconds)
+
+    def _compute_replan_seconds(self) -> float:
+        return min(self.component.replan_seconds, max(0.0, self._compute_remaining_seconds()))
+
+    def _find_deadline(self) -> float:
+        """Return the time at which `_compute_remaining_seconds` reaches 0, unless the sweep is halted."""
+        now, seconds = self.cluster.service_clock.get_time(), self._compute_remaining_seconds()
+        return now if seconds <= 0 else add_active_seconds(self.context.calendar, now, seconds) or math.inf
+
+    async def _update_forecast(self, demands: dict[str, ReceiverDemand]) -> Workload:
+        workload = await self.cluster.run_blocking(self.component.workloads.measure_workload, demands)
+        self.effort = self.effort.add_workload(workload)
+        active_seconds = self.publisher.compute_active_seconds()
+        forecast = forecast_completion(workload, self.effort, active_seconds)
+        remaining_seconds = min(forecast.active_seconds, self.publisher.compute_remaining_seconds())
+        self._progress.end_seconds = active_seconds + remaining_seconds
+        self._progress.remaining_held_seconds = forecast.held_seconds
+        self.receivers.has_progress.set()
+        return workload
+
+    async def _update_constraints(self) -> RoundConstraints:
+        status, now = self._read_status(), self.cluster.service_clock.get_time()
+        await self.absences.save_absences(self.context, self.publisher.sweep, status.unavailable_loops)
+        constraints = await self.cluster.run_blocking(
+            self.rules.compute_constraints, self.component.topology, status, now
+        )
+        self._progress.blocking_loops = constraints.blocking_loops
+        self.receivers.has_progress.set()
+        return constraints
+
+    async def _abandon_blocked_pairs(
+        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints
+    ) -> bool:
+        """Close the pairs for which the sweep does not wait, and return whether there were any."""
+        topology, final = self.component.topology, select_final_conditions(constraints.conditions)
+        loop_ids = [x for x in final if final[x] != self._final_conditions.get(x)]
+        self._final_conditions = final
+        if not loop_ids:
+            return False
+        receiver_ids = sorted(demands.keys() & list_neighborhood([topology], loop_ids))
+        senders = await self.receivers.load_open_senders(receiver_ids)
+        reasons = await self.cluster.run_blocking(
+            lambda: OpenPairs(topology, senders).explain_pairs(final, None)
+        )
+        await self.receivers.abandon_pairs(topology, reasons)
+        return bool(reasons)
+
+    async def _select_infeasible_pairs(
+        self, demands: dict[str, ReceiverDemand], workload: Workload
+    ) -> dict[str, dict[str, UndecidedReason]]:
+        """Return the pairs whose projected cost cannot fit before the deadline."""
+        component, run_blocking = self.component, self.cluster.run_blocking
+        if (deadline := self._find_deadline()) == math.inf:
+            return {}
+        now, seconds = self.cluster.service_clock.get_time(), self._compute_remaining_seconds()
+        budgets = await run_blocking(self.rules.compute_hold_budgets, component.topology, now, deadline)
+        return await run_blocking(
+            component.workloads.select_infeasible_pairs, demands, workload, seconds, budgets
+        )
+
+    async def _abandon_overdue_pairs(
+        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints
+    ) -> None:
+        conditions = {
+            loop_id: candidates
+            for loop_id, candidates in constraints.conditions.items()
+            if not (constraints.loops[loop_id].is_available and constraints.loops[loop_id].can_send)
+        }
+        await self._abandon_pairs(demands, conditions, UndecidedReason.DEADLINE)
 
     def _find_window(self) -> tuple[tuple[float, float], bool]:
         """Return the next interval without a blackout, and whether any hold fits in it."""
-        calendar, clock, component = self.context.calendar, self.services.clock, self.component
+        calendar, clock, component = self.context.calendar, self.cluster.service_clock, self.component
         now, lead_seconds = clock.get_time(), self._compute_lead_seconds()
         if not self.context.control.policy.blackouts:
             return (now, math.inf), True
@@ -126,7 +235,8 @@ class ComponentRunner:
     async def _wait_for_agents(self) -> None:
         presence, topology = self.cluster.presence, self.component.topology
         interval = max(
-            CONNECTION_INTERVAL_SECONDS, 2 * topology.settings.trial_seconds / self.services.clock.speed
+            CONNECTION_INTERVAL_SECONDS,
+            2 * topology.settings.trial_seconds / self.cluster.service_clock.speed,
         )
         previous_count = -1
         while True:
@@ -137,35 +247,41 @@ class ComponentRunner:
             previous_count = count
             await asyncio.sleep(interval)
 
-    def _read_conditions(self) -> FleetConditions:
+    def _read_status(self) -> FleetStatus:
         presence, topology = self.cluster.presence, self.component.topology
         self.component.has_new_conditions.clear()
-        return FleetConditions(
+        return FleetStatus(
             {x: presence.get_available_at(x) for x in topology.loops if presence.is_online(x)},
             self.cluster.stops.list_stopped_resources(topology),
             self.cluster.quarantines.list_blocked_resources(),
             select_amplitudes(self.rounds.amplitudes.values, topology),
+            self.absences.list_unavailable_loops(self.context, topology.loops),
+            {
+                loop.id: loop.resources
+                for loop in self.component.guardrail_loops
+                if any(x.channel_index is not None or x.is_silence for x in presence.list_alarms(loop.id))
+            },
         )
 
     def _compute_lead_seconds(self) -> float:
         topology = self.context.fleet.topology
         delivery_seconds = DELIVERY_SECONDS + DELIVERY_SECONDS_PER_LOOP * len(topology.loops)
         return max(
-            delivery_seconds * self.services.clock.speed,
+            delivery_seconds * self.cluster.service_clock.speed,
             MIN_DELIVERY_TRIALS * topology.settings.trial_seconds,
         )
 
     async def _plan_round(
         self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, window: tuple[float, float]
     ) -> RoundPlan | None:
-        clock, takeover_seconds = self.services.clock, self.component.takeover_seconds
+        clock, takeover_seconds = self.cluster.service_clock, self.component.takeover_seconds
         self._round_id = self._round_id or self.rounds.allocate_round_id()
         request = RoundRequest(
             round_id=self._round_id,
             sweep_id=self.rounds.ledger.sweep_id,
             earliest_start=max(window[0], clock.get_time() + self._compute_lead_seconds()),
-            latest_end=window[1]
-            - takeover_seconds,  # The loops return to their tuners' values in the window.
+            # The loops return to their tuners' values in the window.
+            latest_end=min(window[1] - takeover_seconds, self._find_deadline()),
             demands=demands,
             constraints=constraints.loops,
             blocked_resources=constraints.blocked_resources,
@@ -173,18 +289,19 @@ class ComponentRunner:
             void_fraction=self.effort.void_fraction,
             seed=self.rng.getrandbits(63),
         )
-        while plan := await self.services.run_blocking(self.component.planner.plan_round, request):
+        while plan := await self.cluster.run_blocking(self.component.planner.plan_round, request):
             earliest_start = clock.get_time() + self._compute_lead_seconds()
             if (delay := math.ceil(earliest_start + takeover_seconds - plan.start)) <= 0:
                 return plan
             if plan.end + delay <= request.latest_end:
-                return await self.services.run_blocking(shift_round, plan, delay)
+                return await self.cluster.run_blocking(shift_round, plan, delay)
             request = replace(request, earliest_start=max(earliest_start, request.earliest_start) + 2 * delay)
         return None
 
     async def _run_round(self, plan: RoundPlan) -> None:
         active_round = await self.rounds.save_round(self.context, plan)
         self._round_id, self._open_pairs = 0, None
+        self._rebuilt_receivers.clear()
         self._publish_wait(())
         logger.info(
             "Planned round %d of sweep %d: hold_count=%d experiment_count=%d open_count=%d",
@@ -200,39 +317,43 @@ class ComponentRunner:
         self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, has_full_window: bool
     ) -> None:
         """Abandon the pairs for which no round can be planned, or wait for better conditions."""
-        clock, topology = self.services.clock, self.component.topology
-        pairs = await self._load_open_pairs(demands)
-        if reasons := await self.services.run_blocking(pairs.select_final_pairs, constraints.obstacles):
-            await self.receivers.abandon_pairs(topology, reasons)
-            return
-        obstacles = pairs.list_obstacles(constraints.obstacles)
-        timeout_seconds = compute_stall_timeout(obstacles)
+        clock, topology = self.cluster.service_clock, self.component.topology
+        # The detector can reopen a pair, so final conditions are applied again once in each stall.
+        if self._open_pairs is None:
+            self._final_conditions = {}
+            if await self._abandon_blocked_pairs(demands, constraints):
+                return
+        conditions = (await self._load_open_pairs(demands)).list_conditions(constraints.conditions)
+        timeout_seconds = compute_stall_timeout(conditions)
+        round_seconds = topology.settings.min_rest_seconds + self.component.max_hold_seconds
         if self.effort.stalled_seconds >= timeout_seconds:
             default = UndecidedReason.TOO_SLOW_FOR_CAP
             if not has_full_window:
                 default = UndecidedReason.BLACKOUT
+            elif self._compute_remaining_seconds() < round_seconds:
+                default = UndecidedReason.DEADLINE
             elif topology.settings.max_held_fraction < 1:
                 default = UndecidedReason.HELD_FRACTION
-            await self._abandon_pairs(demands, constraints, default)
+            await self._abandon_pairs(demands, constraints.conditions, default)
             return
-        self._publish_wait(obstacle.reason for obstacle in obstacles)
+        self._publish_wait(condition.reason for condition in conditions if not condition.is_final)
         started_at = clock.get_time()
-        await wait_for_event(self.component.has_new_conditions, REPLAN_INTERVAL_SECONDS / clock.speed)
+        await wait_for_event(self.component.has_new_conditions, self._compute_replan_seconds() / clock.speed)
         await sleep_for(clock, self._compute_lead_seconds())  # Changes come in bursts.
         if timeout_seconds < math.inf:
             # A blackout counts toward the timeout, but a pause of this process does not.
             now = clock.get_time()
-            seconds = min(now - started_at, REPLAN_INTERVAL_SECONDS + self._compute_lead_seconds())
+            seconds = min(now - started_at, self.component.replan_seconds + self._compute_lead_seconds())
             (window_start, _), _ = self._find_window()
             await clock.sleep_until(window_start - self._compute_lead_seconds())
             seconds += self.effort.stalled_seconds + max(0.0, window_start - now)
             await self._save_effort(replace(self.effort, stalled_seconds=seconds))
 
     async def _abandon_pairs(
-        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, default: UndecidedReason
+        self, demands: dict[str, ReceiverDemand], conditions: LoopConditions, default: UndecidedReason
     ) -> None:
         pairs = await self._load_open_pairs(demands)
-        reasons = await self.services.run_blocking(pairs.explain_pairs, constraints.obstacles, default)
+        reasons = await self.cluster.run_blocking(pairs.explain_pairs, conditions, default)
         logger.warning(
             "Leaving the open pairs of component %s undecided after %r", self.component.id, self.effort
         )
@@ -241,14 +362,14 @@ class ComponentRunner:
     async def _load_open_pairs(self, demands: dict[str, ReceiverDemand]) -> OpenPairs:
         if self._open_pairs is None:
             senders = await self.receivers.load_open_senders(list(demands))
-            self._open_pairs = await self.services.run_blocking(OpenPairs, self.component.topology, senders)
+            self._open_pairs = await self.cluster.run_blocking(OpenPairs, self.component.topology, senders)
         return self._open_pairs
 
     def _publish_wait(self, reasons: Iterable[UndecidedReason]) -> None:
-        self.component.waiting_for = Counter(reasons)
+        self._progress.waiting_for = Counter(reasons)
         self.receivers.has_progress.set()
 
     async def _save_effort(self, effort: ComponentEffort) -> None:
         self.effort = effort
-        repository = self.services.sweeps.repository
+        repository = self.cluster.sweeps.repository
         require_commit(await repository.save_effort(self.component.id, effort, self.context.compares))

@@ -6,27 +6,45 @@ from dataclasses import dataclass, field
 from typing import Any, Protocol
 
 from vantra.coordinator.analysis.outcomes import Outcomes
-from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
+from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.presence import Presence
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.safety.amplitudes import Amplitudes
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweeps.calendar import SweepCalendar
 from vantra.store.fleets import FleetHead
-from vantra.store.interface import Compare
+from vantra.store.history import HistoryRepository
+from vantra.store.interface import Compare, Store
+from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import SweepControl
 
 
 class ClusterState(Protocol):
     """The services of a `Coordinator` that the driver consults."""
 
+    amplitudes: Amplitudes
     election: Election
+    fleets: FleetRegistry
+    history: HistoryRepository
     leases: Leases
     outcomes: Outcomes
     presence: Presence
     quarantines: Quarantines
+    receivers: ReceiverRepository
+    rounds: RoundFeed
+    run_blocking: RunBlocking
+    service_clock: ServiceClock
+    snapshots: MapSnapshots
     stops: Stops
+    store: Store
+    sweeps: SweepService
 
 
 @dataclass
@@ -39,9 +57,11 @@ class SweepContext:
     compares: list[Compare]  # True while this node leads, and `control` and `head` are current.
     unix_offset: float
     calendar: SweepCalendar = field(init=False)
+    excluded_loops: frozenset[str] = field(init=False)
 
     def __post_init__(self) -> None:
         self.calendar = SweepCalendar(self.control.policy, self.unix_offset)
+        self.excluded_loops = frozenset(self.control.policy.excluded_loops)
 
 
 async def run_until_first_returns(*coroutines: Coroutine[Any, Any, object]) -> None:

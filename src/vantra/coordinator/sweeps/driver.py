@@ -8,16 +8,14 @@ by starting the next step. Saved rounds continue in the meantime.
 import asyncio
 import logging
 import random
-from collections import Counter
 from contextlib import aclosing
 
 from msgspec.structs import replace
 
-from vantra.clock import Clock
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.membership.election import Leadership
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweep_services import SweepServices
+from vantra.coordinator.sweeps.absences import LoopAbsences
 from vantra.coordinator.sweeps.component import Component, ComponentRunner
 from vantra.coordinator.sweeps.context import (
     ClusterState,
@@ -26,12 +24,14 @@ from vantra.coordinator.sweeps.context import (
 )
 from vantra.coordinator.sweeps.fleet_change import FleetChange
 from vantra.coordinator.sweeps.operations import build_started_control
+from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import RoundUsage
-from vantra.planning.sweeps.rules import ComponentEffort, SweepRules, select_valid_limits
-from vantra.planning.sweeps.scope import expand_scope, split_components
+from vantra.planning.sweeps.rules import SweepRules, select_valid_limits
+from vantra.planning.sweeps.scope import count_pairs, expand_scope, split_components
 from vantra.protocol.sweeps import Sweep, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
@@ -42,7 +42,6 @@ from vantra.store.sweeps import require_commit
 logger = logging.getLogger(__name__)
 
 MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by more is skipped.
-PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
 FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
 CLOCK_CHECK_SECONDS = 60.0
 MAX_CALENDAR_ERROR_SECONDS = 2
@@ -52,12 +51,8 @@ Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
 
 
 class SweepDriver:
-    def __init__(
-        self, services: SweepServices, cluster: ClusterState, clock: Clock, rng: random.Random
-    ) -> None:
-        self._services = services
+    def __init__(self, cluster: ClusterState, rng: random.Random) -> None:
         self._cluster = cluster
-        self._clock = clock
         self._rng = rng
         self._change: FleetChange | None = None
         self._components: list[Component] = []
@@ -66,8 +61,10 @@ class SweepDriver:
 
     async def run(self, leadership: Leadership) -> None:
         self._fence = leadership.fence
-        self._receivers = SweepReceivers(self._services, self._fence)
-        self._rounds = SweepRounds(self._services, self._cluster, self._fence)
+        self._receivers = SweepReceivers(self._cluster, self._fence)
+        self._rounds = SweepRounds(self._cluster, self._fence)
+        self._absences = LoopAbsences(self._cluster, self._receivers)
+        self._cluster.presence.add_listener(self._absences.record_presence)
         self._cluster.presence.add_listener(self._notify_component)
         self._cluster.quarantines.add_listener(self._notify_component)
         self._cluster.stops.add_listener(self._notify_components)
@@ -79,6 +76,7 @@ class SweepDriver:
                 self._run_steps(),
             )
         finally:
+            self._cluster.presence.remove_listener(self._absences.record_presence)
             self._cluster.presence.remove_listener(self._notify_component)
             self._cluster.quarantines.remove_listener(self._notify_component)
             self._cluster.stops.remove_listener(self._notify_components)
@@ -100,17 +98,22 @@ class SweepDriver:
                     await asyncio.sleep(FAILURE_RETRY_SECONDS)
 
     async def _run_step(self) -> None:
-        services = self._services
+        cluster = self._cluster
         await self._rounds.amplitudes.wait_until_loaded()
         await self._rounds.claim_rounds()
-        control, control_guard = await services.sweeps.repository.load_control()
-        head, head_guard = await services.fleets.repository.load_head()
-        fleet = await services.fleets.resolve_head(head, head_guard)
+        control, control_guard = await cluster.sweeps.repository.load_control()
+        head, head_guard = await cluster.fleets.repository.load_head()
+        fleet = await cluster.fleets.resolve_head(head, head_guard)
         context = SweepContext(
-            control, head, fleet, [self._fence, control_guard, head_guard], services.clock.get_unix_offset()
+            control,
+            head,
+            fleet,
+            [self._fence, control_guard, head_guard],
+            cluster.service_clock.get_unix_offset(),
         )
         await self._load_fleet_change(context)
         await self._cancel_disallowed_rounds(context)
+        await self._absences.load_records()
         sweep = control.active_sweep
         if head.reconciled_version != head.version:
             await run_until_first_returns(
@@ -124,24 +127,30 @@ class SweepDriver:
             await run_until_first_returns(
                 self._wait_for_change(control_guard), self._open_pairs(context, sweep)
             )
+        elif returned_loops := self._absences.list_returned_loops(context):
+            await run_until_first_returns(
+                self._wait_for_change(control_guard),
+                self._absences.measure_returned_loops(context, returned_loops),
+            )
         else:
             await run_until_first_returns(
                 self._wait_for_change(control_guard),
                 self._wait_for_change(head_guard),
                 self._wait_for_clock_step(context),
-                *([self._change.activate_version(services, self._cluster, context)] if self._change else []),
+                self._absences.wait_for_return(context),
+                *([self._change.activate_version(cluster, context)] if self._change else []),
                 self._run_sweep(context, sweep) if sweep else self._start_scheduled_sweep(context),
             )
 
     async def _wait_for_change(self, guard: Compare) -> None:
-        async with aclosing(follow_prefix(self._services.store, guard.key)) as updates:
+        async with aclosing(follow_prefix(self._cluster.store, guard.key)) as updates:
             async for update in updates:
                 if any(change.revision > guard.revision for change in update.changes):
                     return
 
     async def _wait_for_clock_step(self, context: SweepContext) -> None:
         """Schedules and blackouts follow the wall clock, because service time cannot be corrected."""
-        clock, policy = self._services.clock, context.control.policy
+        clock, policy = self._cluster.service_clock, context.control.policy
         if not (policy.schedule or policy.blackouts):
             await asyncio.Event().wait()
         while abs(clock.get_unix_offset() - context.unix_offset) <= MAX_CALENDAR_ERROR_SECONDS:
@@ -154,33 +163,32 @@ class SweepDriver:
         if not (version := context.head.pending_version):
             self._change = None
         elif not self._change or self._change.version != version:
-            fleet = await self._services.fleets.repository.load_pending()
-            self._change = await self._services.run_blocking(FleetChange, context.fleet, version, fleet)
+            fleet = await self._cluster.fleets.repository.load_pending()
+            self._change = await self._cluster.run_blocking(FleetChange, context.fleet, version, fleet)
 
     async def _cancel_disallowed_rounds(self, context: SweepContext) -> None:
         feed, sweep, now = (
-            self._services.rounds,
+            self._cluster.rounds,
             context.control.active_sweep,
-            self._services.clock.get_time(),
+            self._cluster.service_clock.get_time(),
         )
-        excluded_loops = frozenset(context.control.policy.excluded_loops)
         for active_round in list(feed.rounds.values()):
             plan = active_round.index.plan
             if (
-                not (sweep and sweep.state is SweepState.RUNNING)
-                or not excluded_loops.isdisjoint(active_round.index.holds)
+                not (sweep and sweep.state is SweepState.RUNNING and sweep.id == plan.sweep_id)
+                or not context.excluded_loops.isdisjoint(active_round.index.holds)
                 or (now < plan.end and context.calendar.has_blackout(max(now, plan.start), plan.end))
                 or (self._change and self._change.affects_round(active_round))
             ):
                 await self._rounds.cancel_round(active_round)
 
     async def _reconcile_fleet(self, context: SweepContext) -> None:
-        fleets, head, control = self._services.fleets, context.head, context.control
+        fleets, head, control = self._cluster.fleets, context.head, context.control
         old = await fleets.load_version(head.reconciled_version)
         # A sweep that is not yet opened must find its receivers in an earlier sweep.
         sweep = control.active_sweep if control.is_opened else None
         await self._receivers.reconcile_fleet(old.topology, context.fleet.topology, sweep)
-        await self._services.amplitudes.delete_outdated_amplitudes(context.fleet.topology, context.compares)
+        await self._cluster.amplitudes.delete_outdated_amplitudes(context.fleet.topology, context.compares)
         head = replace(head, reconciled_version=head.version)
         require_commit(await fleets.repository.save_head(head, context.compares))
         await self._apply_retention()
@@ -188,59 +196,78 @@ class SweepDriver:
     async def _open_pairs(self, context: SweepContext, sweep: Sweep) -> None:
         control, topology = context.control, context.fleet.topology
         if control.is_opened:
-            senders = await self._services.run_blocking(expand_scope, topology, control.pending_scope)
+            senders = await self._cluster.run_blocking(expand_scope, topology, control.pending_scope)
             await self._receivers.reopen_pairs(topology, sweep.id, senders)
         else:
             await self._receivers.open_all_pairs(topology, sweep.id)
         control = replace(control, is_opened=True, pending_scope=None)
-        require_commit(await self._services.sweeps.repository.save_control(control, context.compares))
+        require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
     async def _apply_retention(self) -> None:
-        services = self._services
-        versions = {x.sweep.fleet_version for x in await services.history.delete_expired_sweeps(self._fence)}
-        versions.update(active_round.fleet.version for active_round in services.rounds.rounds.values())
-        await services.fleets.repository.delete_unused_versions(versions, self._fence)
+        cluster = self._cluster
+        versions = {x.sweep.fleet_version for x in await cluster.history.delete_expired_sweeps(self._fence)}
+        versions.update(active_round.fleet.version for active_round in cluster.rounds.rounds.values())
+        await cluster.fleets.repository.delete_unused_versions(versions, self._fence)
 
     async def _start_scheduled_sweep(self, context: SweepContext) -> None:
         await self._apply_retention()
-        clock, control = self._services.clock, context.control
-        start = context.calendar.find_next_start(
-            max(control.scheduled_after, clock.get_time() - MAX_SCHEDULE_DELAY_SECONDS)
-        )
+        clock, control = self._cluster.service_clock, context.control
+        earliest, last = clock.get_time() - MAX_SCHEDULE_DELAY_SECONDS, control.sweep
+        if last and last.finished_at and last.finished_at > earliest:  # A retest only postpones a start.
+            earliest = min(earliest, last.started_at - MAX_SCHEDULE_DELAY_SECONDS)
+        start = context.calendar.find_next_start(max(control.scheduled_after, earliest))
         await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
         control = replace(control, scheduled_after=clock.get_time())
         if context.fleet.version:
             control = build_started_control(control, context.fleet, clock.get_time(), SCHEDULE_ACTOR)
-        require_commit(await self._services.sweeps.repository.save_control(control, context.compares))
+        require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
     async def _run_sweep(self, context: SweepContext, sweep: Sweep) -> None:
-        topology, scope_size = context.fleet.topology, None
-        if sweep.scope:
-            senders = await self._services.run_blocking(expand_scope, topology, sweep.scope)
-            scope_size = sum(map(len, senders.values()))
         await self._receivers.synchronize_demands()
+        active_rounds = await self._rounds.load_ledger(sweep.id)
+        stored = require_commit((await self._cluster.sweeps.repository.load_control_with_progress()).sweep)
+        publisher = ProgressPublisher(
+            self._cluster,
+            context,
+            replace(sweep, progress=stored.progress),
+            self._receivers,
+            self._rounds.ledger,
+            await self._count_scope(context, sweep),
+        )
         await run_until_first_returns(
-            self._run_components(context, sweep), self._publish_progress(context, sweep, scope_size)
+            self._run_components(context, publisher, active_rounds), publisher.run()
         )
         if sweep.state is SweepState.CANCELLING:
-            await self._receivers.abandon_all_pairs(topology, UndecidedReason.SWEEP_CANCELLED)
-        progress = self._receivers.add_pair_counts(self._rounds.ledger.totals, sweep.id, scope_size)
-        await self._finish_sweep(context, sweep, progress)
+            await publisher.count_unmeasured_pairs()
+            await self._receivers.abandon_all_pairs(context.fleet.topology, UndecidedReason.SWEEP_CANCELLED)
+        await self._absences.close_sweep(context, sweep)
+        await self._finish_sweep(context, sweep, publisher.summarize_results())
 
-    async def _run_components(self, context: SweepContext, sweep: Sweep) -> None:
+    async def _count_scope(self, context: SweepContext, sweep: Sweep) -> int | None:
+        """Return the sweep's pair count, unless its receivers' demands add up to it."""
+        topology = context.fleet.topology
+        if not context.control.is_opened:
+            return await self._cluster.run_blocking(count_pairs, topology)
+        if sweep.is_for_returned_loops:
+            return sweep.progress.pair_count
+        if sweep.scope is None:
+            return None
+        return sum(map(len, (await self._cluster.run_blocking(expand_scope, topology, sweep.scope)).values()))
+
+    async def _run_components(
+        self, context: SweepContext, publisher: ProgressPublisher, active_rounds: list[ActiveRound]
+    ) -> None:
         """Return when no round is left and, unless the sweep is cancelled, no open pair."""
-        services, repository = self._services, self._services.sweeps.repository
-        active_rounds = await self._rounds.load_ledger(sweep.id)
-        self._receivers.has_progress.set()
+        cluster, repository, sweep = self._cluster, self._cluster.sweeps.repository, publisher.sweep
         await self._load_components(context.fleet)
         limits = None
         if sweep.has_plan:
             stored_limits = await repository.load_limits()
-            limits = await services.run_blocking(select_valid_limits, context.fleet.topology, stored_limits)
+            limits = await cluster.run_blocking(select_valid_limits, context.fleet.topology, stored_limits)
         reconfiguring_loops = self._change.affected_loops if self._change else frozenset()
         rules = SweepRules(context.control.policy, self._rounds.ledger, limits, reconfiguring_loops)
         for active_round in active_rounds:
-            if await services.run_blocking(rules.exceeds_budget, active_round.index.plan):
+            if await cluster.run_blocking(rules.exceeds_budget, active_round.index.plan):
                 await self._rounds.cancel_round(active_round)
         efforts = await repository.load_efforts()
         async with asyncio.TaskGroup() as group:
@@ -253,12 +280,13 @@ class SweepDriver:
                 effort = efforts.get(component.id, ComponentEffort(0))
                 runner = ComponentRunner(
                     component,
-                    services,
-                    self._cluster,
+                    cluster,
                     context,
                     rules,
                     self._receivers,
                     self._rounds,
+                    self._absences,
+                    publisher,
                     self._rng,
                     effort,
                 )
@@ -268,42 +296,27 @@ class SweepDriver:
             await asyncio.Event().wait()
 
     async def _run_component(self, runner: ComponentRunner, finishers: list[Finisher]) -> None:
+        if finishers:
+            await runner.restore_progress()
         for active_round, finisher in finishers:
             await runner.count_round(active_round, await finisher)
         await runner.run()
         # A loop that missed a cancellation holds until its planned end, and every loop then ramps back.
         hold_ends = map(self._rounds.ledger.get_last_hold_end, runner.component.topology.loops)
         last_hold_end = max(filter(None, hold_ends), default=0.0)
-        await self._services.clock.sleep_until(last_hold_end + 2 * runner.component.takeover_seconds)
+        await self._cluster.service_clock.sleep_until(last_hold_end + 2 * runner.component.takeover_seconds)
 
     async def _load_components(self, fleet: FleetVersion) -> None:
         if self._components_version != fleet.version:
-            self._components = await self._services.run_blocking(_build_components, fleet.topology)
+            self._components = await self._cluster.run_blocking(_build_components, fleet.topology)
             self._components_by_loop = {x: c for c in self._components for x in c.topology.loops}
             self._components_version = fleet.version
 
-    async def _publish_progress(self, context: SweepContext, sweep: Sweep, scope_size: int | None) -> None:
-        published = None
-        while True:
-            await self._receivers.has_progress.wait()
-            self._receivers.has_progress.clear()
-            progress = self._receivers.add_pair_counts(self._rounds.ledger.totals, sweep.id, scope_size)
-            if sweep.state is SweepState.RUNNING:
-                counts = (component.waiting_for for component in self._components if component.waiting_for)
-                progress = replace(progress, waiting_for=dict(sum(counts, Counter())))
-            if self._rounds.ledger.sweep_id == sweep.id and progress != published:
-                try:
-                    await self._services.sweeps.repository.save_progress(progress, context.compares)
-                    published = progress
-                except StoreError:
-                    self._receivers.has_progress.set()
-                await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
-
     async def _finish_sweep(self, context: SweepContext, sweep: Sweep, progress: SweepProgress) -> None:
-        services = self._services
-        shards = await services.snapshots.encode_archive()
-        require_commit(await services.history.save_archive(sweep.id, shards, context.compares))
-        now = services.clock.get_time()
+        cluster = self._cluster
+        shards = await cluster.snapshots.encode_archive()
+        require_commit(await cluster.history.save_archive(sweep.id, shards, context.compares))
+        now = cluster.service_clock.get_time()
         state = SweepState.CANCELLED if sweep.state is SweepState.CANCELLING else SweepState.COMPLETED
         sweep = replace(
             sweep, state=state, finished_at=now, fleet_version=context.fleet.version, progress=progress
@@ -312,7 +325,7 @@ class SweepDriver:
         if sweep.kind == "full":  # It replaces a scheduled sweep that became due in the meantime.
             control = replace(control, scheduled_after=now)
         put = build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))
-        require_commit(await services.sweeps.repository.save_control(control, context.compares, None, [put]))
+        require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, [put]))
         logger.info("Sweep %d is %s: %r", sweep.id, state, progress)
 
     def _notify_component(self, loop_id: str) -> None:
@@ -320,6 +333,7 @@ class SweepDriver:
             component.has_new_conditions.set()
 
     def _notify_components(self) -> None:
+        self._receivers.has_progress.set()
         for component in self._components:
             component.has_new_conditions.set()
 

@@ -4,7 +4,6 @@ import asyncio
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
@@ -34,23 +33,21 @@ class FleetChange:
     def affects_round(self, active_round: ActiveRound) -> bool:
         return not self.affected_loops.isdisjoint(active_round.index.holds)
 
-    async def activate_version(
-        self, services: SweepServices, cluster: ClusterState, context: SweepContext
-    ) -> None:
+    async def activate_version(self, cluster: ClusterState, context: SweepContext) -> None:
         """Wait until the affected rounds are finished and the affected leases closed, and then save."""
-        while any(map(self.affects_round, services.rounds.rounds.values())):
-            await services.rounds.wait_for_update()
+        while any(map(self.affects_round, cluster.rounds.rounds.values())):
+            await cluster.rounds.wait_for_update()
         interval_seconds = MIN_CHECK_SECONDS
         while any(map(self._affects_lease, await cluster.leases.list_open_leases())):
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(2 * interval_seconds, MAX_CHECK_SECONDS)
-        old, difference, now = self._current.record, self._difference, services.clock.get_time()
+        old, difference, now = self._current.record, self._difference, cluster.service_clock.get_time()
         record = FleetRecord(
             self._topology.fleet,
             self._update_change_times(old.sender_change_times, difference.invalidated_senders, now),
             self._update_change_times(old.receiver_change_times, difference.invalidated_receivers, now),
         )
-        repository = services.fleets.repository
+        repository = cluster.fleets.repository
         require_commit(
             await repository.activate_version(context.head, self.version, record, context.compares)
         )

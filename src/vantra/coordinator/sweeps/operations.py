@@ -13,26 +13,36 @@ from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
+from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.calendar import SweepCalendar
 from vantra.planning.sweeps.requests import convert_plan, validate_policy
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import merge_scopes, validate_scope
 from vantra.protocol.sweeps import (
+    DEFAULT_DEADLINE_SECONDS,
     ConflictError,
     PairScope,
     Sweep,
     SweepPlan,
     SweepPolicy,
+    SweepProgress,
     SweepState,
     SweepStatus,
 )
 from vantra.protocol.views import HeldLoop
 from vantra.store.history import HistoryRepository
-from vantra.store.interface import Compare, Put, Store, StoreError
+from vantra.store.interface import Compare, Delete, Put, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
-from vantra.store.sweeps import CONTROL_CODEC, CONTROL_KEY, SweepControl, SweepRepository
+from vantra.store.sweeps import (
+    CONTROL_CODEC,
+    CONTROL_KEY,
+    SweepControl,
+    SweepRepository,
+    list_progress_deletes,
+)
 
 MAX_CONTROL_BYTES = 700_000
+MAX_DEADLINE_SECONDS = 366 * 24 * 3600
 
 
 def build_started_control(
@@ -42,6 +52,7 @@ def build_started_control(
     actor: str,
     scope: PairScope | None = None,
     has_plan: bool = False,
+    deadline_seconds: float | None = None,
 ) -> SweepControl:
     """Return `control` with a new sweep: a retest of `scope`, or else a full sweep."""
     sweep_id = control.sweep.id + 1 if control.sweep else 1
@@ -54,8 +65,18 @@ def build_started_control(
         fleet.version,
         scope,
         has_plan,
+        progress=SweepProgress(counted_at=now),
+        deadline_seconds=deadline_seconds or control.policy.deadline_seconds or DEFAULT_DEADLINE_SECONDS,
     )
     return replace(control, sweep=sweep, is_opened=scope is not None, pending_scope=scope)
+
+
+def _validate_deadline(topology: Topology, seconds: float) -> None:
+    if not topology.settings.max_hold_seconds <= seconds <= MAX_DEADLINE_SECONDS:
+        raise ValueError(
+            f"deadline_seconds is {seconds:g}: must be from max_hold_seconds "
+            f"({topology.settings.max_hold_seconds:g}) to {MAX_DEADLINE_SECONDS} (a year)"
+        )
 
 
 class SweepService:
@@ -80,21 +101,30 @@ class SweepService:
         self._run_blocking = run_blocking
         self._hold_times = WeakKeyDictionary[ActiveRound, tuple[list[float], list[float]]]()
 
-    async def start_sweep(self, actor: str = "", plan: SweepPlan | None = None) -> Sweep:
+    async def start_sweep(
+        self, actor: str = "", plan: SweepPlan | None = None, deadline_seconds: float | None = None
+    ) -> Sweep:
+        """Start a full sweep. It replaces a retest that the service has started for returned loops."""
         while True:
             control, guard = await self.repository.load_control()
-            if active := control.active_sweep:
+            if (active := control.active_sweep) and not active.is_for_returned_loops:
                 raise ConflictError(
                     f"sweep {active.id} is {active.state}: wait for it to finish, or cancel it"
                 )
             fleet = await self._fleets.load_current()
             if not fleet.version:
                 raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' first")
+            if deadline_seconds is not None:
+                _validate_deadline(fleet.topology, deadline_seconds)
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
-            control = build_started_control(control, fleet, self._clock.get_time(), actor, None, bool(plan))
+            control = build_started_control(
+                control, fleet, self._clock.get_time(), actor, None, bool(plan), deadline_seconds
+            )
             detail = plan.fleet_digest if plan else ""
             audit_put = self._build_audit_put(actor, "start_sweep", control.sweep, detail)
-            if control.sweep and await self._save_control(control, guard, audit_put, limits):
+            if control.sweep and await self._save_control(
+                control, guard, [audit_put, *list_progress_deletes()], limits
+            ):
                 return control.sweep
 
     async def retest_pairs(self, scope: PairScope, actor: str = "") -> Sweep:
@@ -113,19 +143,19 @@ class SweepService:
                     control, sweep=sweep, pending_scope=merge_scopes(control.pending_scope, scope)
                 )
             audit_put = self._build_audit_put(actor, "retest_pairs", control.sweep, scope)
-            if control.sweep and await self._save_control(control, guard, audit_put):
+            if control.sweep and await self._save_control(control, guard, [audit_put]):
                 return control.sweep
 
-    async def pause_sweep(self, actor: str = "") -> Sweep:
+    async def pause_sweep(self, actor: str = "", sweep_id: int | None = None) -> Sweep:
         """End the current holds and pushes, and keep their evidence."""
-        return await self._set_state(SweepState.PAUSED, actor, "pause_sweep")
+        return await self._set_state(SweepState.PAUSED, actor, "pause_sweep", sweep_id)
 
-    async def resume_sweep(self, actor: str = "") -> Sweep:
-        return await self._set_state(SweepState.RUNNING, actor, "resume_sweep")
+    async def resume_sweep(self, actor: str = "", sweep_id: int | None = None) -> Sweep:
+        return await self._set_state(SweepState.RUNNING, actor, "resume_sweep", sweep_id)
 
-    async def cancel_sweep(self, actor: str = "") -> Sweep:
+    async def cancel_sweep(self, actor: str = "", sweep_id: int | None = None) -> Sweep:
         """End the sweep, and keep its verdicts."""
-        return await self._set_state(SweepState.CANCELLING, actor, "cancel_sweep")
+        return await self._set_state(SweepState.CANCELLING, actor, "cancel_sweep", sweep_id)
 
     async def get_policy(self) -> SweepPolicy:
         return (await self.repository.load_control())[0].policy
@@ -141,10 +171,12 @@ class SweepService:
             if expected not in (None, previous) and policy != previous:
                 raise ConflictError("the schedule has changed since it was read: repeat the command")
             validate_policy(topology, policy, previous, now)
+            if policy.deadline_seconds is not msgspec.UNSET:
+                _validate_deadline(topology, policy.deadline_seconds)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
                 control = replace(control, scheduled_after=now)
             audit_put = self._build_audit_put(actor, "set_schedule", None, policy)
-            if await self._save_control(replace(control, policy=policy), guard, audit_put):
+            if await self._save_control(replace(control, policy=policy), guard, [audit_put]):
                 return policy
 
     async def get_sweep(self, sweep_id: int) -> Sweep:
@@ -175,6 +207,7 @@ class SweepService:
         loop_count = len((await self._fleets.load_current()).topology.loops)
         calendar, now = SweepCalendar(control.policy, self._clock.get_unix_offset()), self._clock.get_time()
         window_start, _ = calendar.find_window(now) or (now, now)
+        round_starts = (x.index.plan.start for x in self._rounds.rounds.values() if not x.is_cancelled)
         return SweepStatus(
             now,
             loop_count,
@@ -182,6 +215,7 @@ class SweepService:
             control.sweep,
             calendar.find_next_start(now),
             window_start if window_start > now else None,
+            min((start for start in round_starts if start > now), default=None),
         )
 
     def list_held_loops(self) -> list[HeldLoop]:
@@ -205,11 +239,16 @@ class SweepService:
         starts, ends = self._hold_times[active_round]
         return bisect_right(starts, now) - bisect_right(ends, now)
 
-    async def _set_state(self, state: SweepState, actor: str, action: str) -> Sweep:
+    async def _set_state(self, state: SweepState, actor: str, action: str, sweep_id: int | None) -> Sweep:
+        """With `sweep_id`, raise `ConflictError` unless that is the active sweep."""
         while True:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
                 raise ConflictError("no sweep is active")
+            if sweep_id not in (None, sweep.id):
+                raise ConflictError(
+                    f"id is {sweep_id}, but the active sweep is {sweep.id}: nothing was changed"
+                )
             if sweep.state is SweepState.CANCELLING and state is not SweepState.CANCELLING:
                 raise ConflictError(f"sweep {sweep.id} is cancelling, so it cannot become {state}")
             control = replace(control, sweep=replace(sweep, state=state))
@@ -227,7 +266,7 @@ class SweepService:
         self,
         control: SweepControl,
         guard: Compare,
-        audit_put: Put,
+        operations: list[Put | Delete],
         limits: dict[str, LoopLimit] | None = None,
     ) -> bool:
         if (byte_count := len(CONTROL_CODEC.encode(control))) > MAX_CONTROL_BYTES:
@@ -235,4 +274,4 @@ class SweepService:
                 f"the ids in the policy and in pending retests take {byte_count:,} bytes: "
                 f"the limit is {MAX_CONTROL_BYTES:,}"
             )
-        return await self.repository.save_control(control, [guard], limits, [audit_put]) is not None
+        return await self.repository.save_control(control, [guard], limits, operations) is not None

@@ -6,11 +6,12 @@ from collections.abc import Collection, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from vantra.coordinator.sweep_services import SweepServices
-from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
+from vantra.coordinator.sweeps.context import ClusterState
+from vantra.coordinator.sweeps.opening import BATCH_SIZE, ReceiverUpdater, Transform
 from vantra.detection.receiver import abandon_pairs, open_pairs
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.returns import ReturnedLoops
 from vantra.planning.sweeps.scope import expand_scope, list_changed_pairs
 from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
@@ -24,12 +25,12 @@ RECEIVERS_PER_READ = 128
 
 
 class SweepReceivers:
-    def __init__(self, services: SweepServices, fence: Compare) -> None:
+    def __init__(self, cluster: ClusterState, fence: Compare) -> None:
         self.has_progress = asyncio.Event()
-        self._services = services
+        self._cluster = cluster
         self._fence = fence
-        self._updater = ReceiverUpdater(services.store, [fence])
-        self._mirror = Mirror(services.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
+        self._updater = ReceiverUpdater(cluster.store, [fence])
+        self._mirror = Mirror(cluster.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
         self.demands = self._mirror.values
         # By sweep id: the open, coupled, uncoupled and undecided pairs.
         self._pair_counts: dict[int, list[int]] = defaultdict(lambda: [0, 0, 0, 0])
@@ -39,7 +40,7 @@ class SweepReceivers:
 
     async def synchronize_demands(self) -> None:
         """Wait until `demands` reflects every save that has committed."""
-        revision = await self._services.receivers.write_demand_barrier(self._fence)
+        revision = await self._cluster.receivers.write_demand_barrier(self._fence)
         await self._mirror.wait_for_revision(require_commit(revision))
 
     def select_open_demands(self, topology: Topology) -> dict[str, ReceiverDemand]:
@@ -66,10 +67,29 @@ class SweepReceivers:
         for start in range(0, len(receiver_ids), RECEIVERS_PER_READ):
             batch = receiver_ids[start : start + RECEIVERS_PER_READ]
             for receiver, codes in zip(
-                batch, await self._services.receivers.load_pair_codes(batch), strict=True
+                batch, await self._cluster.receivers.load_pair_codes(batch), strict=True
             ):
                 senders[receiver] = [sender for sender, code in codes.items() if decode_pair_code(code)[1]]
         return senders
+
+    async def load_returned_pairs(self, topology: Topology, loop_ids: Collection[str]) -> dict[str, set[str]]:
+        """Return the senders, by receiver, of the pairs that the return of `loop_ids` concerns."""
+        returned = await self._cluster.run_blocking(ReturnedLoops, topology, loop_ids)
+        pairs = {}
+        for start in range(0, len(returned.receiver_ids), BATCH_SIZE):
+            batch = returned.receiver_ids[start : start + BATCH_SIZE]
+            for stored in await self._cluster.receivers.load_receivers(batch):
+                if stored.state and (senders := returned.select_senders(stored.state)):
+                    pairs[stored.receiver] = senders
+        return pairs
+
+    async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
+        """Derive the demands from the states again, in the layout of this release and of `topology`."""
+        await self._update_receivers(
+            topology,
+            receiver_ids,
+            lambda x, state: state and open_pairs(topology, x, state, state.sweep_id, ()),
+        )
 
     async def open_all_pairs(self, topology: Topology, sweep_id: int) -> None:
         await self._updater.open_unclaimed_shards(topology, sweep_id)
@@ -105,7 +125,7 @@ class SweepReceivers:
 
     async def reconcile_fleet(self, old: Topology, new: Topology, sweep: Sweep | None) -> None:
         """Remove the pairs that `new` lacks, and open its new and changed pairs that `sweep` covers."""
-        run_blocking = self._services.run_blocking
+        run_blocking = self._cluster.run_blocking
         difference = await run_blocking(compute_difference, old.fleet, new.fleet)
         changed_pairs = await run_blocking(list_changed_pairs, old, new, difference)
         scope = await run_blocking(expand_scope, new, sweep.scope) if sweep and sweep.scope else None

@@ -7,7 +7,6 @@ from collections import Counter
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.outcomes import RoundOutcome
 from vantra.coordinator.round_feed import ActiveRound
-from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
@@ -15,6 +14,7 @@ from vantra.coordinator.sweeps.context import (
 )
 from vantra.coordinator.sweeps.reports import ReportTracker
 from vantra.coordinator.tasks import wait_for_event
+from vantra.fleet.model import Settings
 from vantra.planning.rounds.futility import FutilityTracker
 from vantra.planning.sweeps.ledger import (
     DAY_SECONDS,
@@ -36,16 +36,25 @@ REPORT_GRACE_SECONDS = 5.0
 REPORT_GRACE_SECONDS_PER_LOOP = 0.001
 
 
+def compute_report_timeout(settings: Settings, clock_speed: float) -> float:
+    """Return how long after a round's end its missing reports are awaited."""
+    rest_timeout = min(settings.min_rest_seconds / 2, MAX_REPORT_TIMEOUT_SECONDS)
+    return max(_compute_min_report_timeout(settings, clock_speed), rest_timeout)
+
+
+def _compute_min_report_timeout(settings: Settings, clock_speed: float) -> float:
+    return max(MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, REPORT_GRACE_SECONDS * clock_speed)
+
+
 class SweepRounds:
-    def __init__(self, services: SweepServices, cluster: ClusterState, fence: Compare) -> None:
+    def __init__(self, cluster: ClusterState, fence: Compare) -> None:
         self.ledger = SweepLedger(0)
-        self.reports = ReportTracker(services.store)
-        self.amplitudes = services.amplitudes.create_mirror()
-        self._services = services
+        self.reports = ReportTracker(cluster.store)
+        self.amplitudes = cluster.amplitudes.create_mirror()
         self._cluster = cluster
         self._fence = fence
-        self._feed = services.rounds
-        self._repository = services.rounds.repository
+        self._feed = cluster.rounds
+        self._repository = cluster.rounds.repository
         self._counter_guard = Compare(ROUND_COUNTER_KEY, 0)
         self._last_round_id = 0
         self._save_lock = asyncio.Lock()
@@ -63,13 +72,13 @@ class SweepRounds:
         if self.ledger.sweep_id != sweep_id:
             ledger, horizon = (
                 SweepLedger(sweep_id),
-                self._services.clock.get_time() - WEEK_SECONDS - DAY_SECONDS,
+                self._cluster.service_clock.get_time() - WEEK_SECONDS - DAY_SECONDS,
             )
             async for usage in self._repository.iterate_usage():
                 if usage.sweep_id != sweep_id and usage.finished_at < horizon:
                     await self._repository.delete_usage(usage.round_id, self._fence)
                 else:
-                    await self._services.run_blocking(ledger.add_round, usage)
+                    await self._cluster.run_blocking(ledger.add_round, usage)
             self.ledger = ledger
         for round_id in sorted(self._finishing_round_ids - active_rounds.keys()):
             if finished_usage := await self._repository.load_usage(round_id):
@@ -93,7 +102,7 @@ class SweepRounds:
 
     async def cancel_round(self, active_round: ActiveRound, is_futile: bool = False) -> None:
         if not active_round.is_cancelled:
-            round_id, now = active_round.index.plan.id, self._services.clock.get_time()
+            round_id, now = active_round.index.plan.id, self._cluster.service_clock.get_time()
             revision = await self._repository.cancel_round(round_id, now, [self._fence], is_futile)
             await self._feed.wait_for_revision(require_commit(revision))
 
@@ -102,7 +111,7 @@ class SweepRounds:
         plan = active_round.index.plan
         self._finishing_round_ids.add(plan.id)
         outcome = await self._wait_for_outcome(active_round)
-        loops = await self._services.run_blocking(
+        loops = await self._cluster.run_blocking(
             summarize_loop_usage,
             active_round.index,
             active_round.cancelled_at,
@@ -116,8 +125,8 @@ class SweepRounds:
         for loop_id, loop_usage in loops.items():
             if amplitude := loop_usage.violating_amplitude:
                 sender = active_round.index.topology.loops[loop_id]
-                await self._services.amplitudes.reduce_amplitude(sender, amplitude / 2)
-        voids, now = dict(Counter(outcome.experiment_voids.values())), self._services.clock.get_time()
+                await self._cluster.amplitudes.reduce_amplitude(sender, amplitude / 2)
+        voids, now = dict(Counter(outcome.experiment_voids.values())), self._cluster.service_clock.get_time()
         usage = RoundUsage(
             plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids
         )
@@ -137,7 +146,7 @@ class SweepRounds:
 
     async def _wait_for_reports(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
         """Release the remaining loops from their holds as soon as they can contribute nothing."""
-        index, clock = active_round.index, self._services.clock
+        index, clock = active_round.index, self._cluster.service_clock
         tracker = FutilityTracker(index)
         with self.reports.follow_reports(index.plan.id, missing_loops) as has_changed:
             while missing_loops:
@@ -153,14 +162,12 @@ class SweepRounds:
 
     async def _wait_for_report_timeout(self, active_round: ActiveRound, missing_loops: set[str]) -> None:
         clock, plan, settings = (
-            self._services.clock,
+            self._cluster.service_clock,
             active_round.index.plan,
             active_round.index.topology.settings,
         )
-        min_timeout = max(
-            MIN_REPORT_TIMEOUT_TRIALS * settings.trial_seconds, REPORT_GRACE_SECONDS * clock.speed
-        )
-        timeout = max(min_timeout, min(settings.min_rest_seconds / 2, MAX_REPORT_TIMEOUT_SECONDS))
+        min_timeout = _compute_min_report_timeout(settings, clock.speed)
+        timeout = compute_report_timeout(settings, clock.speed)
         # After an outage, agents need time to reconnect and submit their observations again.
         deadline = max(plan.end, clock.get_time()) + timeout
         await run_until_first_returns(clock.sleep_until(deadline), active_round.is_closed.wait())

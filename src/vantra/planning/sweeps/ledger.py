@@ -23,9 +23,6 @@ _EXTERNAL_REASONS = frozenset(
         VoidReason.LEASE_DENIED,
     }
 )
-_GUARDRAIL_REASONS = frozenset(
-    {VoidReason.GUARDRAIL, VoidReason.GUARDRAIL_STALE, VoidReason.GUARDRAIL_PREEXISTING}
-)
 
 
 class LoopUsage(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -46,10 +43,6 @@ class RoundUsage(msgspec.Struct, frozen=True):
     loops: dict[str, LoopUsage] = {}
     voids: dict[VoidReason, int] = {}
     receiver_voids: dict[VoidReason, int] = {}
-
-
-def is_guardrail_reason(reason: VoidReason | None) -> bool:
-    return reason in _GUARDRAIL_REASONS
 
 
 def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
@@ -89,14 +82,17 @@ def summarize_loop_usage(
         if seconds is None:
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
             seconds = hold.end - hold.start + takeover
-            failure = VoidReason.NOT_STARTED
-            if excused_at is not None:
-                failure = VoidReason.CANCELLED
-                if excused_at < hold.start - takeover and loop_id not in offline_loops:
-                    seconds = 0.0
-            elif cancelled_at is not None and loop_id not in offline_loops:
-                end = min(end, cancelled_at)
-        elif failure is not None:
+            failure = VoidReason.NOT_STARTED if excused_at is None else VoidReason.CANCELLED
+            if loop_id not in offline_loops:
+                if cancelled_at is None:
+                    # If no loop has reported, the service may be at fault.
+                    failure = VoidReason.MISSING_PHASE if held_seconds else failure
+                elif cancelled_at < hold.start - takeover:
+                    seconds, failure = 0.0, VoidReason.CANCELLED
+                elif is_futile:
+                    end = min(end, cancelled_at)
+        elif failure is not None or not seconds > 0:
+            failure = failure or VoidReason.MISSING_PHASE
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
             end = min(end, hold.start + seconds + takeover)
         usages[loop_id] = LoopUsage(
@@ -186,6 +182,9 @@ class SweepLedger:
     def get_last_hold_end(self, loop_id: str) -> float | None:
         holds = self._holds.get(loop_id)
         return holds[-3] if holds else None
+
+    def sum_held_seconds(self, loop_id: str, since: float) -> float:
+        return sum(seconds for _, seconds, _ in self.list_holds(loop_id, since))
 
     def list_holds(self, loop_id: str, since: float) -> Collection[tuple[float, float, float]]:
         """Return the end, held seconds and pulse count of each hold that ended after `since`."""

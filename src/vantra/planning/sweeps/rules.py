@@ -1,72 +1,32 @@
-"""What each loop may do in the next round, and when a sweep stops working on a pair.
-
-A sweep always ends. The detector bounds the experiments of each pair. While a component's count of open
-pairs is unchanged, it gets a bounded number of rounds and a bounded time in which nothing can be planned.
-"""
+"""What each loop may do in the next round."""
 
 import math
-from collections.abc import Collection, Mapping
+from collections.abc import Mapping
 
 import msgspec
 
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.request import LoopConstraint
-from vantra.planning.sweeps.ledger import (
-    DAY_SECONDS,
-    WEEK_SECONDS,
-    Failures,
-    RoundUsage,
-    SweepAccount,
-    SweepLedger,
-    is_guardrail_reason,
-)
+from vantra.planning.sweeps.backoff import classify_failure, compute_retry_time
+from vantra.planning.sweeps.blocking import BlockingCondition
+from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, Failures, SweepAccount, SweepLedger
 from vantra.planning.sweeps.scope import compute_loop_digest, list_guarded_resources
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import RoundPlan
-from vantra.protocol.sweeps import SweepPolicy
+from vantra.protocol.sweeps import BlockingLoop, SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 
 MIN_AMPLITUDE = 1 / 16
-# Retries without backoff. A veto or an alarm tends to last; a crash says little about the next round.
-DEFAULT_IMMEDIATE_RETRIES = 8
-IMMEDIATE_RETRIES = {
-    VoidReason.OWNER_VETO: 1,
-    VoidReason.GUARDRAIL_STALE: 1,
-    VoidReason.GUARDRAIL_PREEXISTING: 1,
-    VoidReason.EMERGENCY_STOP: 2,  # Repeats only while agents know a stop that the leader does not.
-    VoidReason.LEASE_EXPIRED: 80,
-    VoidReason.AGENT_RESTARTED: 80,
-    VoidReason.NOT_STARTED: 80,
-}
-# A push beyond the owner's limits is refused every time; a hold also has this reason after a pause.
-IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {VoidReason.LOCAL_LIMIT: 2}
-FIRST_BACKOFF_SECONDS = 1800.0
-MAX_BACKOFF_SECONDS = 4 * 3600.0
-# Limits on the time without a plannable round, with and without an obstacle that may disappear.
-TRANSIENT_TIMEOUT_SECONDS = DAY_SECONDS
-PERMANENT_TIMEOUT_SECONDS = 1800.0
-MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
-VOIDED_ROUND_WEIGHT = 0.25  # Toward that limit, of a round without a completed experiment.
-# Rounds get redundant experiments after about two rounds were lost for these reasons.
-FAULT_REASONS = (
-    VoidReason.LEASE_EXPIRED,
-    VoidReason.AGENT_RESTARTED,
-    VoidReason.NOT_STARTED,
-    VoidReason.LATE_GRANT,
-    VoidReason.LATE_PUSH,
-    VoidReason.CANCELLED,  # Of a round that is counted, so it became futile.
-)
-VOID_FRACTION_WEIGHT = 0.2
+# A loop's neighbors wait this long for it while it is offline, or rests for longer than it must.
+GRACE_TRIALS = 60
+MIN_REPORTED_FAILURE_COUNT = 2
 
-_PERMANENT_REASONS = frozenset(
-    {
-        UndecidedReason.LOOP_EXCLUDED,
-        UndecidedReason.PLAN_LIMIT,
-        UndecidedReason.HOLD_BUDGET,
-        UndecidedReason.PUSH_LIMIT,
-    }
-)
+_UNAVAILABILITY_DETAILS = {
+    UndecidedReason.LOOP_EXCLUDED: "it is in excluded_loops",
+    UndecidedReason.LOOP_OFFLINE: "its agent is not connected",
+    UndecidedReason.OWNER_VETO: "its agent refuses holds for longer than min_rest_seconds",
+}
 
 
 class LoopLimit(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -77,49 +37,23 @@ class LoopLimit(msgspec.Struct, frozen=True, array_like=True, gc=False):
     max_pulse_count: int
 
 
-class ComponentEffort(msgspec.Struct, frozen=True):
-    """What a component has spent since its count of open pairs became `open_count`."""
-
-    open_count: int
-    round_count: float = 0.0
-    stalled_seconds: float = 0.0
-    void_fraction: float = 0.0  # Moving average, over all rounds, of the experiments lost to faults.
-
-    def reset_counts(self, open_count: int) -> "ComponentEffort":
-        return ComponentEffort(open_count, void_fraction=self.void_fraction)
-
-    def add_round(self, usage: RoundUsage) -> "ComponentEffort":
-        weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
-        fraction = sum(usage.voids.get(x, 0) for x in FAULT_REASONS) / max(1, usage.experiment_count)
-        return msgspec.structs.replace(
-            self,
-            round_count=self.round_count + weight,
-            void_fraction=self.void_fraction + VOID_FRACTION_WEIGHT * (fraction - self.void_fraction),
-        )
-
-
-class Obstacle(msgspec.Struct, frozen=True, gc=False):
-    """Why a loop cannot, or possibly cannot, take part in the next round."""
-
-    reason: UndecidedReason
-    affects_holds: bool = True  # Otherwise it only affects the loop as a sender.
-    is_final: bool = False  # The affected pairs certainly cannot be decided in this sweep.
-    is_scheduled: bool = False  # It diminishes at a known time within a day.
-
-
-class FleetConditions(msgspec.Struct, frozen=True):
+class FleetStatus(msgspec.Struct, frozen=True):
     """The state of the plant, as the service knows it."""
 
     available_at: Mapping[str, float]  # Of the online loops only: the time until which each refuses holds.
     stopped_resources: frozenset[str] = frozenset()
     quarantined_resources: frozenset[str] = frozenset()
     amplitudes: Mapping[str, float] = {}  # Of the senders that have violated a guardrail, in any sweep.
+    unavailable_loops: Mapping[str, UndecidedReason] = {}  # The sweep goes on without these.
+    # By loop id: the resources of a guardrail whose last reading was stale or beyond its limits.
+    alarms: Mapping[str, tuple[str, ...]] = {}
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
     loops: dict[str, LoopConstraint]
     blocked_resources: frozenset[str]
-    obstacles: dict[str, list[Obstacle]]  # By loop id, the most decisive first.
+    conditions: dict[str, list[BlockingCondition]]  # By loop id, the most decisive first.
+    blocking_loops: list[BlockingLoop]
 
 
 def select_valid_limits(topology: Topology, limits: Mapping[str, LoopLimit]) -> dict[str, LoopLimit]:
@@ -146,201 +80,200 @@ class SweepRules:
         self._reconfiguring_loops = reconfiguring_loops
         self._excluded_loops = frozenset(policy.excluded_loops)
 
-    def compute_constraints(
-        self, topology: Topology, conditions: FleetConditions, now: float
-    ) -> RoundConstraints:
+    def compute_constraints(self, topology: Topology, status: FleetStatus, now: float) -> RoundConstraints:
         """Return what is allowed in a round that starts at `now` or later."""
-        unmonitored_resources = list_guarded_resources(
-            loop for loop in topology.loops.values() if loop.id not in conditions.available_at
-        )
-        blocked = unmonitored_resources | conditions.stopped_resources | conditions.quarantined_resources
-        result = RoundConstraints({}, blocked, {})
+        resource_conditions = _list_resource_conditions(topology, status)
+        alarmed_resources = frozenset[str]().union(*status.alarms.values())
+        result = RoundConstraints({}, frozenset(resource_conditions), {}, [])
         rest_seconds, new_account = topology.settings.min_rest_seconds, SweepAccount()
+        awaited_until = now + rest_seconds + GRACE_TRIALS * topology.settings.trial_seconds
         for loop in topology.loops.values():
             account = self._ledger.accounts.get(loop.id, new_account)
-            obstacles = self._list_obstacles(loop, account, conditions, blocked, now)
-            is_available, can_send = not any(obstacle.affects_holds for obstacle in obstacles), not obstacles
-            available_at = conditions.available_at.get(loop.id, 0.0)
+            available_at = status.available_at.get(loop.id, 0.0)
+            conditions = self._list_final_conditions(loop, account, status)
+            if is_awaited := not any(condition.affects_holds for condition in conditions):
+                conditions += _list_backoffs(account, not alarmed_resources.isdisjoint(loop.resources), now)
+                if available_at > awaited_until:
+                    conditions.append(_describe_unavailability(UndecidedReason.OWNER_VETO))
+                is_awaited = not any(condition.affects_holds for condition in conditions)
+                conditions[:0] = self._list_transient_conditions(loop, status, resource_conditions)
+            is_available, can_send = not any(x.affects_holds for x in conditions), not conditions
+            if blocking_loop := _describe_blocking_loop(loop.id, conditions, account, status):
+                result.blocking_loops.append(blocking_loop)
+            if not is_available:
+                result.loops[loop.id] = LoopConstraint(is_available=False)
+                result.conditions[loop.id] = conditions
+                continue
             if available_at > now + rest_seconds:
-                obstacles.append(Obstacle(UndecidedReason.OWNER_VETO))
+                conditions.append(BlockingCondition(UndecidedReason.OWNER_VETO))
             if (hold_end := self._ledger.get_last_hold_end(loop.id)) is not None:
                 available_at = max(available_at, hold_end + rest_seconds)
                 if hold_end > now:
-                    obstacles.append(Obstacle(UndecidedReason.LOOP_OFFLINE, is_scheduled=True))
+                    conditions.append(BlockingCondition(UndecidedReason.LOOP_OFFLINE, has_timeout=False))
             hold_cap = loop.get_max_hold_seconds(topology.settings)
             result.loops[loop.id] = LoopConstraint(
                 available_at,
-                is_available,
-                can_send,
-                _get_amplitude(loop, account, conditions),
-                self._limit_hold_seconds(loop, account, hold_cap, now, obstacles),
-                self._limit_pulses(loop, account, now, obstacles),
+                can_send=can_send,
+                amplitude=_get_amplitude(loop, account, status),
+                remaining_hold_seconds=self._limit_hold_seconds(loop, account, hold_cap, now, conditions),
+                remaining_pulses=self._limit_pulses(loop, account, now, conditions),
             )
-            if obstacles:
-                result.obstacles[loop.id] = obstacles
+            if conditions:
+                result.conditions[loop.id] = conditions
         return result
+
+    def compute_hold_budgets(self, topology: Topology, now: float, end: float) -> dict[str, float]:
+        """Return, for the loops with a weekly budget, the most that they can hold from `now` to `end`."""
+        week_count = math.ceil((end - now) / WEEK_SECONDS)
+        since = end - week_count * WEEK_SECONDS
+        return {
+            loop_id: week_count * budget - self._ledger.sum_held_seconds(loop_id, since)
+            for loop_id in topology.loops
+            if (budget := self._get_weekly_budget(loop_id)) is not None
+        }
 
     def exceeds_budget(self, plan: RoundPlan) -> bool:
         """Return whether a weekly hold budget was lowered too far for `plan`, which is not in the ledger."""
         for hold in plan.holds:
             if (budget := self._get_weekly_budget(hold.loop)) is not None:
-                holds = self._ledger.list_holds(hold.loop, hold.start - WEEK_SECONDS)
-                if hold.end - hold.start + sum(seconds for _, seconds, _ in holds) > budget:
+                held_seconds = self._ledger.sum_held_seconds(hold.loop, hold.start - WEEK_SECONDS)
+                if hold.end - hold.start + held_seconds > budget:
                     return True
         return False
 
     def _get_weekly_budget(self, loop_id: str) -> float | None:
         return self._policy.loop_hold_budget_seconds.get(loop_id, self._policy.weekly_hold_budget_seconds)
 
-    def _list_obstacles(
+    def _list_final_conditions(
+        self, loop: Loop, account: SweepAccount, status: FleetStatus
+    ) -> list[BlockingCondition]:
+        if reason := status.unavailable_loops.get(loop.id):
+            return [_describe_unavailability(reason, is_final=True)]
+        if self._limits is not None and loop.id not in self._limits:
+            detail = "the plan omits it, or it has changed since"
+            return [BlockingCondition(UndecidedReason.PLAN_LIMIT, is_final=True, detail=detail)]
+        if _get_amplitude(loop, account, status) < MIN_AMPLITUDE:
+            detail = f"its push violates a guardrail even at an amplitude of {MIN_AMPLITUDE}"
+            return [
+                BlockingCondition(
+                    UndecidedReason.GUARDRAIL, affects_holds=False, is_final=True, detail=detail
+                )
+            ]
+        return []
+
+    def _list_transient_conditions(
+        self, loop: Loop, status: FleetStatus, resource_conditions: Mapping[str, BlockingCondition]
+    ) -> list[BlockingCondition]:
+        conditions = []
+        if loop.id not in status.available_at:
+            conditions.append(_describe_unavailability(UndecidedReason.LOOP_OFFLINE))
+        if loop.id in self._reconfiguring_loops:  # Only a quarantine makes this last.
+            conditions.append(BlockingCondition(UndecidedReason.QUARANTINED))
+        conditions += dict.fromkeys(filter(None, map(resource_conditions.get, loop.resources)))
+        return conditions
+
+    def _limit_hold_seconds(
         self,
         loop: Loop,
         account: SweepAccount,
-        conditions: FleetConditions,
-        blocked: frozenset[str],
+        hold_cap: float,
         now: float,
-    ) -> list[Obstacle]:
-        obstacles = []
-        if loop.id in self._excluded_loops:
-            obstacles.append(Obstacle(UndecidedReason.LOOP_EXCLUDED, is_final=True))
-        if self._limits is not None and loop.id not in self._limits:
-            obstacles.append(Obstacle(UndecidedReason.PLAN_LIMIT, is_final=True))
-        if _get_amplitude(loop, account, conditions) < MIN_AMPLITUDE:
-            obstacles.append(Obstacle(UndecidedReason.GUARDRAIL, affects_holds=False, is_final=True))
-        if not conditions.stopped_resources.isdisjoint(loop.resources):
-            obstacles.append(Obstacle(UndecidedReason.EMERGENCY_STOP))
-        if loop.id not in conditions.available_at:
-            obstacles.append(Obstacle(UndecidedReason.LOOP_OFFLINE))
-        is_reconfiguring = loop.id in self._reconfiguring_loops  # Only a quarantine makes this last.
-        if is_reconfiguring or not conditions.quarantined_resources.isdisjoint(loop.resources):
-            obstacles.append(Obstacle(UndecidedReason.QUARANTINED, affects_holds=is_reconfiguring))
-        elif not blocked.isdisjoint(loop.resources):
-            obstacles.append(Obstacle(UndecidedReason.LOOP_OFFLINE, affects_holds=False))
-        for failures, affects_holds in ((account.hold_failures, True), (account.send_failures, False)):
-            if now < compute_retry_time(failures, affects_holds):
-                obstacles.append(Obstacle(_classify_failure(failures.last_reason), affects_holds))
-        return obstacles
-
-    def _limit_hold_seconds(
-        self, loop: Loop, account: SweepAccount, hold_cap: float, now: float, obstacles: list[Obstacle]
+        conditions: list[BlockingCondition],
     ) -> float:
-        """Return the loop's remaining hold time, and append an obstacle if that shortens a hold."""
+        """Return the loop's remaining hold time, and append a condition if that shortens a hold."""
         remaining = math.inf
         if self._limits and (limit := self._limits.get(loop.id)):
             remaining = limit.max_hold_seconds - account.held_seconds
             if remaining < hold_cap:
-                obstacles.append(Obstacle(UndecidedReason.PLAN_LIMIT))
+                conditions.append(BlockingCondition(UndecidedReason.PLAN_LIMIT))
         if (budget := self._get_weekly_budget(loop.id)) is not None:
             holds = self._ledger.list_holds(loop.id, now - WEEK_SECONDS)
             budget -= sum(seconds for _, seconds, _ in holds)
             if budget < min(hold_cap, remaining):
-                is_scheduled = any(end + WEEK_SECONDS < now + DAY_SECONDS for end, _, _ in holds)
-                obstacles.append(Obstacle(UndecidedReason.HOLD_BUDGET, is_scheduled=is_scheduled))
+                is_renewed = any(end + WEEK_SECONDS < now + DAY_SECONDS for end, _, _ in holds)
+                conditions.append(BlockingCondition(UndecidedReason.HOLD_BUDGET, has_timeout=not is_renewed))
             remaining = min(remaining, budget)
         return max(remaining, 0.0)
 
     def _limit_pulses(
-        self, loop: Loop, account: SweepAccount, now: float, obstacles: list[Obstacle]
+        self, loop: Loop, account: SweepAccount, now: float, conditions: list[BlockingCondition]
     ) -> int | None:
-        """Return the loop's remaining pulses, and append an obstacle if they are limited."""
+        """Return the loop's remaining pulses, and append a condition if they are limited."""
         candidates = []
         if self._limits and (limit := self._limits.get(loop.id)):
-            obstacle = Obstacle(UndecidedReason.PLAN_LIMIT, affects_holds=False)
-            candidates.append((limit.max_pulse_count - account.pulse_count, obstacle))
+            condition = BlockingCondition(UndecidedReason.PLAN_LIMIT, affects_holds=False)
+            candidates.append((limit.max_pulse_count - account.pulse_count, condition))
         if loop.max_pushes_per_day is not None:
             used = int(sum(count for _, _, count in self._ledger.list_holds(loop.id, now - DAY_SECONDS)))
-            obstacle = Obstacle(UndecidedReason.PUSH_LIMIT, affects_holds=False, is_scheduled=used > 0)
-            candidates.append((loop.max_pushes_per_day - used, obstacle))
+            condition = BlockingCondition(
+                UndecidedReason.PUSH_LIMIT, affects_holds=False, has_timeout=not used
+            )
+            candidates.append((loop.max_pushes_per_day - used, condition))
         if not candidates:
             return None
-        remaining, obstacle = min(candidates, key=lambda candidate: candidate[0])
-        obstacles.append(obstacle)
+        remaining, condition = min(candidates, key=lambda candidate: candidate[0])
+        conditions.append(condition)
         return max(remaining, 0)
 
 
-def _get_amplitude(loop: Loop, account: SweepAccount, conditions: FleetConditions) -> float:
-    """`conditions` may lag behind the round that `account` has just counted."""
-    return min(account.amplitude, conditions.amplitudes.get(loop.id, 1.0))
+def _get_amplitude(loop: Loop, account: SweepAccount, status: FleetStatus) -> float:
+    """`status` may lag behind the round that `account` has just counted."""
+    return min(account.amplitude, status.amplitudes.get(loop.id, 1.0))
 
 
-def compute_retry_time(failures: Failures, is_hold: bool) -> float:
-    if failures.last_reason is None:
-        return -math.inf
-    retries = IMMEDIATE_RETRIES if is_hold else IMMEDIATE_SEND_RETRIES
-    exponent = failures.count - 1 - retries.get(failures.last_reason, DEFAULT_IMMEDIATE_RETRIES)
-    if exponent < 0:
-        return -math.inf
-    return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
+def _list_resource_conditions(topology: Topology, status: FleetStatus) -> dict[str, BlockingCondition]:
+    """Return, for each resource on which nobody may push, the condition of its loops."""
+    offline_loops = [loop for loop in topology.loops.values() if loop.id not in status.available_at]
+    unmonitored = BlockingCondition(UndecidedReason.LOOP_OFFLINE, affects_holds=False)
+    quarantined = BlockingCondition(UndecidedReason.QUARANTINED, affects_holds=False)
+    stopped = BlockingCondition(UndecidedReason.EMERGENCY_STOP, has_timeout=False)
+    return (
+        dict.fromkeys(list_guarded_resources(offline_loops), unmonitored)
+        | dict.fromkeys(
+            list_guarded_resources(x for x in offline_loops if x.id in status.unavailable_loops),
+            msgspec.structs.replace(unmonitored, is_final=True),
+        )
+        | dict.fromkeys(status.quarantined_resources, quarantined)
+        | dict.fromkeys(status.stopped_resources, stopped)
+    )
 
 
-def compute_round_limit(topology: Topology) -> int:
-    """Return how many consecutive rounds may decide no pair; a round may have room for one sender only."""
-    return MIN_UNPRODUCTIVE_ROUND_LIMIT + max(map(len, topology.senders_by_resource.values()), default=0)
+def _describe_unavailability(reason: UndecidedReason, is_final: bool = False) -> BlockingCondition:
+    return BlockingCondition(reason, is_final=is_final, detail=_UNAVAILABILITY_DETAILS[reason])
 
 
-def compute_stall_timeout(obstacles: Collection[Obstacle]) -> float:
-    """Return how long to wait for a plannable round; infinite if the current wait does not count."""
-    if any(obstacle.is_scheduled for obstacle in obstacles):
-        return math.inf
-    if all(obstacle.is_final or obstacle.reason in _PERMANENT_REASONS for obstacle in obstacles):
-        return PERMANENT_TIMEOUT_SECONDS
-    return TRANSIENT_TIMEOUT_SECONDS
+def _list_failures(account: SweepAccount) -> list[tuple[Failures, VoidReason, bool]]:
+    """Return each current series of failures, its reason, and whether it is of holds or of experiments."""
+    return [
+        (failures, failures.last_reason, is_hold)
+        for failures, is_hold in ((account.hold_failures, True), (account.send_failures, False))
+        if failures.last_reason
+    ]
 
 
-class OpenPairs:
-    """The open pairs of a component for which no round can be planned."""
-
-    def __init__(self, topology: Topology, senders_by_receiver: Mapping[str, Collection[str]]) -> None:
-        self._topology = topology
-        self._senders_by_receiver = senders_by_receiver
-        self._senders = {sender for senders in senders_by_receiver.values() for sender in senders}
-        resources = {r for receiver in senders_by_receiver for r in topology.loops[receiver].resources}
-        # A confirmation may need every neighbor of its receiver to hold.
-        self._holders = set(senders_by_receiver).union(*(topology.senders_by_resource[r] for r in resources))
-
-    def list_obstacles(self, obstacles: Mapping[str, list[Obstacle]]) -> list[Obstacle]:
-        return [
-            obstacle
-            for loop_id, loop_obstacles in obstacles.items()
-            for obstacle in loop_obstacles
-            if loop_id in (self._holders if obstacle.affects_holds else self._senders)
-        ]
-
-    def select_final_pairs(
-        self, obstacles: Mapping[str, list[Obstacle]]
-    ) -> dict[str, dict[str, UndecidedReason]]:
-        """Return the reasons, by receiver and sender, of the pairs for which waiting cannot help."""
-        final = {loop_id: [x for x in candidates if x.is_final] for loop_id, candidates in obstacles.items()}
-        return self.explain_pairs(final, None) if any(final.values()) else {}
-
-    def explain_pairs(
-        self, obstacles: Mapping[str, list[Obstacle]], default: UndecidedReason | None
-    ) -> dict[str, dict[str, UndecidedReason]]:
-        """Return reasons by receiver and sender. Without `default`, only a pair's own loops count."""
-        hold_reasons = {
-            loop_id: obstacle.reason
-            for loop_id, candidates in obstacles.items()
-            for obstacle in reversed(candidates)
-            if obstacle.affects_holds
-        }
-        send_reasons = {
-            loop_id: candidates[0].reason for loop_id, candidates in obstacles.items() if candidates
-        }
-        result = {}
-        for receiver, senders in self._senders_by_receiver.items():
-            neighbors = self._topology.list_senders(receiver) if default else ()
-            fallback = next((hold_reasons[x] for x in neighbors if x in hold_reasons), default)
-            reasons = {
-                sender: reason
-                for sender in senders
-                if (reason := hold_reasons.get(receiver) or send_reasons.get(sender) or fallback)
-            }
-            if reasons:
-                result[receiver] = reasons
-        return result
+def _list_backoffs(account: SweepAccount, has_alarm: bool, now: float) -> list[BlockingCondition]:
+    return [
+        BlockingCondition(classify_failure(reason), affects_holds=is_hold)
+        for failures, reason, is_hold in _list_failures(account)
+        if now < compute_retry_time(failures, is_hold, has_alarm)
+    ]
 
 
-def _classify_failure(reason: VoidReason | None) -> UndecidedReason:
-    if reason is VoidReason.OWNER_VETO or reason is VoidReason.EMERGENCY_STOP:
-        return UndecidedReason(reason)
-    return UndecidedReason.GUARDRAIL if is_guardrail_reason(reason) else UndecidedReason.REPEATED_VOIDS
+def _describe_blocking_loop(
+    loop_id: str, conditions: list[BlockingCondition], account: SweepAccount, status: FleetStatus
+) -> BlockingLoop | None:
+    for condition in conditions:
+        if condition.detail:
+            return BlockingLoop(loop_id, condition.reason, condition.detail)
+    if loop_id in status.alarms:
+        detail = "the last reading of its guardrail was stale or beyond a limit"
+        return BlockingLoop(loop_id, UndecidedReason.GUARDRAIL, detail)
+    for failures, void_reason, is_hold in _list_failures(account):
+        reason = classify_failure(void_reason)
+        # The guardrail's loop is the cause of its neighbors' failures.
+        if failures.count >= MIN_REPORTED_FAILURE_COUNT and reason is not UndecidedReason.GUARDRAIL:
+            event = f"its {'hold' if is_hold else 'experiments'} failed with {void_reason}"
+            if void_reason is VoidReason.MISSING_PHASE:
+                event = "its agent sent no usable observation"
+            return BlockingLoop(loop_id, reason, f"{event} in {failures.count} consecutive rounds")
+    return None

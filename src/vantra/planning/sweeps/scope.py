@@ -6,8 +6,8 @@ from collections.abc import Collection, Iterable
 
 import msgspec
 
+from vantra.documents.errors import format_value
 from vantra.fleet.difference import FleetDifference
-from vantra.fleet.errors import format_value
 from vantra.fleet.model import Fleet, Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import PairScope
@@ -32,6 +32,10 @@ def is_candidate_pair(topology: Topology, sender_id: str, receiver_id: str) -> b
     if not (sender and sender.parameters and sender_id != receiver_id and receiver_id in topology.loops):
         return False
     return not set(sender.resources).isdisjoint(topology.list_observed_resources(receiver_id))
+
+
+def count_pairs(topology: Topology) -> int:
+    return sum(len(topology.list_senders(loop_id)) for loop_id in topology.loops)
 
 
 def list_guarded_resources(loops: Iterable[Loop]) -> frozenset[str]:

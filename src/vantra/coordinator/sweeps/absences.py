@@ -1,0 +1,154 @@
+"""Which loops a sweep goes on without, and the measurements that their return starts."""
+
+import asyncio
+from collections import Counter
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from vantra.clock import sleep_for
+from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.operations import build_started_control
+from vantra.coordinator.sweeps.receivers import SweepReceivers
+from vantra.planning.sweeps.blocking import TRANSIENT_TIMEOUT_SECONDS
+from vantra.planning.sweeps.rules import GRACE_TRIALS
+from vantra.protocol.sweeps import RETURN_ACTOR, PairScope, Sweep, SweepProgress, SweepState
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.store.sweeps import Absence, require_commit
+
+MIN_GRACE_SECONDS = 30.0  # Event-loop time.
+RETURN_CHECK_TRIALS = 4
+MAX_RETEST_LOOP_COUNT = 1000  # Their ids must fit the control record.
+
+
+class LoopAbsences:
+    """`record_presence` must listen to `Presence`. Records are durable; timers restart on failover."""
+
+    def __init__(self, cluster: ClusterState, receivers: SweepReceivers) -> None:
+        self._cluster = cluster
+        self._receivers = receivers
+        self._records: dict[str, Absence] = {}
+        self._started_at = cluster.service_clock.get_time()
+        self._disconnected_at: dict[str, float] = {}  # Of offline loops.
+        self._reconnected_at: dict[str, float] = {}
+        self._return_counts: Counter[str] = Counter()  # Since the last full sweep ended.
+
+    def record_presence(self, loop_id: str) -> None:
+        if not self._cluster.presence.is_online(loop_id):
+            self._disconnected_at.setdefault(loop_id, self._cluster.service_clock.get_time())
+        elif self._disconnected_at.pop(loop_id, None) is not None:
+            self._reconnected_at[loop_id] = self._cluster.service_clock.get_time()
+
+    async def load_records(self) -> None:
+        self._records = await self._cluster.sweeps.repository.load_absences()
+
+    def list_unavailable_loops(
+        self, context: SweepContext, loop_ids: Collection[str]
+    ) -> dict[str, UndecidedReason]:
+        presence, now = self._cluster.presence, self._cluster.service_clock.get_time()
+        disconnected_before = now - self._compute_grace_seconds(context)
+        rest_limit = now + context.fleet.topology.settings.min_rest_seconds + TRANSIENT_TIMEOUT_SECONDS
+        reasons = {}
+        for loop_id in loop_ids:
+            if loop_id in context.excluded_loops:
+                reasons[loop_id] = UndecidedReason.LOOP_EXCLUDED
+            elif presence.is_online(loop_id):
+                if not presence.get_available_at(loop_id) <= rest_limit:
+                    reasons[loop_id] = UndecidedReason.OWNER_VETO
+            elif presence.online_count:  # Otherwise the agents probably cannot reach the service.
+                is_recorded = loop_id in self._records and not self._records[loop_id].has_returned
+                if is_recorded or self._disconnected_at.get(loop_id, self._started_at) <= disconnected_before:
+                    reasons[loop_id] = UndecidedReason.LOOP_OFFLINE
+        return reasons
+
+    async def save_absences(self, context: SweepContext, sweep: Sweep, loop_ids: Collection[str]) -> None:
+        """Call before a pair or a round depends on the absence of `loop_ids`."""
+        absence = Absence(sweep.id)
+        await self._save_records(
+            context,
+            {
+                x: absence
+                for x in loop_ids
+                if x not in self._records or (sweep.kind == "full" and self._records[x] != absence)
+            },
+        )
+
+    async def close_sweep(self, context: SweepContext, sweep: Sweep) -> None:
+        """No push follows a cancelled sweep, or one whose pushes a reviewed plan has bounded."""
+        if sweep.kind == "full":
+            self._return_counts.clear()
+        if sweep.state is SweepState.CANCELLING or sweep.has_plan:
+            loop_ids = [x for x, absence in self._records.items() if absence.sweep_id == sweep.id]
+            loop_ids += self._list_retested_loops(sweep)
+            await self._save_records(context, dict.fromkeys(loop_ids))
+
+    def list_returned_loops(self, context: SweepContext) -> list[str]:
+        """Return the loops for `measure_returned_loops`. A return during a retest waits for its end."""
+        sweep = context.control.active_sweep
+        if sweep and sweep.state is SweepState.CANCELLING:
+            return []
+        if sweep and sweep.kind == "retest":
+            return self._list_retested_loops(sweep)
+        return [
+            loop_id
+            for loop_id, absence in self._records.items()
+            if not (sweep and absence.has_returned) and self._has_returned(context, loop_id)
+        ][:MAX_RETEST_LOOP_COUNT]
+
+    async def wait_for_return(self, context: SweepContext) -> None:
+        if not (self._records or context.control.active_sweep):
+            await asyncio.Event().wait()
+        interval_seconds = RETURN_CHECK_TRIALS * context.fleet.topology.settings.trial_seconds
+        while not self.list_returned_loops(context):
+            await sleep_for(self._cluster.service_clock, interval_seconds)
+
+    async def measure_returned_loops(self, context: SweepContext, loop_ids: list[str]) -> None:
+        """Open the pairs that `loop_ids` concern in the active sweep, or else start a retest that will."""
+        topology, sweep = context.fleet.topology, context.control.active_sweep
+        pairs = await self._receivers.load_returned_pairs(topology, loop_ids)
+        if pairs and not sweep:
+            await self._start_retest(context, loop_ids, sum(map(len, pairs.values())))
+            return
+        if sweep:
+            await self._receivers.reopen_pairs(topology, sweep.id, pairs)
+        absence = Absence(sweep.id, has_returned=True) if sweep and sweep.kind == "full" else None
+        await self._save_records(context, dict.fromkeys(loop_ids, absence))
+
+    async def _start_retest(self, context: SweepContext, loop_ids: list[str], pair_count: int) -> None:
+        now, scope = self._cluster.service_clock.get_time(), PairScope(tuple(loop_ids))
+        control = build_started_control(context.control, context.fleet, now, RETURN_ACTOR, scope)
+        # The pairs themselves may not fit the control record, so the next step selects them again.
+        sweep = control.sweep and replace(
+            control.sweep, progress=SweepProgress(pair_count, pair_count, counted_at=now)
+        )
+        control = replace(control, sweep=sweep, pending_scope=None)
+        require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
+
+    def _list_retested_loops(self, sweep: Sweep) -> list[str]:
+        """Return the loops for which `sweep` was started, and whose pairs it has not opened yet."""
+        loop_ids = sweep.scope.loops if sweep.scope and sweep.is_for_returned_loops else ()
+        return [x for x in loop_ids if x in self._records and self._records[x].sweep_id < sweep.id]
+
+    def _has_returned(self, context: SweepContext, loop_id: str) -> bool:
+        """A loop that keeps leaving must stay connected for twice as long each time."""
+        presence, now = self._cluster.presence, self._cluster.service_clock.get_time()
+        delay_seconds = self._compute_grace_seconds(context) * (2.0 ** self._return_counts[loop_id] - 1)
+        return loop_id not in context.fleet.topology.loops or (
+            loop_id not in context.excluded_loops
+            and presence.is_online(loop_id)
+            and presence.get_available_at(loop_id) <= now + context.fleet.topology.settings.min_rest_seconds
+            and self._reconnected_at.get(loop_id, self._started_at) + delay_seconds <= now
+        )
+
+    def _compute_grace_seconds(self, context: SweepContext) -> float:
+        trial_seconds = context.fleet.topology.settings.trial_seconds
+        return max(GRACE_TRIALS * trial_seconds, MIN_GRACE_SECONDS * self._cluster.service_clock.speed)
+
+    async def _save_records(self, context: SweepContext, records: dict[str, Absence | None]) -> None:
+        await self._cluster.sweeps.repository.save_absences(records, context.compares)
+        for loop_id, absence in records.items():
+            previous = self._records.pop(loop_id, None)
+            if absence:
+                self._records[loop_id] = absence
+            if previous and not previous.has_returned and (absence is None or absence.has_returned):
+                self._return_counts[loop_id] += 1

@@ -1,0 +1,134 @@
+"""The active sweep's progress record, which also keeps its time toward the deadline across failovers."""
+
+import asyncio
+import math
+from collections import Counter
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.receivers import SweepReceivers
+from vantra.planning.sweeps.deadline import add_active_seconds, count_active_seconds
+from vantra.planning.sweeps.ledger import SweepLedger
+from vantra.protocol.sweeps import BlockingLoop, Sweep, SweepProgress, SweepState
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.store.interface import StoreError
+from vantra.store.sweeps import require_commit
+
+PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
+MAX_LISTED_LOOP_COUNT = 20
+# Other commands list these loops too, so they come last.
+_ROUTINE_REASONS = {UndecidedReason.LOOP_OFFLINE: 1, UndecidedReason.LOOP_EXCLUDED: 2}
+
+
+@dataclass
+class ComponentProgress:
+    waiting_for: Counter[UndecidedReason] = field(default_factory=Counter)
+    blocking_loops: list[BlockingLoop] = field(default_factory=list)
+    # Expected: the sweep's active time at the component's end, and the held time until then.
+    end_seconds: float | None = None
+    remaining_held_seconds: float = 0.0
+
+
+class ProgressPublisher:
+    """Serves one step of the driver."""
+
+    def __init__(
+        self,
+        cluster: ClusterState,
+        context: SweepContext,
+        sweep: Sweep,
+        receivers: SweepReceivers,
+        ledger: SweepLedger,
+        scope_size: int | None,
+    ) -> None:
+        """`sweep` has the stored progress. `scope_size` is a retest's pair count."""
+        self.sweep = sweep
+        self.components: dict[str, ComponentProgress] = {}
+        self._cluster = cluster
+        self._context = context
+        self._receivers = receivers
+        self._ledger = ledger
+        self._scope_size = scope_size
+        self._active_seconds = sweep.progress.active_seconds
+        self._counted_at = sweep.progress.counted_at
+        self._not_measured_count = sweep.progress.not_measured_count
+
+    def compute_active_seconds(self) -> float:
+        if self._counted_at is None:
+            return self._active_seconds
+        now = self._cluster.service_clock.get_time()
+        return self._active_seconds + count_active_seconds(self._context.calendar, self._counted_at, now)
+
+    def compute_remaining_seconds(self) -> float:
+        """Return the active time until the deadline."""
+        return (self.sweep.deadline_seconds or math.inf) - self.compute_active_seconds()
+
+    async def run(self) -> None:
+        has_progress = self._receivers.has_progress
+        while True:
+            has_progress.clear()
+            try:
+                await self.save_progress()
+            except StoreError:
+                has_progress.set()
+            await asyncio.sleep(PROGRESS_INTERVAL_SECONDS)
+            await has_progress.wait()
+
+    async def count_unmeasured_pairs(self) -> None:
+        """Call before a cancellation closes the open pairs. After a failover, the first count stands."""
+        await self._receivers.synchronize_demands()
+        control, progress = self._context.control, self._count_pairs()
+        # Pairs of the scope that were never opened are in `undecided_count`.
+        is_opened = control.is_opened and not (control.pending_scope and self._scope_size)
+        count = progress.open_count + (0 if is_opened else progress.undecided_count)
+        self._not_measured_count = self._not_measured_count or count
+        await self.save_progress()
+
+    async def save_progress(self) -> None:
+        is_stopped, is_running = (
+            bool(self._cluster.stops.list_stops()),
+            self.sweep.state is SweepState.RUNNING,
+        )
+        now, components = self._cluster.service_clock.get_time(), self.components.values()
+        self._active_seconds = self.compute_active_seconds()
+        self._counted_at = now if is_running and not is_stopped else None
+        progress = replace(
+            self.summarize_results(),
+            waiting_for=dict(sum((x.waiting_for for x in components if x.waiting_for), Counter())),
+            is_stopped=is_stopped,
+            counted_at=self._counted_at,
+            # The stored forecast stands until a component has a new one.
+            expected_end_at=self.sweep.progress.expected_end_at,
+            remaining_held_loop_hours=self.sweep.progress.remaining_held_loop_hours,
+        )
+        if end_seconds := [x.end_seconds for x in components if x.end_seconds is not None]:
+            seconds = max(0.0, max(end_seconds) - self._active_seconds)
+            progress = replace(
+                progress,
+                expected_end_at=add_active_seconds(self._context.calendar, now, seconds),
+                remaining_held_loop_hours=sum(x.remaining_held_seconds for x in components) / 3600,
+            )
+        if self._counted_at is None:
+            progress = replace(progress, expected_end_at=None)
+        require_commit(await self._cluster.sweeps.repository.save_progress(progress, self._context.compares))
+
+    def summarize_results(self) -> SweepProgress:
+        """Return the part of the progress that a finished sweep keeps."""
+        progress, stored = self._count_pairs(), self.sweep.progress
+        loops = [loop for component in self.components.values() for loop in component.blocking_loops]
+        loops.sort(key=lambda x: (_ROUTINE_REASONS.get(x.reason, 0), x.loop))
+        if self._not_measured_count:
+            undecided_count = progress.undecided_count + progress.open_count - self._not_measured_count
+            progress = replace(progress, open_count=0, undecided_count=max(undecided_count, 0))
+        return replace(
+            progress,
+            not_measured_count=self._not_measured_count,
+            blocking_loops=tuple(loops[:MAX_LISTED_LOOP_COUNT]) if self.components else stored.blocking_loops,
+            blocking_loop_count=len(loops) if self.components else stored.blocking_loop_count,
+            active_seconds=self.compute_active_seconds(),
+        )
+
+    def _count_pairs(self) -> SweepProgress:
+        return self._receivers.add_pair_counts(self._ledger.totals, self.sweep.id, self._scope_size)

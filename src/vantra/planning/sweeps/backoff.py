@@ -1,0 +1,50 @@
+"""When a loop whose rounds keep failing is tried again."""
+
+import math
+
+from vantra.planning.sweeps.ledger import Failures
+from vantra.protocol.records import VoidReason
+from vantra.protocol.verdicts import UndecidedReason
+
+# Retries without backoff. A veto or a violation tends to last; a crash says little about the next round.
+DEFAULT_IMMEDIATE_RETRIES = 8
+IMMEDIATE_RETRIES = {
+    VoidReason.OWNER_VETO: 1,
+    VoidReason.GUARDRAIL_PREEXISTING: 1,
+    VoidReason.MISSING_PHASE: 1,  # A connected agent sent no usable observation.
+    VoidReason.EMERGENCY_STOP: 2,  # Repeats only while agents know a stop that the leader does not.
+    VoidReason.LEASE_EXPIRED: 80,
+    VoidReason.AGENT_RESTARTED: 80,
+    VoidReason.NOT_STARTED: 80,
+}
+# A push beyond the owner's limits is refused every time; a hold also has this reason after a pause.
+IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {VoidReason.LOCAL_LIMIT: 2}
+FIRST_BACKOFF_SECONDS = 1800.0
+MAX_BACKOFF_SECONDS = 4 * 3600.0
+
+_UNDECIDED_REASONS = {
+    VoidReason.OWNER_VETO: UndecidedReason.OWNER_VETO,
+    VoidReason.EMERGENCY_STOP: UndecidedReason.EMERGENCY_STOP,
+    VoidReason.GUARDRAIL_STALE: UndecidedReason.GUARDRAIL,
+    VoidReason.GUARDRAIL_PREEXISTING: UndecidedReason.GUARDRAIL,
+}
+
+
+def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool) -> float:
+    """`has_alarm`: the last reading of a guardrail on one of the loop's resources was not within its limits.
+
+    Without one, a stale guardrail was a pause or a reconnection of the guardrail's loop, which has ended.
+    """
+    if (reason := failures.last_reason) is None:
+        return -math.inf
+    if reason is VoidReason.GUARDRAIL_STALE and has_alarm:
+        reason = VoidReason.GUARDRAIL_PREEXISTING
+    retries = IMMEDIATE_RETRIES if is_hold else IMMEDIATE_SEND_RETRIES
+    exponent = failures.count - 1 - retries.get(reason, DEFAULT_IMMEDIATE_RETRIES)
+    if exponent < 0:
+        return -math.inf
+    return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
+
+
+def classify_failure(reason: VoidReason) -> UndecidedReason:
+    return _UNDECIDED_REASONS.get(reason, UndecidedReason.REPEATED_VOIDS)

@@ -1,0 +1,66 @@
+"""What a component has spent, which bounds its retries and calibrates its forecast.
+
+While a component's count of open pairs is unchanged, it gets a bounded number of rounds and a bounded time
+in which nothing can be planned.
+"""
+
+import msgspec
+from msgspec.structs import replace
+
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.planning.sweeps.workload import Workload
+from vantra.protocol.records import VoidReason
+
+MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
+VOIDED_ROUND_WEIGHT = 0.25  # Toward that limit, of a round without a completed experiment.
+# Rounds get redundant experiments after about two rounds were lost for these reasons.
+FAULT_REASONS = (
+    VoidReason.LEASE_EXPIRED,
+    VoidReason.AGENT_RESTARTED,
+    VoidReason.NOT_STARTED,
+    VoidReason.LATE_GRANT,
+    VoidReason.LATE_PUSH,
+    VoidReason.CANCELLED,  # Of a round that is counted, so it became futile.
+)
+VOID_FRACTION_WEIGHT = 0.2
+
+
+class ComponentEffort(msgspec.Struct, frozen=True):
+    open_count: int
+    # Since the count of open pairs became `open_count`.
+    round_count: float = 0.0
+    stalled_seconds: float = 0.0
+    # Over the whole sweep.
+    void_fraction: float = 0.0  # Moving average of the experiments lost to faults.
+    held_seconds: float = 0.0
+    # The largest values of `Workload` so far.
+    peak_open_count: int = 0
+    peak_hold_seconds: float = 0.0
+    peak_duration_seconds: float = 0.0
+
+    def reset_counts(self, open_count: int) -> "ComponentEffort":
+        return replace(self, open_count=open_count, round_count=0.0, stalled_seconds=0.0)
+
+    def add_workload(self, workload: Workload) -> "ComponentEffort":
+        return replace(
+            self,
+            peak_open_count=max(self.peak_open_count, workload.open_count),
+            peak_hold_seconds=max(self.peak_hold_seconds, workload.hold_seconds),
+            peak_duration_seconds=max(self.peak_duration_seconds, workload.duration_seconds),
+        )
+
+    def add_round(self, usage: RoundUsage) -> "ComponentEffort":
+        weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
+        fraction = sum(usage.voids.get(x, 0) for x in FAULT_REASONS) / max(1, usage.experiment_count)
+        return replace(
+            self,
+            round_count=self.round_count + weight,
+            void_fraction=self.void_fraction + VOID_FRACTION_WEIGHT * (fraction - self.void_fraction),
+            held_seconds=self.held_seconds + sum(loop.held_seconds for loop in usage.loops.values()),
+        )
+
+
+def compute_round_limit(topology: Topology) -> int:
+    """Return how many consecutive rounds may decide no pair; a round may have room for one sender only."""
+    return MIN_UNPRODUCTIVE_ROUND_LIMIT + max(map(len, topology.senders_by_resource.values()), default=0)

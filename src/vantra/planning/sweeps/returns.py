@@ -1,0 +1,31 @@
+"""Which pairs are measured when loops that a sweep went without are available again."""
+
+from collections.abc import Collection
+
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.scope import list_guarded_resources, list_neighborhood
+from vantra.protocol.verdicts import ReceiverState, UndecidedReason
+
+_UNAVAILABILITY_REASONS = frozenset(
+    {UndecidedReason.LOOP_OFFLINE, UndecidedReason.LOOP_EXCLUDED, UndecidedReason.OWNER_VETO}
+)
+
+
+class ReturnedLoops:
+    def __init__(self, topology: Topology, loop_ids: Collection[str]) -> None:
+        self._loop_ids = frozenset(topology.loops.keys() & loop_ids)
+        guarded_resources = list_guarded_resources(topology.loops[x] for x in self._loop_ids)
+        # The senders that could not push meanwhile.
+        self._senders = self._loop_ids.union(*(topology.senders_by_resource[x] for x in guarded_resources))
+        self.receiver_ids = sorted(list_neighborhood([topology], self._senders))
+
+    def select_senders(self, state: ReceiverState) -> set[str]:
+        """Return the pairs that the loops' absence left undecided, and those whose verdict names a loop."""
+        senders = {
+            sender
+            for sender, reason in state.undecided.items()
+            if reason in _UNAVAILABILITY_REASONS
+            and (sender in self._senders or state.receiver in self._loop_ids)
+        }
+        senders.update(x.sender for x in state.verdicts if not self._loop_ids.isdisjoint(x.unheld_loops))
+        return senders.difference(state.open_senders)

@@ -1,0 +1,132 @@
+"""The hold time that a component's open pairs still need, and which of them cannot get it in time."""
+
+from collections.abc import Mapping
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+
+from vantra.experiment.demand import (
+    CHANNEL_DTYPE,
+    REQUEST_DTYPE,
+    DemandPayload,
+    compute_held_limit,
+    compute_layout_checksum,
+    decode_payload,
+)
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
+
+MAX_PROJECTED_SECONDS = 1e9
+
+
+@dataclass(frozen=True)
+class Workload:
+    """Lower bounds: no hold idles, and no test needs more than the detector projects."""
+
+    open_count: int
+    receiver_seconds: dict[str, float]  # Of the receiver's costliest channel.
+    duration_seconds: float
+    # Receivers whose payload is of another fleet version or release, so that the planner ignores it.
+    outdated_receivers: list[str]
+
+    @property
+    def hold_seconds(self) -> float:
+        return sum(self.receiver_seconds.values())
+
+
+class WorkloadModel:
+    """All methods are CPU-bound."""
+
+    def __init__(self, topology: Topology) -> None:
+        settings = topology.settings
+        self._topology = topology
+        self._held_limit = max(compute_held_limit(topology), 1)
+        self._checksums = {
+            loop.id: compute_layout_checksum(topology.list_senders(loop.id), (x.id for x in loop.channels))
+            for loop in topology.loops.values()
+        }
+        self._duty_cycles = {
+            loop.id: 1 / (1 + settings.min_rest_seconds / loop.get_max_hold_seconds(settings))
+            for loop in topology.loops.values()
+        }
+
+    def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
+        seconds, outdated_receivers = {}, []
+        for receiver, demand in demands.items():
+            if payload := self._decode_payload(demand):
+                seconds[receiver] = max(list_channel_seconds(payload))
+            else:
+                outdated_receivers.append(receiver)
+        duration_seconds = max(
+            [
+                sum(seconds.values()) / self._held_limit,
+                *(x / self._duty_cycles[r] for r, x in seconds.items()),
+            ]
+        )
+        open_count = sum(demand.open_count for demand in demands.values())
+        return Workload(open_count, seconds, duration_seconds, outdated_receivers)
+
+    def select_infeasible_pairs(
+        self,
+        demands: Mapping[str, ReceiverDemand],
+        workload: Workload,
+        usable_seconds: float,
+        hold_budgets: Mapping[str, float],
+    ) -> dict[str, dict[str, UndecidedReason]]:
+        """Return the fewest pairs, by receiver and sender, without which the rest fit `usable_seconds`."""
+        shared_limit = _compute_fair_share(
+            list(workload.receiver_seconds.values()), usable_seconds * self._held_limit
+        )
+        reasons = {}
+        for receiver, seconds in workload.receiver_seconds.items():
+            limit = min(usable_seconds * self._duty_cycles[receiver], shared_limit)
+            budget = hold_budgets.get(receiver, limit)
+            if seconds > min(limit, budget):
+                senders = self._topology.list_senders(receiver)
+                indexes = _select_excess_senders(
+                    decode_payload(demands[receiver].payload), min(limit, budget)
+                )
+                reason = UndecidedReason.HOLD_BUDGET if budget < limit else UndecidedReason.DEADLINE
+                if indexes:
+                    reasons[receiver] = {senders[index]: reason for index in indexes}
+        return reasons
+
+    def _decode_payload(self, demand: ReceiverDemand) -> DemandPayload | None:
+        try:
+            payload = decode_payload(demand.payload)
+        except msgspec.DecodeError:
+            return None
+        byte_count = len(self._topology.loops[demand.receiver].channels) * CHANNEL_DTYPE.itemsize
+        expected = self._checksums[demand.receiver], byte_count
+        return payload if (payload.layout_checksum, len(payload.channels)) == expected else None
+
+
+def list_channel_seconds(payload: DemandPayload) -> list[float]:
+    """Return the receiver's hold time that each channel's open tests need."""
+    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)
+    channel_count = len(payload.channels) // CHANNEL_DTYPE.itemsize
+    seconds = np.bincount(requests["channel"], requests["seconds"], channel_count)
+    return [min(MAX_PROJECTED_SECONDS, value) for value in seconds.tolist()]
+
+
+def _compute_fair_share(requests: list[float], capacity: float) -> float:
+    """Return the largest limit on each of `requests` under which they sum to at most `capacity`."""
+    if sum(requests) <= capacity:
+        return capacity
+    values = np.sort(requests)
+    return float(((capacity - (np.cumsum(values) - values)) / np.arange(len(values), 0, -1)).max())
+
+
+def _select_excess_senders(payload: DemandPayload, limit_seconds: float) -> list[int]:
+    """Return the indexes of the costliest senders, until each channel's others fit `limit_seconds`."""
+    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)
+    channel_seconds = list_channel_seconds(payload)
+    is_excess = np.zeros(int(requests["sender"].max(initial=0)) + 1, bool)
+    for channel in np.argsort(channel_seconds)[::-1]:
+        rows = requests[requests["channel"] == channel]
+        weights = np.bincount(rows["sender"], rows["seconds"].clip(1, MAX_PROJECTED_SECONDS), len(is_excess))
+        costs = channel_seconds[channel] * weights / max(weights.sum(), 1) * ~is_excess
+        order = np.argsort(costs, kind="stable")
+        is_excess[order] |= np.cumsum(costs[order]) > max(limit_seconds, 0.0)
+    return list(np.flatnonzero(is_excess).tolist())

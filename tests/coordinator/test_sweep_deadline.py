@@ -1,0 +1,125 @@
+"""A sweep ends within its deadline, and its counts say what it did not measure."""
+
+import asyncio
+import math
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.fleet.model import Channel
+from vantra.protocol.sweeps import Blackout, ConflictError, SweepPolicy
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.store.interface import Put
+from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
+
+
+@pytest.mark.parametrize("deadline_seconds", [1800.0, 3000.0])
+def test_sweep_ends_within_its_deadline_despite_a_failover(deadline_seconds):
+    harness = SweepHarness([*map(build_loop, "abcdefghijkl")])
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=deadline_seconds)
+        await asyncio.sleep(500)
+        await harness.restart_coordinators(60)
+        sweep = await harness.finish_sweep(sweep)
+        assert sweep.finished_at - sweep.started_at <= deadline_seconds
+        assert set((await harness.read_reasons()).values()) == {UndecidedReason.DEADLINE}
+
+
+def test_pauses_and_blackouts_do_not_count_toward_the_deadline():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        policy = SweepPolicy(blackouts=(Blackout("00:00", "10:00"),), deadline_seconds=8 * HOUR)
+        await harness.call_service("sweeps.set_policy", policy)
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(HOUR)
+        progress = (await harness.read_last_sweep()).progress
+        assert 9.9 * HOUR < progress.expected_end_at - sweep.started_at <= 18 * HOUR
+        assert progress.remaining_held_loop_hours > 0
+        await harness.wait_for_push("a")
+        await harness.call_service("sweeps.pause_sweep")
+        await asyncio.sleep(9 * HOUR)
+        await harness.call_service("sweeps.resume_sweep")
+        sweep = await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
+        expected_seconds = sweep.finished_at - sweep.started_at - 19 * HOUR
+        assert sweep.progress.active_seconds == pytest.approx(expected_seconds, abs=60)
+        assert sweep.deadline_seconds == 8 * HOUR
+
+
+def test_channel_that_cannot_fit_is_given_up_before_it_is_measured():
+    slow = build_loop(
+        "c", parameters={}, channels=(Channel("draw", lag_seconds=6 * HOUR),), max_hold_seconds=DAY
+    )
+    harness = SweepHarness([*map(build_loop, "ab"), slow])
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=8 * HOUR)
+        await asyncio.sleep(60)
+        expected = dict.fromkeys(["ac", "bc"], UndecidedReason.DEADLINE)
+        assert await harness.read_reasons() == expected
+        await harness.finish_sweep(sweep)
+        assert await harness.read_reasons() == expected
+
+
+@pytest.mark.parametrize("deadline_seconds", [0.0, 168.0, math.inf, math.nan])
+def test_invalid_deadline_is_refused(deadline_seconds):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        with pytest.raises(ValueError, match="deadline_seconds is"):
+            await harness.call_service("sweeps.start_sweep", deadline_seconds=deadline_seconds)
+        with pytest.raises(ValueError, match="deadline_seconds is"):
+            await harness.call_service("sweeps.set_policy", SweepPolicy(deadline_seconds=deadline_seconds))
+
+
+@pytest.mark.parametrize("round_count", [0, 1])
+def test_cancelled_sweep_counts_its_open_pairs_as_not_measured(round_count):
+    harness = SweepHarness([*map(build_loop, "abcde")])
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        while round_count and not (await harness.read_last_sweep()).progress.round_count:
+            await asyncio.sleep(60)
+        await harness.call_service("sweeps.cancel_sweep")
+        progress = (await harness.finish_sweep(sweep)).progress
+        assert (progress.pair_count, progress.open_count, progress.undecided_count) == (20, 0, 0)
+        assert progress.not_measured_count == 20 - len(await harness.read_verdicts()) > 0
+
+
+@pytest.mark.parametrize("method", ["pause_sweep", "resume_sweep", "cancel_sweep"])
+def test_command_for_another_sweep_changes_nothing(method):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.call_service("sweeps.cancel_sweep", sweep_id=sweep.id)
+        await harness.finish_sweep(sweep)
+        await harness.start_sweep()
+        with pytest.raises(ConflictError, match="the active sweep is 2"):
+            await harness.call_service(f"sweeps.{method}", sweep_id=sweep.id)
+        assert (await harness.read_last_sweep()).state == "running"
+
+
+def test_demand_with_an_unusable_payload_is_rebuilt():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await harness.call_service("sweeps.pause_sweep")
+        await asyncio.sleep(HOUR)
+        for entry in (await harness.store.data.get_range(DEMAND_PREFIX)).entries:
+            value = DEMAND_CODEC.encode(replace(DEMAND_CODEC.decode(entry.value), payload=b"\x90"))
+            await harness.call_service("store.commit", [], [Put(entry.key, value)])
+        await harness.call_service("sweeps.resume_sweep")
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
