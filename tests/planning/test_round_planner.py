@@ -31,6 +31,7 @@ CONSTRAINTS = st.builds(
     amplitude=choose_value(1.0, 0.5),
     remaining_hold_seconds=choose_value(math.inf, 500.0, 50.0),
     remaining_pulses=choose_value(None, 0, 1, 3),
+    is_awaited=st.booleans(),
 )
 
 
@@ -109,7 +110,9 @@ def check_fleet_limits(topology, plan):
 
 def check_constraints(topology, plan, request):
     assert plan.end <= request.latest_end
+    unavailable = {name for name, x in request.constraints.items() if not (x.is_available or x.is_awaited)}
     for hold in plan.holds:
+        assert set(hold.unavailable_loops) == unavailable.intersection(topology.list_senders(hold.loop))
         loop, constraint = topology.loops[hold.loop], request.constraints.get(hold.loop, LoopConstraint())
         takeover = (
             hold.start

@@ -250,7 +250,8 @@ class _HoldAnalyzer:
         for sender in np.flatnonzero(self.is_required[channel]).tolist():
             loop_id = self.ledger.evidence.pairs[sender].sender
             start, end = self.context.reported_holds.get(loop_id, (math.inf, -math.inf))
-            if loop_id != push.sender and (start > train.start or end < train_end):
+            is_exempt = loop_id == push.sender or loop_id in self.hold.unavailable_loops
+            if not is_exempt and (start > train.start or end < train_end):
                 return False
         return True
 
@@ -318,6 +319,10 @@ def analyze_hold(state: ReceiverState, observation: Observation, context: HoldCo
     if observation.times and channel_ids == [c.id for c in ledger.loop.channels]:
         analyzer.analyze_channels()
     decisions = analyzer.decisions
+    if unheld_loops := analyzer.hold.unavailable_loops:
+        decisions.verdicts = [
+            msgspec.structs.replace(x, unheld_loops=unheld_loops) for x in decisions.verdicts
+        ]
     verdicts = {verdict.sender: verdict for verdict in (*state.verdicts, *decisions.verdicts)}
     state = msgspec.structs.replace(
         state,

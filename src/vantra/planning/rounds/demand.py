@@ -45,6 +45,15 @@ class RoundDemand:
         )
         self.settling_cells = round_nearest(settling_cells)
 
+    def list_unavailable_neighbors(self, loops: IntArray) -> dict[int, tuple[str, ...]]:
+        """Return `Hold.unavailable_loops` by loop index, for those of `loops` that have any."""
+        owners, senders = gather_rows(self._fleet.senders, loops)
+        is_selected = self.is_unavailable[senders]
+        neighbors: dict[int, list[str]] = {}
+        for loop, sender in np.column_stack([loops[owners[is_selected]], senders[is_selected]]).tolist():
+            neighbors.setdefault(loop, []).append(self._fleet.loop_ids[sender])
+        return {loop: tuple(loop_ids) for loop, loop_ids in neighbors.items()}
+
     def _read_constraints(self, request: RoundRequest) -> None:
         fleet, default = self._fleet, LoopConstraint()
         constraints = [request.constraints.get(loop_id, default) for loop_id in fleet.loop_ids]
@@ -52,6 +61,7 @@ class RoundDemand:
         available_at = np.array([c.available_at for c in constraints], float)
         self.ready_at = np.maximum(available_at, request.earliest_start) + margins
         is_available = np.array([c.is_available for c in constraints], bool)
+        self.is_unavailable = ~is_available & ~np.array([c.is_awaited for c in constraints], bool)
         # A round waits for ordinary rests, but not for a loop that is delayed for longer.
         is_available &= available_at <= request.earliest_start + fleet.settings.min_rest_seconds + margins
         window = request.latest_end - self.ready_at[is_available].max(initial=request.earliest_start)
@@ -103,6 +113,8 @@ class RoundDemand:
             return rows, receivers, senders, fleet.channel_offsets[receivers] + rows["channel"]
 
         rows, _, senders, channels = read_table([p.neighbors for p in payloads], demand.NEIGHBOR_DTYPE)
+        is_required = ~self.is_unavailable[senders]
+        rows, senders, channels = rows[is_required], senders[is_required], channels[is_required]
         self.required_neighbors = group_values(channels, senders, channel_count)
         # A loop whose push violated a guardrail may also do so by exploring, and end another sender's push.
         reached_channels, resources = gather_rows(fleet.channel_resources, np.arange(channel_count))

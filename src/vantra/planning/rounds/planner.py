@@ -63,8 +63,16 @@ class RoundPlanner:
         confirmations, required_loops = self._list_confirmations(
             experiment_ids, demand, requests, request_jobs
         )
+        unavailable_loops = demand.list_unavailable_neighbors(loops)
         holds = tuple(
-            Hold(fleet.loop_ids[loop], start, end, confirmations.get(loop, ()), required_loops.get(loop, ()))
+            Hold(
+                fleet.loop_ids[loop],
+                start,
+                end,
+                confirmations.get(loop, ()),
+                required_loops.get(loop, ()),
+                unavailable_loops=unavailable_loops.get(loop, ()),
+            )
             for loop, (start, end) in zip(loops.tolist(), times.tolist(), strict=True)
         )
         experiments = build_experiments(fleet, request, jobs, experiment_ids, schedule.starts, origin, rng)

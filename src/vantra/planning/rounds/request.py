@@ -15,6 +15,9 @@ class LoopConstraint(msgspec.Struct, frozen=True):
     amplitude: float = 1.0
     remaining_hold_seconds: float = math.inf
     remaining_pulses: int | None = None
+    # If not `is_available`: the loop is expected back soon, so the confirmations that need its hold wait.
+    # Otherwise its neighbors are measured without it, and their `Hold.unavailable_loops` name it.
+    is_awaited: bool = False
 
 
 class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):
