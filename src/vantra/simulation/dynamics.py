@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.experiment.compilation import compile_in_place_kernel, compile_subroutine
+from vantra.experiment.compilation import borrow_arrays, compile_kernel, compile_subroutine
 from vantra.experiment.lag import FloatArray
 
 Records = NDArray[Any]
@@ -101,7 +101,7 @@ def draw_noise(channel: Record, tail_df: float) -> float:
     return math.sqrt(squared_radius) * math.cos(2 * math.pi * draw_uniform(channel))
 
 
-@compile_in_place_kernel
+@compile_kernel
 def compute_shape(shape: int, side: int, knee: float, position: float) -> float:
     if position == 0 or position * side < 0:
         return 0.0
@@ -142,7 +142,7 @@ def draw_position(trajectory: Record, segment: FloatArray, step_start: float, pa
     return float(segment[2 + parameter] + segment[1] * (2 * draw - 1))
 
 
-@compile_in_place_kernel
+@compile_kernel
 def read_position(
     trajectories: Records, segments: FloatArray, index: int, parameter: int, time: float
 ) -> float:
@@ -214,7 +214,7 @@ def apply_sensor_faults(channel: Record, value: float) -> float:
     return float(channel.last_reading)
 
 
-@compile_in_place_kernel
+@compile_kernel
 def read_sensors(
     channels: Records,
     responses: Records,
@@ -224,6 +224,7 @@ def read_sensors(
     readings: FloatArray,
 ) -> None:
     """Set `readings` to those of `channels`. A channel's time never decreases."""
+    segments = borrow_arrays(segments)
     for index in range(len(channels)):
         channel = channels[index]
         elapsed, channel.time = max(time - channel.time, 0.0), max(time, channel.time)

@@ -10,7 +10,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.experiment.compilation import compile_in_place_kernel, compile_subroutine
+from vantra.experiment.compilation import borrow_arrays, compile_kernel, compile_subroutine
 from vantra.experiment.lag import FloatArray
 from vantra.planning.rounds.arrays import IntArray, RaggedArray
 
@@ -261,8 +261,9 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
     return add_job(problem, schedule, job, best_start)
 
 
-@compile_in_place_kernel
+@compile_kernel
 def insert_jobs(problem: Problem, schedule: Schedule, jobs: IntArray) -> None:
+    problem, schedule = borrow_arrays((problem, schedule))
     for job in jobs:
         schedule.undo_count[0] = 0
         insert_job(problem, schedule, job)
@@ -307,7 +308,7 @@ def undo_move(problem: Problem, schedule: Schedule, moved: IntArray, moved_count
         holds[log[row, 0], 0], holds[log[row, 0], 1] = log[row, 1], log[row, 2]
 
 
-@compile_in_place_kernel
+@compile_kernel
 def anneal_schedule(
     problem: Problem,
     schedule: Schedule,
@@ -321,6 +322,7 @@ def anneal_schedule(
     `draws` has four uniform numbers per move. `moved` is space for (job, start) rows, and a move
     that would fill it is skipped.
     """
+    problem, schedule, draws, moved = borrow_arrays((problem, schedule, draws, moved))
     for move in range(len(jobs)):
         job = jobs[move]
         start = choose_start(problem, schedule, job, draws[move])
