@@ -4,7 +4,7 @@ BIN := $(VENV)/bin
 TOOLS := $(CURDIR)/.tools
 export PATH := $(PATH):$(TOOLS)/usr/bin
 
-.PHONY: demo test lint
+.PHONY: demo test lint dist
 
 demo: $(VENV)/.runtime-installed
 	$(BIN)/vantra demo --exit $(DEMO_OPTIONS)
@@ -18,6 +18,10 @@ lint: $(VENV)/.test-installed
 	$(BIN)/ruff format --check .
 	$(BIN)/mypy
 	$(BIN)/lint-imports
+
+dist: | $(BIN)/pip
+	rm -f dist/vantra*.whl
+	$(BIN)/pip wheel --quiet --disable-pip-version-check --no-deps --wheel-dir dist . ./packaging/agent
 
 $(BIN)/pip:
 	$(PYTHON) -m venv $(VENV)

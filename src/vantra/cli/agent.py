@@ -1,56 +1,67 @@
-"""`vantra agent`: the sidecar, the wiring check and the watchdog."""
+"""`vantra agent`: the sidecar, the wiring check and the watchdog.
 
+It uses argparse, because typer and its dependencies would more than double the wheel `vantra_agent`.
+"""
+
+import argparse
 import importlib
 import json
 import logging
 import signal
 import sys
-from collections.abc import Coroutine
+from collections.abc import Callable, Coroutine
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated, Any
+from typing import TYPE_CHECKING, Any
 
-import typer
-from typer.core import TyperGroup
-
-from vantra.cli.errors import CommandError
+from vantra import __version__
+from vantra.cli.errors import CommandError, exit_on_error
 
 if TYPE_CHECKING:
     from vantra.agent.async_agent import AsyncAgent
     from vantra.agent.sidecar.server import Sidecar
 
-Target = Annotated[
-    str,
-    typer.Argument(
-        help="A sidecar's configuration file, or MODULE:NAME of an agent that is not started "
-        "or of a function that returns one."
-    ),
-]
+_TARGET_HELP = (
+    "A sidecar's configuration file, or MODULE:NAME of an agent that is not started "
+    "or of a function that returns one."
+)
 
 
-class _AgentGroup(TyperGroup):
-    """Reads `vantra agent FILE` as `vantra agent run FILE`."""
-
-    def parse_args(self, ctx: Any, args: list[str]) -> list[str]:
-        if args and not args[0].startswith("-") and Path(args[0]).suffix:
-            args = ["run", *args]
-        return super().parse_args(ctx, args)
+def main() -> None:
+    with exit_on_error():
+        run_command(sys.argv[1:])
 
 
-def register_commands(app: typer.Typer) -> None:
-    group = typer.Typer(
-        cls=_AgentGroup,
-        no_args_is_help=True,
-        help="Join a loop to the fleet. `vantra agent FILE` runs the sidecar that FILE configures.",
-    )
-    group.command("run")(run_sidecar)
-    group.command("check")(check_agent)
-    group.command("watchdog")(run_watchdog)
-    app.add_typer(group, name="agent")
+def run_command(arguments: list[str]) -> None:
+    match arguments:
+        case ["agent", file, *options] if not file.startswith("-") and Path(file).suffix:
+            arguments = ["agent", "run", file, *options]
+        case [] | ["agent"]:
+            arguments = [*arguments, "--help"]
+    keywords = vars(_create_parser().parse_args(arguments))
+    keywords.pop("function")(**keywords)
 
 
-def run_sidecar(
-    file: Annotated[Path, typer.Argument(help="The sidecar's configuration, YAML or JSON.")],
-) -> None:
+def _create_parser() -> argparse.ArgumentParser:
+    parser = argparse.ArgumentParser("vantra", epilog="The other commands need the full package `vantra`.")
+    parser.add_argument("--version", action="version", version=f"vantra {__version__}")
+    summary = "Join a loop to the fleet. `vantra agent FILE` runs the sidecar that FILE configures."
+    group = parser.add_subparsers(required=True).add_parser("agent", help=summary, description=summary)
+    commands = group.add_subparsers(required=True)
+
+    def add_command(name: str, function: Callable[..., None]) -> argparse.ArgumentParser:
+        command = commands.add_parser(name, help=function.__doc__, description=function.__doc__)
+        command.set_defaults(function=function)
+        return command
+
+    add_command("run", run_sidecar).add_argument("file", type=Path, help="The configuration, YAML or JSON.")
+    check = add_command("check", check_agent)
+    check.add_argument("target", help=_TARGET_HELP)
+    check.add_argument("--json", dest="as_json", action="store_true", help="Print JSON.")
+    add_command("watchdog", run_watchdog).add_argument("target", help=_TARGET_HELP)
+    return parser
+
+
+def run_sidecar(file: Path) -> None:
     """Run an agent with a local HTTP API, for a tuner in any language."""
     import asyncio
 
@@ -67,9 +78,7 @@ def run_sidecar(
     _run_until_signal(serve_api())
 
 
-def check_agent(
-    target: Target, as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False
-) -> None:
+def check_agent(target: str, as_json: bool) -> None:
     """Test a loop's wiring without moving anything. Exit with status 1 if a check fails."""
     import asyncio
 
@@ -81,10 +90,10 @@ def check_agent(
         for result in results:
             print(f"{result.status:<8} {result.subject:<{width}}  {result.detail}")
     if any(result.status == "error" for result in results):
-        raise typer.Exit(1)
+        sys.exit(1)
 
 
-def run_watchdog(target: Target) -> None:
+def run_watchdog(target: str) -> None:
     """Return a loop to neutral if its agent dies or stops during a push."""
     try:
         watchdog = _load_agent(target).create_watchdog()

@@ -1,5 +1,11 @@
 """The error that commands report without a traceback."""
 
+import contextlib
+import sys
+from collections.abc import Iterator
+
+from vantra.documents.errors import DocumentError
+
 
 class CommandError(Exception):
     """Printed as `error: MESSAGE` on stderr; the process exits with `exit_code`."""
@@ -7,3 +13,12 @@ class CommandError(Exception):
     def __init__(self, message: str, exit_code: int = 1) -> None:
         super().__init__(message)
         self.exit_code = exit_code
+
+
+@contextlib.contextmanager
+def exit_on_error() -> Iterator[None]:
+    try:
+        yield
+    except (CommandError, DocumentError, OSError) as error:
+        print(f"error: {error}", file=sys.stderr)
+        sys.exit(error.exit_code if isinstance(error, CommandError) else 1)

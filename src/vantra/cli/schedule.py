@@ -40,6 +40,7 @@ async def set_schedule(
     hold_budget_hours: Annotated[
         float | None, typer.Option(help="Limit on each loop's hold time in any 7 days; inf for none.")
     ] = None,
+    deadline_hours: Annotated[float | None, typer.Option(help="Limit on the duration of a sweep.")] = None,
 ) -> None:
     """Change the given settings and keep the others."""
     from vantra.planning.sweeps.calendar import normalize_timezone
@@ -60,6 +61,10 @@ async def set_schedule(
         policy["weekly_hold_budget_seconds"] = (
             None if hold_budget_hours == math.inf else hold_budget_hours * 3600
         )
+    if deadline_hours is not None:
+        if not 0 < deadline_hours < math.inf:
+            raise CommandError(f"--deadline-hours must be above 0 and finite, got {deadline_hours}", 2)
+        policy["deadline_seconds"] = deadline_hours * 3600
     kept_blackouts = [] if clear_blackouts else policy["blackouts"]
     new_blackouts = [x for x in map(_parse_blackout, blackouts or ()) if x not in kept_blackouts]
     policy["blackouts"] = kept_blackouts + new_blackouts
@@ -122,12 +127,15 @@ async def disable_schedule(session: Session) -> None:
 
 
 def _print_policy(policy: dict[str, Any]) -> None:
+    from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
+
     schedule, budget = policy["schedule"], policy["weekly_hold_budget_seconds"]
     blackouts = (f"{x['start']} to {x['end']} {','.join(x['weekdays'])}".strip() for x in policy["blackouts"])
     print_fields(
         {
             "weekly sweep": "{weekday} {time}".format(**schedule) if schedule else "not scheduled",
             "timezone": policy["timezone"],
+            "deadline": f"{policy.get('deadline_seconds', DEFAULT_DEADLINE_SECONDS) / 3600:g} h",
             "blackouts": "; ".join(blackouts),
             "excluded loops": policy["excluded_loops"],
             "weekly hold budget": "unlimited" if budget is None else f"{budget / 3600:g} h per loop",

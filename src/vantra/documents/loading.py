@@ -25,11 +25,12 @@ def load_document(
     name: str,
     validate: Callable[[_Record], object] | None = None,
     has_secrets: bool = False,
+    max_bytes: int = MAX_DOCUMENT_BYTES,
 ) -> _Record:
     """Like `parse_document`, for a file. Each problem, also one of `validate`, starts with `path`."""
     try:
         with open(path, "rb") as file:
-            record = parse_document(file.read(MAX_DOCUMENT_BYTES + 1), record_type, name, has_secrets)
+            record = parse_document(file.read(max_bytes + 1), record_type, name, has_secrets, max_bytes)
         if validate:
             validate(record)
     except OSError as error:
@@ -39,13 +40,19 @@ def load_document(
     return record
 
 
-def parse_document(data: bytes, record_type: type[_Record], name: str, has_secrets: bool = False) -> _Record:
+def parse_document(
+    data: bytes,
+    record_type: type[_Record],
+    name: str,
+    has_secrets: bool = False,
+    max_bytes: int = MAX_DOCUMENT_BYTES,
+) -> _Record:
     """Return the record in UTF-8 `data`, or raise `DocumentError`.
 
     Messages call the document `name`. With `has_secrets`, they quote no text that may be a credential.
     """
-    if len(data) > MAX_DOCUMENT_BYTES:
-        raise DocumentError(f"the {name} exceeds the size limit of {MAX_DOCUMENT_BYTES // 2**20} MiB")
+    if len(data) > max_bytes:
+        raise DocumentError(f"the {name} exceeds the size limit of {max_bytes // 2**20} MiB")
     try:
         text = data.decode("utf-8-sig")
         document, is_json = _parse_text(text)

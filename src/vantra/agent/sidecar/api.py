@@ -199,5 +199,6 @@ class SidecarApi:
                 "is_held": self._agent.is_held,
                 "can_participate": not self._veto_path.exists(),
                 "open_trial_count": len(self._trials),
+                "recommended_ranges": self._agent.recommended_ranges,
             }
         )
