@@ -7,13 +7,13 @@ from msgspec.structs import replace
 from tests.coordinator.scripted_cluster import build_fleet, build_loop, run_on_cluster
 from vantra.agent.push import ACQUIRE_LEAD_TRIALS
 from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
-from vantra.coordinator.safety.leases import MIN_MERGING_LOOP_COUNT
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.fleet.model import Resource
 from vantra.protocol.messages import LeaseGranted, RenewLease, Welcome
 from vantra.protocol.records import LeaseState
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Put
 
-_LOOPS = [build_loop(f"x{index}", f"s{index}") for index in range(MIN_MERGING_LOOP_COUNT)]
+_LOOPS = [build_loop(f"x{index}", f"s{index}") for index in range(LARGE_LOOP_COUNT)]
 LARGE_FLEET = replace(
     build_fleet(*_LOOPS), resources=(*build_fleet().resources, *(Resource(x.resources[0]) for x in _LOOPS))
 )

@@ -1,7 +1,6 @@
 """The handshake, delivery despite lost messages, and presence."""
 
 import asyncio
-import math
 
 import pytest
 
@@ -41,7 +40,7 @@ async def test_invalid_hello_is_rejected(cluster, authorized_loop, hello, expect
     assert agent.is_closed and cluster.nodes[0].presence.online_count == 0
 
 
-@pytest.mark.parametrize("message", [Hello("b", "first"), Availability(math.nan)])
+@pytest.mark.parametrize("message", [Hello("b", "first"), Hello("a", "second")])
 @run_on_cluster
 async def test_invalid_message_ends_the_session(cluster, message):
     await cluster.start_fleet()

@@ -164,3 +164,17 @@ async def test_workers_share_stops_and_confirmations_through_a_directory(tmp_pat
         assert get_stop_ids(agent) == ("s1",)
     finally:
         await cluster.crash_nodes()
+
+
+@run_on_cluster
+async def test_loop_that_confirmed_before_its_node_had_the_stop_counts_as_confirmed(cluster):
+    await cluster.start_fleet()
+    cluster.links[0].connected.clear()
+    stop = (await cluster.nodes[0].stops.create_stop(["r3"], "leak", "operator")).stop
+    await cluster.crash_nodes(0)
+    await cluster.connect_agent(1, "d", stop_ids=(stop.id,))
+    await asyncio.sleep(10)
+    cluster.start_node(0)
+    await asyncio.sleep(5)
+    (status,) = await cluster.nodes[2].stops.list_statuses()
+    assert status.unconfirmed_loops == []

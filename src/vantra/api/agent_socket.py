@@ -7,11 +7,14 @@ from collections import deque
 import msgspec
 from aiohttp import WSCloseCode, WSMsgType, web
 
+from vantra.api.agent_limits import MESSAGES_PER_SECOND
 from vantra.api.credentials import Role
+from vantra.api.errors import ApiError
 from vantra.api.routing import RequestContext, RouteTable
 from vantra.protocol.messages import (
     AGENT_PATH,
     CoordinatorMessage,
+    Hello,
     decode_agent_message,
     encode_message,
 )
@@ -24,6 +27,7 @@ HEARTBEAT_SECONDS = 20.0
 CLOSE_TIMEOUT_SECONDS = 1.0
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_QUEUED_MESSAGES = 1000
+FRAMES_PER_YIELD = 32
 
 
 class _MessageWriter:
@@ -50,6 +54,10 @@ class _MessageWriter:
             asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_SECONDS, self._transport.abort)
             self._start_flush()
 
+    def abort(self) -> None:
+        self.is_closing = True
+        self._transport.abort()
+
     def _start_flush(self) -> None:
         if self._task is None:
             self._task = asyncio.create_task(self._flush_frames())
@@ -61,8 +69,7 @@ class _MessageWriter:
             if self.is_closing:
                 await self._socket.close()
         except OSError:
-            self.is_closing = True
-            self._transport.abort()
+            self.abort()
         finally:
             self._task = None
 
@@ -71,7 +78,11 @@ class _MessageWriter:
 async def connect_agent(context: RequestContext) -> web.StreamResponse:
     """Upgrade to the agent WebSocket. The connection speaks only for the credential's loop."""
     access, metrics, principal = context.services.access, context.services.metrics, context.principal
+    limits = context.services.loop_limits[principal.subject]
+    if not limits.admit_connection():
+        raise ApiError(429, "too_many_requests", f"loop={principal.subject!r} exceeds its message rate")
     socket = web.WebSocketResponse(
+        autoping=False,  # So that pings count toward the message rate.
         timeout=CLOSE_TIMEOUT_SECONDS,
         heartbeat=HEARTBEAT_SECONDS,
         compress=False,
@@ -83,10 +94,24 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     writer = _MessageWriter(socket, context.request.transport)
     session = context.coordinator.open_session(writer.send_message, writer.close, principal.subject)
     access.track_connection(principal, writer.close)
+    limits.add_pending_connection(writer.close)
     metrics.agent_connection_count += 1
+    frame_count = 0
     try:
         with context.services.keepalives.register_socket(socket, context.request.transport):
             async for frame in socket:
+                if not limits.admit_message(len(frame.data) if frame.type is WSMsgType.BINARY else 0):
+                    description = f"disconnected for sending over {MESSAGES_PER_SECOND} messages per second"
+                    context.coordinator.faults.record_fault(principal.subject, description)
+                    writer.abort()
+                    break
+                frame_count += 1
+                if frame_count % FRAMES_PER_YIELD == 0:  # Reading a buffered frame does not yield.
+                    await asyncio.sleep(0)
+                if frame.type is WSMsgType.PING:
+                    await socket.pong(frame.data)
+                if frame.type in (WSMsgType.PING, WSMsgType.PONG):
+                    continue
                 # An unready coordinator only delivers stops. All else waits for the revocation list.
                 if not access.is_loaded and context.coordinator.is_ready:
                     await access.wait_until_loaded()
@@ -99,7 +124,10 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                     await socket.close(code=WSCloseCode.INVALID_TEXT)
                     break
                 session.handle_message(message)
+                if isinstance(message, Hello):
+                    limits.remove_pending_connection(writer.close)
     finally:
+        limits.remove_pending_connection(writer.close)
         metrics.agent_connection_count -= 1
         access.untrack_connection(principal, writer.close)
         writer.is_closing = True

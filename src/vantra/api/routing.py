@@ -1,14 +1,17 @@
 """The route table. Handlers' type annotations drive decoding, encoding and the OpenAPI document."""
 
 import inspect
+import json
+from collections import defaultdict
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any, TypeVar, get_type_hints
 
 import msgspec
 from aiohttp import web
 
 from vantra.api.access import AccessControl
+from vantra.api.agent_limits import LoopLimits
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
 from vantra.api.keepalives import KeepaliveSender
@@ -38,6 +41,7 @@ class Services:
     stop_forwarder: StopForwarder
     keepalives: KeepaliveSender
     probe_member: MemberProbe | None
+    loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
 
     @property
     def is_readable(self) -> bool:
@@ -75,6 +79,7 @@ class Route:
     requires_ready: bool
     requires_time: bool  # If False, a worker is ready enough before it knows the service time.
     max_body_bytes: int
+    is_lenient: bool  # Whether the strings of a JSON body may be badly encoded.
     # If set, the handler reads the body itself and `input_type` describes the query.
     request_media_types: tuple[str, ...]
     response_media_types: tuple[str, ...]
@@ -94,6 +99,7 @@ class RouteTable(list[Route]):
         requires_ready: bool = True,
         requires_time: bool = True,
         max_body_bytes: int = MAX_BODY_BYTES,
+        is_lenient: bool = False,
         request_media_types: tuple[str, ...] = (),
         response_media_types: tuple[str, ...] = (),
     ) -> Callable[[Handler], Handler]:
@@ -112,6 +118,7 @@ class RouteTable(list[Route]):
                 requires_ready=requires_ready,
                 requires_time=requires_time,
                 max_body_bytes=max_body_bytes,
+                is_lenient=is_lenient,
                 request_media_types=request_media_types,
                 response_media_types=response_media_types,
             )
@@ -141,8 +148,13 @@ async def decode_arguments(route: Route, request: web.Request) -> tuple[Any, ...
         if not body and route.method == "POST":  # An empty PUT would reset every setting.
             body = b"{}"
         try:
-            decoded = msgspec.json.decode(body, type=route.input_type or _NoInput)
-        except (msgspec.DecodeError, UnicodeDecodeError, RecursionError) as error:
+            if route.is_lenient:
+                decoded = msgspec.convert(
+                    json.loads(body.decode(errors="replace"), strict=False), route.input_type
+                )
+            else:
+                decoded = msgspec.json.decode(body, type=route.input_type or _NoInput)
+        except (msgspec.DecodeError, ValueError, RecursionError) as error:
             raise ApiError(400, "invalid_request", f"invalid JSON body: {error}") from None
     return (decoded,) if route.input_type else ()
 

@@ -5,13 +5,21 @@ from typing import Annotated, Generic, TypeVar
 import msgspec
 
 MAX_PAGE_SIZE = 1000
+MAX_REASON_LENGTH = 1000
 
 Item = TypeVar("Item")
 Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=256)]
-Reason = Annotated[str, msgspec.Meta(max_length=1000, description="Free text for the audit log.")]
+Reason = Annotated[
+    str, msgspec.Meta(max_length=MAX_REASON_LENGTH, description="Free text for the audit log.")
+]
 PageSize = Annotated[int, msgspec.Meta(ge=1, le=MAX_PAGE_SIZE, description="The most items in a page.")]
 Cursor = Annotated[str, msgspec.Meta(max_length=1000, description="`next_cursor` of the previous page.")]
 SweepId = Annotated[int, msgspec.Meta(ge=1, le=2**31)]
+
+
+def normalize_reason(text: str) -> str:
+    """Return a valid `Reason` for any `text`, including one with unpaired surrogates."""
+    return text[:MAX_REASON_LENGTH].encode(errors="replace").decode()
 
 
 class Input(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -17,6 +17,7 @@ FORWARD_TIMEOUT_SECONDS = 8.0
 
 class StopForwarder:
     def __init__(self, peer_urls: Sequence[str], credential: str, ca_file: str | None) -> None:
+        self.peer_urls = list(peer_urls)
         self._clients = {
             url: ApiClient([url], credential, ca_file, timeout_seconds=FORWARD_TIMEOUT_SECONDS)
             for url in peer_urls

@@ -32,6 +32,10 @@ async def create_stop(
     wait_seconds: Annotated[
         float, typer.Option("--wait", min=0, help="Seconds to wait for the loops' confirmations.")
     ] = 10,
+    stop_id: Annotated[
+        str | None,
+        typer.Option("--id", help="Name the stop, so that a repeated command makes no second one."),
+    ] = None,
 ) -> None:
     """Emergency stop: end all pushes and holds until `vantra stops release`.
 
@@ -40,8 +44,9 @@ async def create_stop(
     import asyncio
 
     from vantra.api.errors import ApiError
+    from vantra.api.schemas import normalize_reason
 
-    stop_id = secrets.token_hex(6)
+    stop_id, reason = stop_id or secrets.token_hex(6), normalize_reason(reason)
     status = await _send_to_all_nodes(session, {"id": stop_id, "resources": resources, "reason": reason})
     if not session.is_json:
         print(f"Emergency stop {stop_id} is in force for {_format_scope(status)}.", flush=True)
@@ -85,7 +90,8 @@ async def _send_to_all_nodes(session: Session, body: dict[str, Any]) -> dict[str
         else:
             partial_results.append(result)
     if not partial_results:
-        raise CommandError("no node acknowledged the emergency stop:\n" + "\n".join(errors))
+        retry_hint = f"To retry without the risk of a second stop, add --id {body['id']}"
+        raise CommandError("\n".join(["no node acknowledged the emergency stop:", *errors, retry_hint]))
     return _combine_partial_results(partial_results)
 
 

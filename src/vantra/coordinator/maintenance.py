@@ -13,6 +13,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.leases import (
     INCIDENT_PREFIX,
@@ -27,8 +28,6 @@ from vantra.store.rounds import RoundRepository
 SCANS_PER_LEASE = 2
 MIN_SCAN_SECONDS = 1.0  # Event-loop time.
 SCANS_PER_DELETION = 30
-# A round of this size is deleted at once, before the next round's grants begin.
-LARGE_ROUND_HOLD_COUNT = 2000
 DELETE_PAUSE_SECONDS = 0.01  # Event-loop time.
 
 
@@ -62,9 +61,8 @@ class Maintenance:
                 await self._cancel_earlier_timelines(leadership)
                 await self._expire_leases(lease_seconds - interval_seconds if scan_count else 0.0)
                 scan_count += 1
-                round_ids = {
-                    x.plan.id for x in self._plans.list_rounds() if len(x.holds) >= LARGE_ROUND_HOLD_COUNT
-                }
+                # A large round is deleted at once, before the next round's grants begin.
+                round_ids = {x.plan.id for x in self._plans.list_rounds() if len(x.holds) >= LARGE_LOOP_COUNT}
                 if scan_count % SCANS_PER_DELETION == 1 or large_round_ids - round_ids:
                     is_deletion_due.set()
                 large_round_ids = round_ids

@@ -15,6 +15,7 @@ from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.maps.reader import MapReader
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
+from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
@@ -22,11 +23,13 @@ from vantra.coordinator.plans import Plans
 from vantra.coordinator.retention import prune_periodically
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.safety.amplitudes import Amplitudes
-from vantra.coordinator.safety.guardrails import Guardrails, ViolationRecorder
+from vantra.coordinator.safety.guardrails import Guardrails
+from vantra.coordinator.safety.incarnations import Incarnations
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage, StopStorage
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.safety.violations import ViolationRecorder
 from vantra.coordinator.sessions.connections import AgentConnection, Connections
 from vantra.coordinator.sessions.session import SessionServices
 from vantra.coordinator.statistics import Statistics
@@ -42,7 +45,7 @@ from vantra.store.interface import Store
 from vantra.store.receivers import ReceiverRepository
 
 # A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
-LARGE_FLEET_LOOP_COUNT = 40_000
+DOUBLED_TIMEOUT_LOOP_COUNT = 40_000
 
 
 class Coordinator(SweepServices):
@@ -91,6 +94,8 @@ class Coordinator(SweepServices):
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
         plans = Plans(self.fleets, self.rounds, self.election)
         self.presence = Presence(store, self.election, timing)
+        self.faults = LoopFaults(store, self.presence, service_clock, timing)
+        self._incarnations = Incarnations(store, self.presence, service_clock, self.tasks, timing)
         self.stops = Stops(
             store,
             stop_storage or MemoryStopStorage(),
@@ -110,6 +115,7 @@ class Coordinator(SweepServices):
             self.stops,
             self.quarantines,
             self._guardrails,
+            self.presence,
             service_clock,
             self.statistics,
         )
@@ -117,6 +123,8 @@ class Coordinator(SweepServices):
             store,
             self.rounds,
             self.presence,
+            self._incarnations,
+            self.faults,
             self.leases,
             self.quarantines,
             service_clock,
@@ -138,7 +146,7 @@ class Coordinator(SweepServices):
         self.election.add_listener(self._update_readiness)
         self.presence.add_listener(
             ViolationRecorder(
-                store, self.presence, self.rounds, self.amplitudes, self.tasks, timing
+                store, self.presence, self.rounds, self.amplitudes, service_clock, self.tasks, timing
             ).record_alarms
         )
         session_services = SessionServices(
@@ -149,6 +157,7 @@ class Coordinator(SweepServices):
             self.quarantines,
             self.stops,
             self.presence,
+            self.faults,
             self._observations,
             self.statistics,
             self.tasks,
@@ -199,6 +208,8 @@ class Coordinator(SweepServices):
                     self.presence,
                     self.stops,
                     self.quarantines.mirror,
+                    self.faults,
+                    self._incarnations,
                     self._guardrails,
                     self.leases,
                     self._observations,
@@ -228,13 +239,13 @@ class Coordinator(SweepServices):
         await self.wait_until_ready()
         async with asyncio.TaskGroup() as group:
             group.create_task(self._maintenance.run(leadership))
-            group.create_task(prune_periodically(self.store))
+            group.create_task(prune_periodically(self.store, self.fleets))
             group.create_task(self.drive_sweeps(leadership))
 
     def _apply_fleet(self) -> None:
         topology = self.fleets.topology
         self._guardrails.set_topology(topology)
-        self.election.quorum_timeout_factor = 1 + min(len(topology.loops) / LARGE_FLEET_LOOP_COUNT, 1)
+        self.election.quorum_timeout_factor = 1 + min(len(topology.loops) / DOUBLED_TIMEOUT_LOOP_COUNT, 1)
 
     def _update_readiness(self) -> None:
         if self.is_readable and self.service_clock.is_synchronized and self.election.epoch:

@@ -1,14 +1,18 @@
-"""Bounds the keys that operators' actions leave behind.
+"""Bounds the keys that operators' actions and removed loops leave behind.
 
 The limits are counts and not ages, so that a wrong clock cannot erase the audit log.
 """
 
 import asyncio
+from collections.abc import Container
 from contextlib import suppress
 
 import msgspec
 
 from vantra.coordinator.audit import AUDIT_PREFIX
+from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.membership.loop_faults import FAULT_PREFIX
+from vantra.coordinator.safety.incarnations import INCARNATION_PREFIX
 from vantra.coordinator.safety.stops import CLEARED_PREFIX, CONFIRMED_PREFIX
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
@@ -23,11 +27,12 @@ class RetentionLimits(msgspec.Struct, frozen=True):
     subject_count: int = 200_000
 
 
-async def prune_periodically(store: Store) -> None:
+async def prune_periodically(store: Store, fleets: FleetRegistry) -> None:
     while True:
         await asyncio.sleep(INTERVAL_SECONDS)
         with suppress(StoreError):
             await prune_records(store, RetentionLimits())
+            await prune_loop_records(store, (await fleets.load_current()).topology.loops)
 
 
 async def prune_records(store: Store, limits: RetentionLimits) -> None:
@@ -45,6 +50,18 @@ async def prune_records(store: Store, limits: RetentionLimits) -> None:
         # Unlike revisions, the order of audit keys survives a restore.
         *sorted(await _list_newest_first(store, AUDIT_PREFIX))[limits.audit_record_count :],
     ]
+    await _delete_keys(store, keys)
+
+
+async def prune_loop_records(store: Store, loop_ids: Container[str]) -> None:
+    for prefix in (FAULT_PREFIX, INCARNATION_PREFIX):
+        async for page in iterate_pages(store, prefix):
+            await _delete_keys(
+                store, [x.key for x in page.entries if x.key.removeprefix(prefix) not in loop_ids]
+            )
+
+
+async def _delete_keys(store: Store, keys: list[str]) -> None:
     for start in range(0, len(keys), MAX_TRANSACTION_OPERATIONS):
         await store.commit([], [Delete(key) for key in keys[start : start + MAX_TRANSACTION_OPERATIONS]])
 

@@ -92,11 +92,11 @@ def release_lease(
     lease: Lease,
     request: ReleaseLease,
     incarnation: str,
-    objection: VoidReason | None,
+    revocation_reason: VoidReason | None,
     now: float,
     error: float,
 ) -> Lease:
-    """Apply a release sent by `incarnation`. `objection` is the service's own reason to void."""
+    """Apply a release sent by `incarnation`. `revocation_reason` is the service's own reason to void."""
     is_proof = (request.incarnation or incarnation) == lease.incarnation
     if not is_open(lease) or not is_proof or request.token not in (None, lease.token):
         return lease
@@ -107,7 +107,7 @@ def release_lease(
     elif request.token is None:
         reason = request.void_reason or VoidReason.LATE_GRANT
     else:
-        reason = request.void_reason or objection
+        reason = request.void_reason or revocation_reason
     if reason:
         return void_lease(lease, reason, now + error)
     return replace(lease, state=LeaseState.COMPLETED, closed_at=now + error, pulses=request.pulses)

@@ -10,6 +10,7 @@ import zlib
 from collections.abc import AsyncIterator, Sequence
 from urllib.parse import quote
 
+from vantra.store.codec import StoredFormatError
 from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
 
 CHUNK_PREFIX = "chunks/"
@@ -99,7 +100,7 @@ async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int
     decompressor = zlib.decompressobj()  # One chunk at a time, so that the event loop runs in between.
     parts = [decompressor.decompress(chunk) async for chunk in _read_chunks(store, key, manifest, revision)]
     if not decompressor.eof:
-        raise ValueError(f"the {len(parts)} chunks of key {key!r} are incomplete")
+        raise StoredFormatError(f"the {len(parts)} chunks of key {key!r} are incomplete")
     return b"".join(parts)
 
 
@@ -113,7 +114,7 @@ async def _read_chunks(store: Store, key: str, manifest: bytes, revision: int) -
         yield manifest[1:]
         return
     if not manifest.startswith(_CHUNKED_FORMAT):
-        raise ValueError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
+        raise StoredFormatError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
     generation, chunk_count = _MANIFEST.unpack(manifest[1:])
     for index in range(chunk_count):
         chunk_key = f"{_get_chunk_prefix(key)}{generation}/{index}"

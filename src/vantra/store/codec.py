@@ -12,7 +12,7 @@ Record = TypeVar("Record")
 
 
 class StoredFormatError(Exception):
-    """A record has a format version that this release cannot read."""
+    """A stored record is corrupt, or has a format version that this release cannot read."""
 
 
 class Codec(Generic[Record]):
@@ -29,4 +29,7 @@ class Codec(Generic[Record]):
                 f"a stored record has format version {int.from_bytes(data[:1])}; "
                 f"this release reads version {FORMAT_VERSION}"
             )
-        return self._decoder.decode(memoryview(data)[1:])
+        try:
+            return self._decoder.decode(memoryview(data)[1:])
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise StoredFormatError(f"a stored record of {self.record_type} is corrupt: {error}") from error

@@ -9,7 +9,16 @@ import msgspec
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
-from vantra.api.schemas import Acknowledgment, ForwardedStop, Identifier, Input, ListPage, PageQuery, Reason
+from vantra.api.schemas import (
+    Acknowledgment,
+    ForwardedStop,
+    Identifier,
+    Input,
+    ListPage,
+    PageQuery,
+    Reason,
+    normalize_reason,
+)
 from vantra.api.stop_forwarder import FORWARD_PATH
 from vantra.coordinator.audit import AuditRecord
 from vantra.coordinator.safety.amplitudes import ReducedAmplitude
@@ -20,13 +29,14 @@ routes = RouteTable()
 
 # An invalid stop fails at once, so a stop that is still being saved after this long is valid.
 _FORWARD_DELAY_SECONDS = 0.05
+_MAX_STOP_BYTES = 64 * 2**20
 
 
 class StopRequest(Input, frozen=True):
     resources: Annotated[list[Identifier] | None, msgspec.Meta(description="Omit for the whole fleet.")] = (
         None
     )
-    reason: Reason = ""
+    reason: Annotated[str | None, msgspec.Meta(description="Any text; a long one is truncated.")] = ""
     id: Annotated[Identifier | None, msgspec.Meta(description="Makes the request idempotent.")] = None
 
 
@@ -56,13 +66,20 @@ class AmplitudeReset(Input, frozen=True):
     reason: Reason = ""
 
 
-@routes.register_route("POST", "/v1/stops", OPERATORS, requires_ready=False)
+@routes.register_route(
+    "POST", "/v1/stops", OPERATORS, requires_ready=False, max_body_bytes=_MAX_STOP_BYTES, is_lenient=True
+)
 async def create_stop(context: RequestContext, body: StopRequest) -> StopResult:
     """End all pushes and holds, fleet-wide or on some resources, until the stop is released.
 
     A node without quorum saves the stop locally, forwards it to its peers and answers `is_partial`.
     """
-    stop = ForwardedStop(body.id or secrets.token_hex(6), body.resources or [], body.reason, context.actor)
+    stop = ForwardedStop(
+        body.id or secrets.token_hex(6),
+        body.resources or [],
+        normalize_reason(body.reason or ""),
+        context.actor,
+    )
     creation = asyncio.create_task(accept_forwarded_stop(context, stop))
     await asyncio.wait([creation], timeout=_FORWARD_DELAY_SECONDS)
     if creation.done() and (error := creation.exception()):

@@ -7,6 +7,7 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from vantra.clock import sleep_for
+from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
@@ -70,9 +71,13 @@ class HoldContextReader:
     async def publish_progress(self, loop_id: str, progress: HoldProgress) -> None:
         experiment = self._index.experiments.get(progress.experiment_id)
         if experiment is None or experiment.sender != loop_id:
-            raise ValueError(f"experiment_id={progress.experiment_id!r} does not belong to loop {loop_id!r}")
+            raise InvalidMessageError(
+                f"experiment_id={progress.experiment_id!r} does not belong to loop {loop_id!r}"
+            )
         if not -math.inf < progress.start <= progress.end < math.inf:
-            raise ValueError(f"start={progress.start} and end={progress.end} must be finite and ordered")
+            raise InvalidMessageError(
+                f"start={progress.start} and end={progress.end} must be finite and ordered"
+            )
         await self._publish_sender_hold([experiment], (progress.start, progress.end))
 
     async def publish_hold(self, observation: Observation, writer: BatchWriter) -> None:

@@ -2,9 +2,9 @@
 
 import asyncio
 import logging
-import math
 from collections import Counter
 from dataclasses import dataclass
+from functools import partial
 
 from msgspec.structs import replace
 
@@ -13,11 +13,16 @@ from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.pacing import AnalysisPacer
 from vantra.coordinator.analysis.process import AnalysisProcess, EncodedAnalysis, analyze_stored_hold
 from vantra.coordinator.analysis.trial_logs import RoundTrialLogs
+from vantra.coordinator.analysis.validation import describe_unusable_readings, validate_observation
+from vantra.coordinator.errors import InvalidMessageError
+from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
+from vantra.coordinator.safety.incarnations import Incarnations
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
@@ -35,34 +40,12 @@ logger = logging.getLogger(__name__)
 
 # One batch is loaded while a second is analysed and a third is saved.
 MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
-MIN_PACED_HOLD_COUNT = 2000
-# How far an observation may extend beyond its planned hold, in units of the loop's hold cap.
-MAX_OVERRUN_CAPS = 1.0
 # Progress messages wait for up to this event-loop time, so that their store requests are merged.
 PROGRESS_INTERVAL_SECONDS = 0.5
 
 
-def validate_observation(observation: Observation, index: RoundIndex) -> None:
-    settings, loop = index.topology.settings, index.topology.loops[observation.loop]
-    hold, times = index.holds[loop.id], observation.times
-    margin = MAX_OVERRUN_CAPS * loop.get_max_hold_seconds(settings)
-    earliest, latest = hold.start - margin, hold.end + margin
-    if observation.start == observation.end and math.isfinite(observation.start) and not times:
-        return
-    if not earliest <= observation.start <= observation.end <= latest:
-        raise ValueError(f"start={observation.start} and end={observation.end} do not match the planned hold")
-    max_count = math.ceil((latest - earliest) / loop.get_trial_seconds(settings))
-    if len(times) > max_count:
-        raise ValueError(f"times may have {max_count} items, got {len(times)}")
-    if not all(a < b for a, b in zip([earliest, *times], [*times, latest], strict=True)):
-        raise ValueError(f"times must increase strictly between {earliest} and {latest}")
-    if len(observation.time_errors) != len(times) or not all(
-        0 <= x < math.inf for x in observation.time_errors
-    ):
-        raise ValueError(f"time_errors must have {len(times)} finite values of at least 0")
-    lengths = {channel_id: len(values) for channel_id, values in observation.readings.items()}
-    if times and lengths != {channel.id: len(times) for channel in loop.channels}:
-        raise ValueError(f"readings must have {len(times)} values for each channel of the loop")
+def _discard_readings(observation: Observation, reason: VoidReason) -> Observation:
+    return Observation(observation.loop, observation.round_id, 0.0, 0.0, [], [], {}, reason)
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +61,8 @@ class ObservationRouter:
         store: Store,
         feed: RoundFeed,
         presence: Presence,
+        incarnations: Incarnations,
+        faults: LoopFaults,
         leases: Leases,
         quarantines: Quarantines,
         clock: ServiceClock,
@@ -94,6 +79,8 @@ class ObservationRouter:
         )
         self._feed = feed
         self._presence = presence
+        self._incarnations = incarnations
+        self._faults = faults
         self._leases = leases
         self._quarantines = quarantines
         self._clock = clock
@@ -117,51 +104,75 @@ class ObservationRouter:
             if self._analysis_process:
                 await self._analysis_process.close()
 
-    async def process_progress(self, loop_id: str, progress: HoldProgress) -> None:
+    async def process_progress(self, loop_id: str, incarnation: str, progress: HoldProgress) -> None:
         await self._progress_timer.wait_for_batch(PROGRESS_INTERVAL_SECONDS)
+        if progress.start < await self._read_sole_writer_time(loop_id, incarnation):
+            progress = replace(progress, end=progress.start)
         if active_round := self._feed.rounds.get(parse_round_id(progress.experiment_id)):
             await self._open_round(active_round).reader.publish_progress(loop_id, progress)
 
-    async def process_trial_log(self, loop_id: str, round_id: int, log: TrialLog) -> None:
+    async def process_trial_log(self, loop_id: str, incarnation: str, round_id: int, log: TrialLog) -> None:
+        since = await self._read_sole_writer_time(loop_id, incarnation)
         if active_round := self._feed.rounds.get(round_id):
             logs = self._open_round(active_round).trial_logs
-            await retry_store_errors(lambda: logs.publish_log(loop_id, log), self._timing.retry_seconds)
+            await retry_store_errors(
+                lambda: logs.publish_log(loop_id, log, since), self._timing.retry_seconds
+            )
 
-    async def process_observation(self, loop_id: str, observation: Observation) -> ObservationProcessed:
+    async def process_observation(
+        self, loop_id: str, incarnation: str, observation: Observation
+    ) -> ObservationProcessed:
         """Return once the result is saved, or the observation is known to be of no use."""
         if observation.loop != loop_id:
-            raise ValueError(f"observation.loop={observation.loop[:130]!r} is not the session's loop")
+            raise InvalidMessageError(
+                f"observation.loop={observation.loop[:130]!r} is not the session's loop"
+            )
         feed, round_id = self._feed, observation.round_id
         active_round = feed.rounds.get(round_id) or await feed.load_round(round_id)
         if active_round is None or loop_id not in active_round.index.holds:
             self._statistics.counters["observations_discarded"] += 1
             return ObservationProcessed(round_id)
-        try:
-            validate_observation(observation, active_round.index)
-        except ValueError as error:  # Recorded as a refused hold, so that the round does not wait.
-            logger.warning("Invalid observation from loop %s in round %d: %s", loop_id, round_id, error)
-            self._statistics.counters["invalid_messages"] += 1
-            observation = Observation(loop_id, round_id, 0.0, 0.0, [], [], {}, VoidReason.MISSING_PHASE)
         state = self._open_round(active_round)
+        observation = self._replace_invalid_observation(observation, active_round.index)
+        held_seconds = observation.end - observation.start
+        if held_seconds and observation.start < await self._read_sole_writer_time(loop_id, incarnation):
+            observation = _discard_readings(observation, VoidReason.AGENT_RESTARTED)
+        report = HoldReport(held_seconds, observation.abort_reason, {})
         reader, retry_seconds = state.reader, self._timing.retry_seconds
         await retry_store_errors(lambda: reader.publish_hold(observation, self._writer), retry_seconds)
         trial_logs = await retry_store_errors(lambda: state.trial_logs.read_logs(observation), retry_seconds)
-        if len(active_round.index.holds) >= MIN_PACED_HOLD_COUNT:
+        if len(active_round.index.holds) >= LARGE_LOOP_COUNT:
             await state.pacer.wait_for_turn()
         context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
         context = replace(context, trial_logs=trial_logs)
         async with self._save_limit:
             await retry_store_errors(
-                lambda: self._save_analysis(observation, context, active_round.retained_guard), retry_seconds
+                lambda: self._save_analysis(observation, context, report, active_round.retained_guard),
+                retry_seconds,
             )
         return ObservationProcessed(round_id)
 
+    async def _read_sole_writer_time(self, loop_id: str, incarnation: str) -> float:
+        read_time = partial(self._incarnations.read_sole_writer_time, loop_id, incarnation)
+        return await retry_store_errors(read_time, self._timing.retry_seconds)
+
+    def _replace_invalid_observation(self, observation: Observation, index: RoundIndex) -> Observation:
+        """An invalid observation counts as a refused hold, so that the round does not wait for another."""
+        try:
+            validate_observation(observation, index)
+        except InvalidMessageError as error:
+            self._statistics.counters["invalid_messages"] += 1
+            self._faults.record_fault(observation.loop, f"invalid observation: {error}")
+            return _discard_readings(observation, VoidReason.MISSING_PHASE)
+        if description := describe_unusable_readings(observation):
+            self._faults.record_fault(observation.loop, description)
+        return observation
+
     async def _save_analysis(
-        self, observation: Observation, context: HoldContext, round_guard: Compare
+        self, observation: Observation, context: HoldContext, report: HoldReport, round_guard: Compare
     ) -> None:
         receivers, event_loop = self._receivers, asyncio.get_running_loop()
         completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
-        report = HoldReport(observation.end - observation.start, observation.abort_reason, {})
         while True:
             stored = await receivers.load_compressed_state(observation.loop)
             analysis = await self._analyze_hold(stored.value, observation, context) if stored else None

@@ -7,6 +7,7 @@ from collections.abc import Iterator, Mapping
 import msgspec
 import numpy as np
 
+from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import ActiveRound
@@ -36,19 +37,19 @@ _CODEC = Codec(_StoredTrialLog)
 
 
 def encode_trial_log(log: TrialLog, loop: Loop, window_start: float) -> bytes:
-    """Return the stored form of the part of `log` from `window_start` on. Raises `ValueError` if invalid."""
+    """Return the stored form of the part of `log` from `window_start` on."""
     if log.loop != loop.id or not log.positions.keys() <= loop.parameters.keys():
-        raise ValueError(f"a trial log may name only loop={loop.id!r} and its parameters")
+        raise InvalidMessageError(f"a trial log may name only loop={loop.id!r} and its parameters")
     if (value_count := len(log.times) * (1 + len(log.positions))) > MAX_LOG_VALUE_COUNT:
-        raise ValueError(f"a trial log may have {MAX_LOG_VALUE_COUNT} values, got {value_count}")
+        raise InvalidMessageError(f"a trial log may have {MAX_LOG_VALUE_COUNT} values, got {value_count}")
     if any(len(positions) != len(log.times) for positions in log.positions.values()):
-        raise ValueError(f"positions must have {len(log.times)} values for each parameter")
+        raise InvalidMessageError(f"positions must have {len(log.times)} values for each parameter")
     values = np.array([log.times, *log.positions.values()])
     times = np.append(values[0], log.end)
     if not ((np.abs(times) < _MAX_VALUE).all() and (np.diff(times) >= 0).all()):
-        raise ValueError(f"times must be finite and ordered up to end={log.end}")
+        raise InvalidMessageError(f"times must be finite and ordered up to end={log.end}")
     if (np.abs(values) > _MAX_VALUE).any():
-        raise ValueError("positions must be finite or NaN")
+        raise InvalidMessageError("positions must be finite or NaN")
     if not (log.times and log.positions) or log.end <= window_start:
         return NO_LOG
     values = values[:, max(int(np.searchsorted(values[0], window_start, "right")) - 1, 0) :]
@@ -101,13 +102,14 @@ class RoundTrialLogs:
         self._read_times: dict[str, float] = {}  # By loop id: when its log was last looked for.
         self._read_lock = asyncio.Lock()
 
-    async def publish_log(self, loop_id: str, log: TrialLog) -> None:
-        """Save the first log of a loop that was asked for one. Raises `ValueError` if it is invalid."""
+    async def publish_log(self, loop_id: str, log: TrialLog, valid_since: float) -> None:
+        """Save the first log of a loop that was asked for one, from `valid_since` on."""
         if loop_id not in self._windows or loop_id in self._logs:
             return
+        start = max(self._windows[loop_id][0], valid_since)
         try:
-            data = encode_trial_log(log, self._round.index.topology.loops[loop_id], self._windows[loop_id][0])
-        except ValueError:
+            data = encode_trial_log(log, self._round.index.topology.loops[loop_id], start)
+        except InvalidMessageError:
             await self._save_log(loop_id, NO_LOG)
             raise
         await self._save_log(loop_id, data)

@@ -48,6 +48,12 @@ class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     available_at: float = 0.0  # Service time until which the agent refuses holds.
     alarms: tuple[GuardrailAlarm, ...] = ()
     reports_trials: bool = False
+    process_ids: tuple[int, ...] = ()  # Of the connected agents, without watchdogs.
+
+
+def compute_process_id(incarnation: str) -> int:
+    """Return a short form of `incarnation`, since every node decodes the presence of every loop."""
+    return zlib.crc32(incarnation.encode())
 
 
 Shard = dict[str, LoopPresence]
@@ -59,6 +65,7 @@ class Presence(Observable[[str]]):
 
     def __init__(self, store: Store, election: Election, timing: CoordinatorTiming) -> None:
         super().__init__()
+        self.duplicated_loops: set[str] = set()  # Those for which several processes are connected.
         self._store = store
         self._election = election
         self._timing = timing
@@ -66,9 +73,8 @@ class Presence(Observable[[str]]):
         self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
         self._local_shards: dict[int, Shard] = defaultdict(dict)
         self._dirty_shards: dict[int, _Priority] = {}
-        self._unseen_writes: dict[
-            int, int
-        ] = {}  # By shard index: a revision that the mirror has not reached.
+        # By shard index: a revision that the mirror has not reached.
+        self._unseen_writes: dict[int, int] = {}
         # Each is set while a dirty shard has at least that priority.
         self._has_changes = {priority: asyncio.Event() for priority in _Priority}
 
@@ -82,6 +88,9 @@ class Presence(Observable[[str]]):
     def reports_trials(self, loop_id: str) -> bool:
         """Return whether the loop is online, and both its agent and its node support trial logs."""
         return any(entry.reports_trials for entry in self._entries.get(loop_id, {}).values())
+
+    def list_process_ids(self, loop_id: str) -> frozenset[int]:
+        return frozenset(x for entry in self._entries.get(loop_id, {}).values() for x in entry.process_ids)
 
     def get_available_at(self, loop_id: str) -> float:
         return max((entry.available_at for entry in self._entries.get(loop_id, {}).values()), default=0.0)
@@ -108,7 +117,10 @@ class Presence(Observable[[str]]):
             return
         is_awaited = has_guardrail and loop_id not in shard
         priority = _Priority.CONNECTION if entry is None or is_awaited else _Priority.REST
-        if entry and entry.alarms != self.get_local_presence(loop_id).alarms:
+        previous = self.get_local_presence(loop_id)
+        if entry and entry.process_ids != previous.process_ids and self.is_online(loop_id):
+            priority = _Priority.CONNECTION
+        if entry and entry.alarms != previous.alarms:
             priority = _Priority.ALARM
         if entry is None:
             del shard[loop_id]
@@ -192,4 +204,8 @@ class Presence(Observable[[str]]):
             entries[node] = entry
         if not entries:
             del self._entries[loop_id]
+        if len(self.list_process_ids(loop_id)) > 1:
+            self.duplicated_loops.add(loop_id)
+        else:
+            self.duplicated_loops.discard(loop_id)
         self._notify_listeners(loop_id)

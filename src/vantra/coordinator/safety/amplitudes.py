@@ -1,11 +1,14 @@
 """The amplitudes that guardrail violations have reduced.
 
-A reduction holds for all later sweeps, until the sender's push values change or an operator resets it.
+Each violation halves its sender's amplitude for the rest of the sweep. It also binds later sweeps, until the
+sender's push values change or an operator resets it, unless the evidence says that the push did not cause it:
+the limit was also violated without a push, or the sender turned out not to affect the reporting loop.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
@@ -15,9 +18,20 @@ from vantra.protocol.sweeps import ConflictError
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Delete, Put, Store
 from vantra.store.mirror import Mirror, load_prefix
+from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import SweepRepository
 
 AMPLITUDE_PREFIX = "amplitude/"
+REDUCTION_FACTOR = 0.5
+# The evidence can be wrong, so after n restorations the next one waits `RESTORE_BACKOFF**n - 1` weeks.
+RESTORE_BACKOFF = 4
+_WEEK_SECONDS = 7 * 24 * 3600.0
+
+
+class Violation(msgspec.Struct, frozen=True):
+    amplitude: float  # Of the push.
+    reporter: str | None = None  # The loop with the guardrail, if known.
+    has_outside_cause: bool = False  # Its limit was also violated when no push could act on it.
 
 
 class ReducedAmplitude(msgspec.Struct, frozen=True):
@@ -25,9 +39,20 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
     amplitude: float
     push_values: tuple[dict[str, float], ...]  # Of each probe, at `amplitude`.
     reduced_at: float
+    violations: tuple[Violation, ...] = ()
+    restore_count: int = 0
 
     def applies_to(self, loop: Loop | None) -> bool:
-        return loop is not None and self.push_values == _compute_push_values(loop, self.amplitude)
+        if loop is None:
+            return False
+        values = _compute_push_values(loop, self.amplitude)
+        # A later release may append default probes, which must not lift a reduction.
+        return self.push_values == (values if loop.probes else values[: len(self.push_values)])
+
+    def list_violations(self) -> tuple[Violation, ...]:
+        """A record of the first release has only the result of its last violation."""
+        is_complete = self.violations or self.amplitude == 1
+        return self.violations if is_complete else (Violation(self.amplitude / REDUCTION_FACTOR),)
 
 
 _CODEC = Codec(ReducedAmplitude)
@@ -35,6 +60,14 @@ _CODEC = Codec(ReducedAmplitude)
 
 def _compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
     return tuple(loop.compute_push_values(index, amplitude) for index in range(loop.probe_count))
+
+
+def _replace_violations(
+    record: ReducedAmplitude, sender: Loop, violations: list[Violation]
+) -> ReducedAmplitude:
+    amplitude = min((REDUCTION_FACTOR * violation.amplitude for violation in violations), default=1.0)
+    values = _compute_push_values(sender, amplitude)
+    return replace(record, amplitude=amplitude, push_values=values, violations=tuple(violations))
 
 
 def select_amplitudes(records: Mapping[str, ReducedAmplitude], topology: Topology) -> dict[str, float]:
@@ -54,26 +87,65 @@ class Amplitudes:
     def create_mirror(self) -> Mirror[ReducedAmplitude]:
         return Mirror(self._store, AMPLITUDE_PREFIX, _CODEC.decode)
 
+    async def record_violation(self, sender: Loop, amplitude: float, reporter: str | None = None) -> int:
+        """Reduce the amplitude after a violation at `amplitude`, once. Return the record's revision."""
+
+        def add_violation(record: ReducedAmplitude | None) -> ReducedAmplitude:
+            if not (record and record.applies_to(sender)):
+                record = ReducedAmplitude(sender.id, 1.0, (), 0.0)
+            violations = record.list_violations()
+            if any(x.amplitude == amplitude and reporter in (None, x.reporter) for x in violations):
+                return record
+            others = [violation for violation in violations if violation != Violation(amplitude)]
+            record = replace(record, reduced_at=self._clock.get_time())
+            return _replace_violations(record, sender, [*others, Violation(amplitude, reporter)])
+
+        return await self._update_record(sender.id, add_violation)
+
     async def reduce_amplitude(self, sender: Loop, amplitude: float) -> None:
-        """Save `amplitude` unless the sender's is already as small."""
-        key = AMPLITUDE_PREFIX + sender.id
-        values = _compute_push_values(sender, amplitude)
-        put = Put(key, _CODEC.encode(ReducedAmplitude(sender.id, amplitude, values, self._clock.get_time())))
-        while True:
-            entry = await self._store.get(key)
-            if (
-                entry
-                and (old := _CODEC.decode(entry.value)).applies_to(sender)
-                and old.amplitude <= amplitude
-            ):
-                return
-            if await self._store.commit([Compare(key, entry.revision if entry else 0)], [put]):
-                return
+        await self.record_violation(sender, amplitude / REDUCTION_FACTOR)
+
+    async def record_outside_cause(self, sender_id: str, reporter: str) -> None:
+        def mark_violations(record: ReducedAmplitude | None) -> ReducedAmplitude | None:
+            if record is None:
+                return None
+            violations = (
+                replace(x, has_outside_cause=True) if x.reporter == reporter else x for x in record.violations
+            )
+            return replace(record, violations=tuple(violations))
+
+        await self._update_record(sender_id, mark_violations)
+
+    async def restore_amplitudes(self, topology: Topology, compares: Sequence[Compare]) -> int:
+        """Forget the violations that no push caused. Call it before a full sweep opens its pairs.
+
+        Returns the revision of the last change, or 0.
+        """
+        revision = 0
+        for entry in (await load_prefix(self._store, AMPLITUDE_PREFIX)).entries:
+            record = _CODEC.decode(entry.value)
+            sender = topology.loops.get(record.loop)
+            due_at = record.reduced_at + (RESTORE_BACKOFF**record.restore_count - 1) * _WEEK_SECONDS
+            if not (sender and record.applies_to(sender)) or self._clock.get_time() < due_at:
+                continue
+            violations = [x for x in record.violations if await self._is_attributable(record, x)]
+            if len(violations) < len(record.violations):
+                record = replace(record, restore_count=record.restore_count + 1)
+                put = Put(entry.key, _CODEC.encode(_replace_violations(record, sender, violations)))
+                revision = (
+                    await self._store.commit([*compares, Compare(entry.key, entry.revision)], [put])
+                    or revision
+                )
+        return revision
 
     async def list_amplitudes(self, topology: Topology) -> list[ReducedAmplitude]:
         page = await load_prefix(self._store, AMPLITUDE_PREFIX)
         records = (_CODEC.decode(entry.value) for entry in page.entries)
-        return [record for record in records if record.applies_to(topology.loops.get(record.loop))]
+        return [
+            record
+            for record in records
+            if record.amplitude < 1 and record.applies_to(topology.loops.get(record.loop))
+        ]
 
     async def reset_amplitude(self, loop_id: str, actor: str, reason: str) -> None:
         """Within a sweep, an amplitude only decreases, because its evidence is pooled across rounds."""
@@ -93,3 +165,27 @@ class Amplitudes:
             record = _CODEC.decode(entry.value)
             if not record.applies_to(topology.loops.get(record.loop)):
                 await self._store.commit([*compares, Compare(entry.key, entry.revision)], [Delete(entry.key)])
+
+    async def _is_attributable(self, record: ReducedAmplitude, violation: Violation) -> bool:
+        if violation.reporter is None or violation.has_outside_cause:
+            return not violation.has_outside_cause
+        state = (await ReceiverRepository(self._store).load_receiver(violation.reporter)).state
+        return not any(
+            verdict.sender == record.loop and not verdict.coupled and verdict.decided_at >= record.reduced_at
+            for verdict in (state.verdicts if state else ())
+        )
+
+    async def _update_record(
+        self, sender_id: str, update: Callable[[ReducedAmplitude | None], ReducedAmplitude | None]
+    ) -> int:
+        key = AMPLITUDE_PREFIX + sender_id
+        while True:
+            entry = await self._store.get(key)
+            old_record, old_revision = (_CODEC.decode(entry.value), entry.revision) if entry else (None, 0)
+            record = update(old_record)
+            if record is None or record == old_record:
+                return old_revision
+            if revision := await self._store.commit(
+                [Compare(key, old_revision)], [Put(key, _CODEC.encode(record))]
+            ):
+                return revision

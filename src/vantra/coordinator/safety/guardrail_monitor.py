@@ -5,9 +5,11 @@ from collections.abc import Callable
 
 from msgspec.structs import replace
 
+from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.presence import GuardrailAlarm, Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.fleet.model import Loop
+from vantra.coordinator.safety.guardrails import has_guardrail
+from vantra.fleet.model import Channel, Loop
 from vantra.protocol.messages import GuardrailViolation
 from vantra.protocol.records import VoidReason
 
@@ -19,6 +21,12 @@ RETENTION_TRIALS = 4.0
 NETWORK_SLACK_SECONDS = 0.25  # Event-loop time.
 
 
+def _exceeds_limits(channel: Channel, value: float) -> bool:
+    return (channel.min is not None and value < channel.min) or (
+        channel.max is not None and value > channel.max
+    )
+
+
 class GuardrailMonitor:
     def __init__(self, loop_id: str, presence: Presence, clock: ServiceClock) -> None:
         self._loop_id = loop_id
@@ -28,12 +36,21 @@ class GuardrailMonitor:
         self._is_silent = False
 
     def record_violation(self, violation: GuardrailViolation, loop: Loop, trial_seconds: float) -> None:
-        channel_ids = [channel.id for channel in loop.channels]
-        # An unknown channel is from an earlier configuration; it counts against every guardrail.
-        index = channel_ids.index(violation.channel) if violation.channel in channel_ids else None
-        reason = VoidReason.GUARDRAIL_STALE if math.isnan(violation.value) else VoidReason.GUARDRAIL
-        self._reported_at = self._clock.get_time()
-        self._raise_alarm(index, reason, self._reported_at + VIOLATION_TRIALS * trial_seconds)
+        """Raises `InvalidMessageError` if the fleet's limits contradict the report.
+
+        The loop's guardrails, if any, then count as unobserved: pushes end, but no amplitude is reduced.
+        """
+        indexes = {channel.id: index for index, channel in enumerate(loop.channels) if channel.has_guardrail}
+        index, value = indexes.get(violation.channel), violation.value
+        is_violated = index is not None and _exceeds_limits(loop.channels[index], value)
+        if has_guardrail(loop):
+            reason = VoidReason.GUARDRAIL if is_violated else VoidReason.GUARDRAIL_STALE
+            self._reported_at = self._clock.get_time()
+            self._raise_alarm(index, reason, self._reported_at + VIOLATION_TRIALS * trial_seconds)
+        if index is None or not (is_violated or math.isnan(value)):
+            raise InvalidMessageError(
+                f"value={value} of channel={violation.channel[:80]!r} violates no guardrail"
+            )
 
     def record_heartbeat(self, trial_seconds: float) -> None:
         now = self._reported_at = self._clock.get_time()

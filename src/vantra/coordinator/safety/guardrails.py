@@ -6,35 +6,24 @@ Alarms travel with presence, so every node has them and the sender's own node en
 import asyncio
 import math
 from collections.abc import Iterable
-from functools import partial
 
-from vantra.coordinator.membership.presence import GuardrailAlarm, Presence
+from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.round_feed import RoundFeed
-from vantra.coordinator.safety.amplitudes import Amplitudes
-from vantra.coordinator.tasks import Observable, RequestTasks, retry_store_errors, wait_for_event
-from vantra.coordinator.timing import CoordinatorTiming
-from vantra.experiment.round_index import RoundIndex
+from vantra.coordinator.tasks import Observable, wait_for_event
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import VoidReason
-from vantra.protocol.rounds import Experiment
-from vantra.store.interface import Store
-from vantra.store.leases import LeaseRepository
 
 # A push continues for this many trials after a loop with a guardrail disconnects, so that an agent
 # can move to another node.
 RECONNECT_TRIALS = 0.5
-# A push can cause a violation until this many lag time constants, plus trials of the reporting loop, later.
-DELAYED_EFFECT_TIME_CONSTANTS = 3
-DELAYED_EFFECT_TRIALS = 2
 
 
 def has_guardrail(loop: Loop) -> bool:
     return any(channel.has_guardrail for channel in loop.channels)
 
 
-def _list_guarded_resources(loop: Loop, channel_index: int | None = None) -> list[str]:
+def list_guarded_resources(loop: Loop, channel_index: int | None = None) -> list[str]:
     return [
         resource
         for index, channel in enumerate(loop.channels)
@@ -62,35 +51,33 @@ class Guardrails(Observable[[]]):
     def set_topology(self, topology: Topology) -> None:
         self._topology, self._suspects, self._guarded_resources = topology, {}, set()
         for loop in topology.loops.values():
-            self._guarded_resources.update(_list_guarded_resources(loop))
+            self._guarded_resources.update(list_guarded_resources(loop))
             self._index_loop(loop)
 
     def is_guarded(self, resources: Iterable[str]) -> bool:
         return not self._guarded_resources.isdisjoint(resources)
 
-    def find_objection(
+    def find_revocation_reason(
         self, resources: Iterable[str], since: float, push_start: float, *, is_granted: bool
     ) -> VoidReason | None:
         """Return why a lease that is, or would be, held from `since` must not push, if it must not."""
-        objection = None
+        revocation_reason = None
         for resource in resources:
             for loop in self._suspects.get(resource, {}).values():
                 is_reconnecting = is_granted and loop.id in self._offline_deadlines
                 is_offline = not self._presence.is_online(loop.id) and not is_reconnecting
-                if is_offline and resource in _list_guarded_resources(loop):
-                    objection = VoidReason.GUARDRAIL_STALE
+                if is_offline and resource in list_guarded_resources(loop):
+                    revocation_reason = VoidReason.GUARDRAIL_STALE
                 for alarm in self._presence.list_alarms(loop.id):
-                    if alarm.end < since or resource not in _list_guarded_resources(
-                        loop, alarm.channel_index
-                    ):
+                    if alarm.end < since or resource not in list_guarded_resources(loop, alarm.channel_index):
                         continue
                     if alarm.reason is not VoidReason.GUARDRAIL:
-                        objection = alarm.reason
+                        revocation_reason = alarm.reason
                     elif alarm.start < push_start or not is_granted:
-                        objection = VoidReason.GUARDRAIL_PREEXISTING
+                        revocation_reason = VoidReason.GUARDRAIL_PREEXISTING
                     else:
                         return VoidReason.GUARDRAIL
-        return objection
+        return revocation_reason
 
     async def run(self) -> None:
         event_loop = asyncio.get_running_loop()
@@ -133,58 +120,3 @@ class Guardrails(Observable[[]]):
             elif resource in self._suspects:
                 self._suspects[resource].pop(loop.id, None)
         return is_suspect
-
-
-def list_preceding_experiments(index: RoundIndex, loop: Loop, alarm: GuardrailAlarm) -> list[Experiment]:
-    """Return, for each resource of the alarm's channel, the last experiment that can have caused it."""
-    lag_seconds = max((x.lag_seconds for x in loop.channels if x.has_guardrail), default=0.0)
-    max_delay = DELAYED_EFFECT_TIME_CONSTANTS * lag_seconds
-    max_delay += DELAYED_EFFECT_TRIALS * loop.get_trial_seconds(index.topology.settings)
-    resources = _list_guarded_resources(loop, alarm.channel_index)
-    latest_by_resource = {
-        resource: experiment
-        for experiment in index.list_reaching_experiments(loop.id)
-        if experiment.start <= alarm.start <= experiment.end + max_delay
-        for resource in index.topology.loops[experiment.sender].resources
-        if resource in resources
-    }
-    return list(dict.fromkeys(latest_by_resource.values()))
-
-
-class ViolationRecorder:
-    """Halves the amplitude behind each violation reported to this node, also after the lease has closed."""
-
-    def __init__(
-        self,
-        store: Store,
-        presence: Presence,
-        feed: RoundFeed,
-        amplitudes: Amplitudes,
-        tasks: RequestTasks,
-        timing: CoordinatorTiming,
-    ) -> None:
-        self._presence = presence
-        self._repository = LeaseRepository(store)
-        self._feed = feed
-        self._amplitudes = amplitudes
-        self._tasks = tasks
-        self._timing = timing
-        self._latest_starts: dict[tuple[str, int | None], float] = {}  # By loop id and channel index.
-
-    def record_alarms(self, loop_id: str) -> None:
-        for alarm in self._presence.get_local_presence(loop_id).alarms:
-            key = (loop_id, alarm.channel_index)
-            if alarm.reason is not VoidReason.GUARDRAIL or self._latest_starts.get(key) == alarm.start:
-                continue
-            self._latest_starts[key] = alarm.start
-            for active_round in self._feed.rounds.values():
-                loops = active_round.index.topology.loops
-                if loop_id in loops:
-                    for experiment in list_preceding_experiments(active_round.index, loops[loop_id], alarm):
-                        save = partial(self._reduce_amplitude, loops[experiment.sender], experiment)
-                        self._tasks.start_task(retry_store_errors(save, self._timing.retry_seconds))
-
-    async def _reduce_amplitude(self, sender: Loop, experiment: Experiment) -> None:
-        record = await self._repository.read_record(experiment.id)
-        if record and record.lease.void_reason in (None, VoidReason.GUARDRAIL):
-            await self._amplitudes.reduce_amplitude(sender, experiment.amplitude / 2)

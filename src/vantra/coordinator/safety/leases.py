@@ -10,12 +10,15 @@ import asyncio
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.presence import Presence, compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.guardrails import Guardrails
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 from vantra.coordinator.tasks import Observable
 from vantra.leasing import rules
@@ -35,8 +38,7 @@ from vantra.store.batching import BatchingStore, BatchTimer
 from vantra.store.interface import Store, StoreFullError
 from vantra.store.leases import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
 
-# The store's cost is per transaction, so a fleet of this size merges concurrent renewals and releases.
-MIN_MERGING_LOOP_COUNT = 2000
+# The store's cost is per transaction, so a large fleet merges concurrent renewals and releases.
 # There, renewals wait for up to the shorter of these intervals.
 RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
 RENEWAL_INTERVAL_LEASES = 0.075
@@ -47,7 +49,7 @@ class _LocalLease:
     """An active lease of a loop that is connected to this node."""
 
     record: LeaseRecord
-    objection: VoidReason | None = None  # Once set, the lease is revoked.
+    revocation_reason: VoidReason | None = None  # Once set, the lease is revoked.
 
 
 class Leases(Observable[[str]]):
@@ -61,6 +63,7 @@ class Leases(Observable[[str]]):
         stops: Stops,
         quarantines: Quarantines,
         guardrails: Guardrails,
+        presence: Presence,
         clock: ServiceClock,
         statistics: Statistics,
     ) -> None:
@@ -73,10 +76,12 @@ class Leases(Observable[[str]]):
         self._stops = stops
         self._quarantines = quarantines
         self._guardrails = guardrails
+        self._presence = presence
         self._clock = clock
         self._statistics = statistics
         self._local_leases: dict[str, _LocalLease] = {}  # By sender.
         self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
+        presence.add_listener(self._revoke_if_unsafe)
 
     async def run(self) -> None:
         await self._merging_store.run()
@@ -115,7 +120,7 @@ class Leases(Observable[[str]]):
         def apply_renewal(lease: Lease) -> Lease:
             index = self._plans.get_round(parse_round_id(lease.experiment_id))
             is_holder = (lease.incarnation, lease.token) == (incarnation, request.token)
-            if not (is_holder and index and experiment) or self._find_objection(lease):
+            if not (is_holder and index and experiment) or self._find_revocation_reason(lease):
                 return lease
             return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_synchronized_time())
 
@@ -134,13 +139,13 @@ class Leases(Observable[[str]]):
 
         def apply_release(lease: Lease) -> Lease:
             now, error = self._clock.get_synchronized_time()
-            objection = self._find_objection(lease)
+            revocation_reason = self._find_revocation_reason(lease)
             index = self._plans.get_round(parse_round_id(lease.experiment_id))
             if not (
                 experiment and index and rules.matches_plan(request.pulses, experiment, index.topology, now)
             ):
-                objection = objection or VoidReason.LATE_PUSH
-            return rules.release_lease(lease, request, incarnation, objection, now, error)
+                revocation_reason = revocation_reason or VoidReason.LATE_PUSH
+            return rules.release_lease(lease, request, incarnation, revocation_reason, now, error)
 
         while not await self._update_lease(sender, request.experiment_id, apply_release) and experiment:
             denied_id, reason = self._denials.get(sender, ("", VoidReason.NOT_STARTED))
@@ -177,12 +182,9 @@ class Leases(Observable[[str]]):
         self._denials.pop(sender, None)
 
     def revoke_unsafe_leases(self) -> None:
-        for sender, local in list(self._local_leases.items()):
-            if not local.objection and (objection := self._find_objection(local.record.lease)):
-                local.objection = objection
-                self._statistics.counters["leases_revoked"] += 1
-                self._notify_listeners(sender)
-        revoked = [local.record.lease for local in self._local_leases.values() if local.objection]
+        for sender in list(self._local_leases):
+            self._revoke_if_unsafe(sender)
+        revoked = [local.record.lease for local in self._local_leases.values() if local.revocation_reason]
         for lease in (*revoked, *self._quarantines.list_leases()):
             if self._find_urgent_reason(lease):
                 self._notify_listeners(lease.sender)
@@ -196,8 +198,8 @@ class Leases(Observable[[str]]):
         if local and self._clock.get_time() < local.record.lease.expires_at:
             if incarnation not in (None, local.record.lease.incarnation):
                 reasons.append((local.record.lease, VoidReason.AGENT_RESTARTED))
-            elif local.objection:
-                reasons.append((local.record.lease, local.objection))
+            elif local.revocation_reason:
+                reasons.append((local.record.lease, local.revocation_reason))
         return [
             ProveNeutral(lease.token)
             if is_restore_lease(lease)
@@ -206,6 +208,17 @@ class Leases(Observable[[str]]):
             )
             for lease, reason in reasons
         ]
+
+    def _revoke_if_unsafe(self, sender: str) -> None:
+        local = self._local_leases.get(sender)
+        if (
+            local
+            and not local.revocation_reason
+            and (reason := self._find_revocation_reason(local.record.lease))
+        ):
+            local.revocation_reason = reason
+            self._statistics.counters["leases_revoked"] += 1
+            self._notify_listeners(sender)
 
     async def _create_lease(self, experiment: Experiment, incarnation: str) -> LeaseRecord | VoidReason:
         round_id, now = parse_round_id(experiment.id), self._clock.get_time()
@@ -217,8 +230,8 @@ class Leases(Observable[[str]]):
         earliest_time, latest_time = rules.compute_grant_window(experiment, topology.settings)
         if now > latest_time:
             return VoidReason.LATE_GRANT
-        if objection := self._find_objection(lease, is_granted=False):
-            return objection
+        if revocation_reason := self._find_revocation_reason(lease, is_granted=False):
+            return revocation_reason
         if now < earliest_time or self._quarantines.is_blocked(lease.locks):
             return VoidReason.LEASE_DENIED
         # A sender that is unproven since a restore may be pushing, but holds no concurrency lock.
@@ -233,7 +246,7 @@ class Leases(Observable[[str]]):
         return record or VoidReason.LEASE_DENIED
 
     def _merges_updates(self) -> bool:
-        return len(self._plans.fleets.topology.loops) >= MIN_MERGING_LOOP_COUNT
+        return len(self._plans.fleets.topology.loops) >= LARGE_LOOP_COUNT
 
     async def _update_lease(
         self, sender: str, experiment_id: str, transition: Callable[[Lease], Lease]
@@ -243,7 +256,9 @@ class Leases(Observable[[str]]):
         record = self._get_local_record(sender, experiment_id)
         while record := record or await self.repository.read_record(experiment_id):
             if record.lease.sender != sender:
-                raise ValueError(f"experiment_id={experiment_id!r} does not belong to loop {sender!r}")
+                raise InvalidMessageError(
+                    f"experiment_id={experiment_id!r} does not belong to loop {sender!r}"
+                )
             lease = transition(record.lease)
             if lease != record.lease and (record := await repository.replace_lease(record, lease)):
                 self._count_transition(record)
@@ -252,21 +267,23 @@ class Leases(Observable[[str]]):
                 return record
         return None
 
-    def _find_objection(self, lease: Lease, *, is_granted: bool = True) -> VoidReason | None:
+    def _find_revocation_reason(self, lease: Lease, *, is_granted: bool = True) -> VoidReason | None:
         """Return why the lease's push must not start or go on, if it must not."""
         local = self._local_leases.get(lease.sender)
-        if local and local.objection and local.record.lease.experiment_id == lease.experiment_id:
-            return local.objection
+        if local and local.revocation_reason and local.record.lease.experiment_id == lease.experiment_id:
+            return local.revocation_reason
         index = self._plans.get_round(parse_round_id(lease.experiment_id))
         loop = index.topology.loops[lease.sender] if index else None
         if self._stops.list_stop_ids(loop):
             return VoidReason.EMERGENCY_STOP
         if not (index and loop and self._plans.is_active(index.plan.id)):
             return VoidReason.CANCELLED
+        if self._presence.list_process_ids(lease.sender) - {compute_process_id(lease.incarnation)}:
+            return VoidReason.AGENT_RESTARTED
         if not self._election.has_quorum and self._guardrails.is_guarded(loop.resources):
             return VoidReason.GUARDRAIL_STALE
         experiment = index.experiments[lease.experiment_id]
-        return self._guardrails.find_objection(
+        return self._guardrails.find_revocation_reason(
             loop.resources, lease.granted_at, experiment.start, is_granted=is_granted
         )
 
@@ -276,7 +293,7 @@ class Leases(Observable[[str]]):
         loop = topology.loops.get(lease.sender) if topology else None
         if not (loop and loop.min_dwell_seconds) or is_restore_lease(lease):
             return None
-        return self._guardrails.find_objection(
+        return self._guardrails.find_revocation_reason(
             loop.resources, lease.granted_at, lease.granted_at, is_granted=True
         )
 
@@ -284,7 +301,7 @@ class Leases(Observable[[str]]):
         index = self._plans.get_round(parse_round_id(experiment_id))
         experiment = index.experiments.get(experiment_id) if index else None
         if experiment and experiment.sender != sender:
-            raise ValueError(f"experiment_id={experiment_id!r} does not belong to loop {sender!r}")
+            raise InvalidMessageError(f"experiment_id={experiment_id!r} does not belong to loop {sender!r}")
         return experiment
 
     def _build_reply(
@@ -295,12 +312,12 @@ class Leases(Observable[[str]]):
             and record.lease.incarnation == incarnation
             and rules.is_valid(record.lease, *self._clock.get_synchronized_time())
         ):
-            if not (objection := self._find_objection(record.lease)):
+            if not (revocation_reason := self._find_revocation_reason(record.lease)):
                 lease, index = record.lease, self._plans.get_round(parse_round_id(experiment_id))
                 closing_seconds = index.get_closing_seconds(lease.sender) if index else 0.0
                 return LeaseGranted(experiment_id, lease.token, lease.expires_at, closing_seconds)
             if local := self._local_leases.get(record.lease.sender):
-                local.objection = objection
+                local.revocation_reason = revocation_reason
                 self._notify_listeners(record.lease.sender)
         return LeaseDenied(experiment_id, is_retryable=False)
 

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 
 from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import Observable
@@ -126,7 +127,10 @@ class Quarantines(Observable[[str]]):
             page = await self._store.get_range(EPOCH_KEY)
             entry = page.entries[0]
             epoch = EPOCH_CODEC.decode(entry.value)
-            raised_epoch = raise_token_offset(epoch, highest_token, page.revision)
+            try:
+                raised_epoch = raise_token_offset(epoch, highest_token, page.revision)
+            except ValueError as error:
+                raise InvalidMessageError(str(error)) from None
             put = Put(EPOCH_KEY, EPOCH_CODEC.encode(raised_epoch))
             if raised_epoch == epoch or await self._store.commit([Compare(EPOCH_KEY, entry.revision)], [put]):
                 break

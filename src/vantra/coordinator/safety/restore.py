@@ -1,9 +1,12 @@
 """Prepares a store that was loaded from a backup."""
 
+from collections.abc import Sequence
+
 from msgspec.structs import replace
 
 from vantra.coordinator.membership import election
 from vantra.fleet.topology import Topology
+from vantra.leasing.rules import expire_lease
 from vantra.leasing.tokens import Epoch, create_epoch
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.store.fleets import FleetRepository
@@ -11,16 +14,18 @@ from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Stor
 from vantra.store.leases import (
     INCIDENT_PREFIX,
     LEASE_PREFIX,
-    LOCK_PREFIX,
     RECORD_CODEC,
     LeaseRecord,
+    LeaseRepository,
     format_restore_id,
 )
+from vantra.store.mirror import load_prefix
 
 
 async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     """Start a token epoch in which every sender is quarantined until it proves that it is neutral.
 
+    A lease that was open in the backup also stays quarantined, because only its own holder can prove it.
     No coordinator may run until this returns. If it is interrupted, it must be called again.
     Raises `ValueError` if `unix_time` is earlier than the backup.
     """
@@ -35,8 +40,9 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
         operations.append(Put(election.TIME_KEY, election.TIME_CODEC.encode(record)))
     epoch = create_epoch(unix_time, page.revision, highest_token)
     operations.append(Put(election.EPOCH_KEY, election.EPOCH_CODEC.encode(epoch)))
-    prefixes = (LEASE_PREFIX, LOCK_PREFIX, INCIDENT_PREFIX, election.NODE_PREFIX, election.PRESENCE_PREFIX)
+    prefixes = (election.NODE_PREFIX, election.PRESENCE_PREFIX)
     await store.commit([], [*operations, *(Delete(prefix, is_prefix=True) for prefix in prefixes)])
+    await _quarantine_open_leases(store, epoch)
 
     fleets = FleetRepository(store)
     head, _ = await fleets.load_head()
@@ -44,9 +50,27 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
         puts = _list_quarantine_puts(
             Topology((await fleets.load_version(head.version)).fleet), epoch, unix_time
         )
-        for start in range(0, len(puts), MAX_TRANSACTION_OPERATIONS):
-            await store.commit([], puts[start : start + MAX_TRANSACTION_OPERATIONS])
+        await _commit_in_batches(store, puts)
     return epoch
+
+
+async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
+    """Expire each lease that owns locks, and delete the records of all others."""
+    repository = LeaseRepository(store)
+    open_ids = set(await repository.list_open_experiment_ids())
+    for prefix in (LEASE_PREFIX, INCIDENT_PREFIX):
+        keys = [entry.key for entry in (await load_prefix(store, prefix)).entries]
+        await _commit_in_batches(
+            store, [Delete(key) for key in keys if key.removeprefix(prefix) not in open_ids]
+        )
+    for record in await repository.read_records(sorted(open_ids)):
+        # A backup has no revisions, so a token may be unknown. A fence at `epoch.id` refuses each old one.
+        await repository.replace_lease(record, replace(expire_lease(record.lease), token=epoch.id))
+
+
+async def _commit_in_batches(store: Store, operations: Sequence[Put | Delete]) -> None:
+    for start in range(0, len(operations), MAX_TRANSACTION_OPERATIONS):
+        await store.commit([], operations[start : start + MAX_TRANSACTION_OPERATIONS])
 
 
 def _list_quarantine_puts(topology: Topology, epoch: Epoch, unix_time: float) -> list[Put]:

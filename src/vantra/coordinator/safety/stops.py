@@ -21,6 +21,7 @@ from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
+from vantra.protocol.sweeps import ConflictError
 from vantra.store.batch_writer import BatchWriter
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError
@@ -128,7 +129,7 @@ class Stops(Observable[[]]):
             logger.exception("Cannot save emergency stop %s locally", stop.id)
         try:
             if not await self._commit_stop(stop):
-                raise ValueError(f"stop_id={stop.id!r} was cleared; a new stop needs a new id")
+                raise ConflictError(f"stop_id={stop.id!r} was cleared; a new stop needs a new id")
         except StoreError:
             return self._build_local_status(stop)
         try:
@@ -217,7 +218,7 @@ class Stops(Observable[[]]):
         if len(stop.resources) > MAX_STOP_RESOURCES:
             raise ValueError(f"resources may have {MAX_STOP_RESOURCES} items, got {len(stop.resources)}")
         if any(other.id == stop.id and other.resources != stop.resources for other in self.list_stops()):
-            raise ValueError(f"stop_id={stop.id!r} is in use for other resources")
+            raise ConflictError(f"stop_id={stop.id!r} is in use for other resources")
 
     def _apply_change(self, _name: str, old_stop: Stop | None, new_stop: Stop | None) -> None:
         if old_stop and not new_stop:

@@ -4,8 +4,12 @@ import asyncio
 import logging
 from collections.abc import Callable
 
-from vantra.coordinator.analysis.observations import MIN_PACED_HOLD_COUNT
+from msgspec.structs import replace
+
+from vantra.coordinator.errors import InvalidMessageError
+from vantra.coordinator.membership.presence import compute_process_id
 from vantra.coordinator.safety.guardrails import has_guardrail
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.sessions.session import Session, SessionServices
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.validation import is_valid_identifier
@@ -39,17 +43,21 @@ RECONNECT_SECONDS = 3.0
 
 def _validate_hello(hello: Hello, authorized_loop: str | None) -> None:
     if hello.protocol_version != PROTOCOL_VERSION:
-        raise ValueError(f"protocol_version must be {PROTOCOL_VERSION}, got {hello.protocol_version}")
+        raise InvalidMessageError(
+            f"protocol_version must be {PROTOCOL_VERSION}, got {hello.protocol_version}"
+        )
     if not is_valid_identifier(hello.loop):
-        raise ValueError(f"loop={hello.loop[:130]!r} is not a valid loop id")
+        raise InvalidMessageError(f"loop={hello.loop[:130]!r} is not a valid loop id")
     if authorized_loop not in (None, hello.loop):
-        raise ValueError(f"loop={hello.loop!r} does not match the credential of loop {authorized_loop!r}")
+        raise InvalidMessageError(
+            f"loop={hello.loop!r} does not match the credential of loop {authorized_loop!r}"
+        )
     if not 0 < len(hello.incarnation) <= MAX_INCARNATION_LENGTH:
-        raise ValueError(
+        raise InvalidMessageError(
             f"incarnation must have 1 to {MAX_INCARNATION_LENGTH} characters, got {len(hello.incarnation)}"
         )
     if len(hello.round_ids) > MAX_HELLO_ROUNDS:
-        raise ValueError(f"round_ids may have {MAX_HELLO_ROUNDS} items, got {len(hello.round_ids)}")
+        raise InvalidMessageError(f"round_ids may have {MAX_HELLO_ROUNDS} items, got {len(hello.round_ids)}")
 
 
 class AgentConnection:
@@ -77,7 +85,7 @@ class AgentConnection:
                 self._handle_hello(message)
             elif self.session:  # Otherwise it overtook `Hello`, and the agent will repeat it.
                 self.session.handle_message(message)
-        except ValueError as error:
+        except InvalidMessageError as error:
             self.reject(str(error))
 
     def send_message(self, message: CoordinatorMessage) -> None:
@@ -110,7 +118,7 @@ class AgentConnection:
         if self.session is None:
             self._connections.add_session(self, hello)
         elif (hello.loop, hello.incarnation) != (self.session.hello.loop, self.session.hello.incarnation):
-            raise ValueError(
+            raise InvalidMessageError(
                 f"loop={hello.loop!r}, incarnation={hello.incarnation!r} differ from the first Hello"
             )
         else:
@@ -152,9 +160,7 @@ class Connections:
         loop_id = session.hello.loop
         sessions = self._sessions_by_loop[loop_id]
         sessions.remove(session)
-        if not any(other.welcome and not other.hello.is_watchdog for other in sessions):
-            self._services.presence.set_local_presence(loop_id, None)
-            self._services.leases.forget_sender(loop_id)
+        self._publish_presence(loop_id)
         if not sessions:
             del self._sessions_by_loop[loop_id]
 
@@ -173,9 +179,26 @@ class Connections:
     def _configure_session(self, session: Session) -> None:
         topology, epoch = self._services.plans.topology, self._services.election.epoch
         if topology and epoch and (loop := topology.loops.get(session.hello.loop)):
+            is_new = session.welcome is None
             session.configure(loop, topology, epoch.id)
+            if is_new:
+                self._publish_presence(loop.id, has_guardrail(loop))
         else:
             self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
+
+    def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:
+        presence = self._services.presence
+        hellos = [x.hello for x in self._sessions_by_loop[loop_id] if x.welcome and not x.hello.is_watchdog]
+        if hellos:
+            entry = replace(
+                presence.get_local_presence(loop_id),
+                reports_trials=hellos[-1].reports_trials,
+                process_ids=tuple(sorted({compute_process_id(hello.incarnation) for hello in hellos})),
+            )
+            presence.set_local_presence(loop_id, entry, has_guardrail=has_guardrail)
+        else:
+            self._services.leases.forget_sender(loop_id)
+            presence.set_local_presence(loop_id, None)
 
     def _notify_loop(self, loop_id: str) -> None:
         for session in tuple(self._sessions_by_loop.get(loop_id, ())):
@@ -205,7 +228,7 @@ class Connections:
 
     def _compute_delivery_seconds(self, index: RoundIndex) -> float:
         clock = self._services.clock
-        if len(index.holds) < MIN_PACED_HOLD_COUNT or not self._services.plans.is_active(index.plan.id):
+        if len(index.holds) < LARGE_LOOP_COUNT or not self._services.plans.is_active(index.plan.id):
             return 0.0
         lead_seconds = max(0.0, index.plan.start - clock.get_time()) / clock.speed
         return min(DELIVERY_LEAD_FRACTION * lead_seconds, MAX_DELIVERY_SECONDS)

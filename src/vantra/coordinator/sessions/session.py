@@ -12,10 +12,12 @@ from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
 from weakref import WeakValueDictionary
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from vantra.coordinator.analysis.observations import ObservationRouter
+from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
@@ -24,6 +26,7 @@ from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.sessions.compatibility import downgrade_configuration, expand_probes
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
@@ -34,27 +37,36 @@ from vantra.fleet.topology import Topology
 from vantra.protocol import messages
 from vantra.protocol.messages import AgentMessage, CoordinatorMessage
 from vantra.store.interface import StoreError
+from vantra.store.leases import parse_round_id
 
 logger = logging.getLogger(__name__)
 
 MAX_CONCURRENT_REQUESTS = 64
 MAX_CARRIED_STOP_COUNT = 64
 MAX_RETRANSMIT_FACTOR = 8
+# A rest that exceeds the configured one by more than this is reported as a fault.
+MAX_EXTRA_REST_SECONDS = 7 * 24 * 3600.0
 # Experiments start at multiples of a trial, in a large fleet up to hundreds at once.
-MIN_SPREAD_LOOP_COUNT = 2000
 ACQUIRE_SPREAD_SECONDS_PER_LOOP = 1 / 20_000  # Event-loop time.
 MAX_ACQUIRE_SPREAD_TRIALS = 0.4
 
 
 def compute_acquire_delay(loop_id: str, topology: Topology, speed: float) -> float:
     """Return the plant seconds by which the loop postpones its lease requests."""
-    if len(topology.loops) < MIN_SPREAD_LOOP_COUNT:
+    if len(topology.loops) < LARGE_LOOP_COUNT:
         return 0.0
     spread_seconds = min(
         ACQUIRE_SPREAD_SECONDS_PER_LOOP * len(topology.loops) * speed,
         MAX_ACQUIRE_SPREAD_TRIALS * topology.settings.trial_seconds,
     )
     return spread_seconds * zlib.crc32(loop_id.encode()) / 2**32
+
+
+def _validate_experiment_id(experiment_id: str) -> None:
+    try:
+        parse_round_id(experiment_id)
+    except ValueError as error:
+        raise InvalidMessageError(str(error)) from None
 
 
 @dataclass(frozen=True, slots=True)
@@ -66,6 +78,7 @@ class SessionServices:
     quarantines: Quarantines
     stops: Stops
     presence: Presence
+    faults: LoopFaults
     observations: ObservationRouter
     statistics: Statistics
     tasks: RequestTasks
@@ -102,7 +115,7 @@ class Session:
         """Send the loop's configuration if it is new. The first call starts the service."""
         previous, services = self.welcome, self._services
         loop, settings = expand_probes(loop), topology.settings
-        if not self.hello.reports_trials:
+        if not self.hello.feature_level:
             loop, settings = downgrade_configuration(loop, settings)
         if previous and (previous.loop, previous.settings) == (loop, settings):
             return
@@ -116,12 +129,9 @@ class Session:
             accepts_trials=True,
         )
         if previous is None and not self.hello.is_watchdog:
-            entry = replace(
-                services.presence.get_local_presence(loop.id), reports_trials=self.hello.reports_trials
-            )
-            services.presence.set_local_presence(loop.id, entry, has_guardrail=has_guardrail(loop))
-            assignments = [self._queue_round(index) for index in services.plans.list_rounds()]
-            if any(assignment and assignment.experiments for assignment in assignments):
+            for index in services.plans.list_rounds():
+                self._queue_round(index)
+            if any(index.list_own_experiments(loop.id) for index in services.plans.list_rounds()):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
             if self._carried_stop_ids:
                 self._start_recovery(self._follow_carried_stops)
@@ -144,7 +154,7 @@ class Session:
     def send_unacknowledged(self, delay_factor: int = 1) -> None:
         if self._timer:
             self._timer.cancel()
-        outgoing = self._list_unacknowledged()
+        outgoing = self._list_unacknowledged(self._update_stop_state())
         if outgoing:
             self._timer = asyncio.get_running_loop().call_later(
                 delay_factor * self._services.timing.retransmit_seconds,
@@ -160,7 +170,7 @@ class Session:
                 cancellable.cancel()
 
     def handle_message(self, message: AgentMessage) -> None:
-        """Raises `ValueError` if the message is invalid."""
+        """Raises `InvalidMessageError` if a watchdog's message is invalid."""
         if isinstance(message, messages.StopConfirmed):
             if self._stop_state and message.version < self._stop_state.version:
                 return
@@ -171,7 +181,16 @@ class Session:
         elif self.welcome:
             if not self.hello.is_watchdog:
                 self._monitor.record_activity()
-            self._dispatch_message(message, self.welcome)
+            try:
+                self._dispatch_message(message, self.welcome)
+            except InvalidMessageError as error:
+                if self.hello.is_watchdog:
+                    raise
+                self._record_invalid_message(type(message), error)
+
+    def _record_invalid_message(self, message_type: type, error: InvalidMessageError) -> None:
+        self._services.statistics.counters["invalid_messages"] += 1
+        self._services.faults.record_fault(self.hello.loop, f"invalid {message_type.__name__}: {error}")
 
     def _dispatch_message(self, message: AgentMessage, welcome: messages.Welcome) -> None:
         services, loop_id, incarnation = self._services, self.hello.loop, self.hello.incarnation
@@ -185,6 +204,8 @@ class Session:
                     lambda: services.leases.release_lease(loop_id, incarnation, message),
                     messages.LeaseClosed(experiment_id),
                 )
+                if any(math.isnan(time) for pulse in message.pulses for time in astuple(pulse)):
+                    raise InvalidMessageError("the times of pulses must not be NaN")
             case messages.NeutralProven(epoch, highest_token):
                 self._start_request(
                     (messages.NeutralProven, epoch),
@@ -194,7 +215,7 @@ class Session:
             case messages.WelcomeReceived(version):
                 self._acknowledged_version = max(self._acknowledged_version, version)
             case _ if self.hello.is_watchdog:
-                raise ValueError(f"a watchdog must not send {type(message).__name__}")
+                raise InvalidMessageError(f"a watchdog must not send {type(message).__name__}")
             case messages.AcquireLease(experiment_id):
                 self._start_request(
                     (messages.AcquireLease, experiment_id),
@@ -210,26 +231,26 @@ class Session:
             case messages.HoldProgress(experiment_id):
                 self._start_request(
                     (messages.HoldProgress, experiment_id),
-                    lambda: services.observations.process_progress(loop_id, message),
+                    lambda: services.observations.process_progress(loop_id, incarnation, message),
                     None,
                 )
             case messages.SubmitObservation(observation):
                 self._start_request(
                     (messages.SubmitObservation, observation.round_id),
-                    lambda: services.observations.process_observation(loop_id, observation),
+                    lambda: services.observations.process_observation(loop_id, incarnation, observation),
                     messages.ObservationProcessed(observation.round_id),
                 )
             case messages.ReportTrials(round_id, log):
                 self._start_request(
                     (messages.ReportTrials, round_id),
-                    lambda: services.observations.process_trial_log(loop_id, round_id, log),
+                    lambda: services.observations.process_trial_log(loop_id, incarnation, round_id, log),
                     None,
                 )
             case messages.RoundReceived(round_id, is_cancelled):
                 if isinstance(self._round_messages.get(round_id), messages.CancelRound) == is_cancelled:
                     self._round_messages.pop(round_id, None)
             case messages.Availability(rest_seconds):
-                self._set_availability(rest_seconds)
+                self._set_availability(rest_seconds, welcome)
             case messages.GuardrailHeartbeat():
                 self._monitor.record_heartbeat(welcome.loop.get_trial_seconds(welcome.settings))
             case messages.GuardrailViolation():
@@ -237,10 +258,12 @@ class Session:
                 trial_seconds = welcome.loop.get_trial_seconds(welcome.settings)
                 self._monitor.record_violation(message, welcome.loop, trial_seconds)
 
-    def _set_availability(self, rest_seconds: float) -> None:
+    def _set_availability(self, rest_seconds: float, welcome: messages.Welcome) -> None:
         if not math.isfinite(rest_seconds):
-            raise ValueError(f"rest_seconds must be finite, got {rest_seconds!r}")
+            raise InvalidMessageError(f"rest_seconds must be finite, got {rest_seconds!r}")
         presence, loop_id = self._services.presence, self.hello.loop
+        if rest_seconds > welcome.settings.min_rest_seconds + MAX_EXTRA_REST_SECONDS:
+            self._services.faults.record_fault(loop_id, f"refuses holds for rest_seconds={rest_seconds:.3g}")
         available_at = self._services.clock.get_time() + rest_seconds if rest_seconds > 0 else 0.0
         presence.set_local_presence(
             loop_id, replace(presence.get_local_presence(loop_id), available_at=available_at)
@@ -252,18 +275,22 @@ class Session:
         handle: Callable[[], Awaitable[CoordinatorMessage | None]],
         invalid_reply: CoordinatorMessage | None,
     ) -> None:
-        """Run `handle` unless the same request is in progress. It outlives the connection."""
+        """Run `handle` unless the same request is in progress. It outlives the connection.
+
+        A failure of the node is not answered, so that the agent keeps its request and repeats it.
+        """
 
         async def run_request() -> None:
             try:
+                if isinstance(key[1], str):
+                    _validate_experiment_id(key[1])
                 reply = await handle()
             except StoreError:
                 reply = None
                 self._services.statistics.counters["store_errors"] += 1
-            except ValueError as error:
+            except InvalidMessageError as error:
                 reply = invalid_reply
-                self._services.statistics.counters["invalid_messages"] += 1
-                logger.warning("Invalid request from loop %s: %s", self.hello.loop, error)
+                self._record_invalid_message(key[0], error)
             finally:
                 self._requests.remove(key)
             if reply:
@@ -336,24 +363,34 @@ class Session:
         topology, stops = self._services.plans.topology, self._services.stops
         stop_ids = stops.list_stop_ids(topology.loops.get(self.hello.loop) if topology else None)
         if self._carried_stop_ids:
-            self._carried_stop_ids.difference_update(stop.id for stop in stops.list_stops())
             stop_ids = tuple(sorted(self._carried_stop_ids.union(stop_ids)))
         # A node without a quorum may not know every stop, so it never reports that there is none.
         is_known = stop_ids or (self.welcome and self._services.election.has_quorum)
         return stop_ids if is_known and stop_ids != self._confirmed_stop_ids else None
 
-    def _list_unacknowledged(self) -> list[CoordinatorMessage]:
+    def _update_stop_state(self) -> messages.StopState | None:
+        """Return the stop state if the agent has yet to confirm it."""
+        if self._carried_stop_ids:
+            known_ids = self._carried_stop_ids & {stop.id for stop in self._services.stops.list_stops()}
+            if known_ids:  # A confirmation that came before its stop was not recorded, so ask again.
+                self._carried_stop_ids -= known_ids
+                self._confirmed_stop_ids = None
+        if self.hello.is_watchdog or (stop_ids := self._get_unconfirmed_stop_ids()) is None:
+            return None
+        self._confirmed_stop_ids = None
+        if self._stop_state is None:
+            self._stop_state = messages.StopState(stop_ids)
+        elif self._stop_state.stop_ids != stop_ids:
+            self._stop_state = messages.StopState(stop_ids, self._stop_state.version + 1)
+        return self._stop_state
+
+    def _list_unacknowledged(self, stop_state: messages.StopState | None) -> list[CoordinatorMessage]:
         hello = self.hello
         outgoing: list[CoordinatorMessage] = []
         if self.welcome and self._acknowledged_version < self.welcome.version:
             outgoing.append(self.welcome)
-        if not hello.is_watchdog and (stop_ids := self._get_unconfirmed_stop_ids()) is not None:
-            self._confirmed_stop_ids = None
-            if self._stop_state is None:
-                self._stop_state = messages.StopState(stop_ids)
-            elif self._stop_state.stop_ids != stop_ids:
-                self._stop_state = messages.StopState(stop_ids, self._stop_state.version + 1)
-            outgoing.append(self._stop_state)
+        if stop_state:
+            outgoing.append(stop_state)
         if self.welcome:
             incarnation = None if hello.is_watchdog else hello.incarnation
             outgoing += self._services.leases.list_proof_requests(hello.loop, incarnation)

@@ -1,0 +1,67 @@
+"""A reduced amplitude outlasts its sweep unless the violation had another cause than the push."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.scripted_cluster import run_on_cluster
+from tests.coordinator.sweep_records import build_state, build_verdict
+from tests.coordinator.test_guardrails import TRIAL_SECONDS, start_pushes
+from vantra.fleet import model
+from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation
+from vantra.protocol.records import VoidReason
+
+
+async def read_amplitudes(node):
+    return {x.loop: x.amplitude for x in await node.amplitudes.list_amplitudes(node.fleets.topology)}
+
+
+async def read_next_sweep_amplitudes(node):
+    await node.amplitudes.restore_amplitudes(node.fleets.topology, [])
+    return await read_amplitudes(node)
+
+
+@pytest.mark.parametrize(("report_count", "expected"), [(3, {"a": 0.5}), (6, {})])
+@run_on_cluster
+async def test_violation_that_outlasts_the_push_binds_only_its_sweep(cluster, report_count, expected):
+    monitor, sender, _ = await start_pushes(cluster)
+    for _ in range(report_count):
+        monitor.send_message(GuardrailViolation("temperature", 51, 0))
+        await sender.release_lease(cluster.plan.experiments[0], None, void_reason=VoidReason.GUARDRAIL)
+        await asyncio.sleep(TRIAL_SECONDS)
+    monitor.send_message(GuardrailHeartbeat())
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+    assert await read_next_sweep_amplitudes(cluster.nodes[2]) == expected
+
+
+async def record_violation(node, amplitude, reporter, effect):
+    await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude)
+    await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude, reporter)
+    stored = await node.receivers.load_receiver(reporter)
+    verdict = build_verdict("b", reporter, effect, version=stored.revision + 1)
+    state = build_state(reporter, [replace(verdict, decided_at=node.service_clock.get_time())])
+    assert await node.receivers.save_receiver(stored, state, None)
+
+
+@run_on_cluster
+async def test_violation_at_an_uncoupled_loop_is_forgotten_unless_it_recurs(cluster):
+    await cluster.start_fleet()
+    node = cluster.nodes[0]
+    await record_violation(node, 1.0, "a", effect=5.0)
+    await record_violation(node, 0.5, "c", effect=0.0)
+    assert await read_amplitudes(node) == {"b": 0.25}
+    assert await read_next_sweep_amplitudes(node) == {"b": 0.5}
+    await record_violation(node, 0.5, "c", effect=0.0)
+    assert await read_next_sweep_amplitudes(node) == {"b": 0.25}
+
+
+@run_on_cluster
+async def test_reduction_survives_a_release_with_more_default_probes(cluster, monkeypatch):
+    await cluster.start_fleet()
+    node = cluster.nodes[0]
+    sender = node.fleets.topology.loops["a"]
+    await node.amplitudes.record_violation(sender, 1.0)
+    probes = (*sender.list_probes(), {"setpoint": "neutral"})
+    monkeypatch.setattr(model, "list_default_probes", lambda _: probes)
+    assert await read_amplitudes(node) == {"a": 0.5}
