@@ -33,7 +33,6 @@ from vantra.coordinator.safety.violations import ViolationRecorder
 from vantra.coordinator.sessions.connections import AgentConnection, Connections
 from vantra.coordinator.sessions.session import SessionServices
 from vantra.coordinator.statistics import Statistics
-from vantra.coordinator.sweep_services import SweepServices
 from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.sweeps.opening import share_sweep_opening
 from vantra.coordinator.sweeps.operations import SweepService
@@ -48,7 +47,7 @@ from vantra.store.receivers import ReceiverRepository
 DOUBLED_TIMEOUT_LOOP_COUNT = 40_000
 
 
-class Coordinator(SweepServices):
+class Coordinator:
     def __init__(
         self,
         node_id: str,
@@ -83,7 +82,6 @@ class Coordinator(SweepServices):
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
         self.election = Election(incarnation, store, service_clock, rng, timing, role, wall_clock_vote)
         self.audit = AuditLog(store, service_clock, rng)
-        self.services, self.clock = self, service_clock
         self.fleets = FleetRegistry(store, self.audit, run_blocking)
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
         self.receivers = ReceiverRepository(store)
