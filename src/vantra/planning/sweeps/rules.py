@@ -101,7 +101,7 @@ class SweepRules:
             if blocking_loop := _describe_blocking_loop(loop.id, conditions, account, status):
                 result.blocking_loops.append(blocking_loop)
             if not is_available:
-                result.loops[loop.id] = LoopConstraint(is_available=False)
+                result.loops[loop.id] = LoopConstraint(is_available=False, is_awaited=is_awaited)
                 result.conditions[loop.id] = conditions
                 continue
             if available_at > now + rest_seconds:

@@ -1,0 +1,105 @@
+"""One bad loop harms only itself, and the sweep's status names it."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.coordinator.sessions.session import Session
+from vantra.fleet.model import Channel
+from vantra.protocol.messages import Availability, SubmitObservation
+from vantra.protocol.records import VoidReason
+from vantra.protocol.verdicts import UndecidedReason
+
+MONITOR = build_loop("b", channels=(Channel("draw", max=200.0, max_lag_seconds=0.0),), parameters={})
+
+
+def drop_observation(message):
+    return None if isinstance(message, SubmitObservation) else message
+
+
+def empty_observation(message):
+    if not isinstance(message, SubmitObservation):
+        return message
+    observation = replace(message.observation, times=[], time_errors=[], readings={})
+    return replace(message, observation=replace(observation, end=observation.start))
+
+
+def extend_rest(message):
+    return Availability(1e308) if isinstance(message, Availability) else message
+
+
+@pytest.mark.parametrize("corrupt_message", [drop_observation, empty_observation, extend_rest])
+def test_faulty_agent_is_named_and_costs_its_neighbors_little(monkeypatch, corrupt_message):
+    control, harness, handle_message = SweepHarness(), SweepHarness(), Session.handle_message
+    control.run_script(control.finish_sweep)
+
+    def handle_corrupt_message(session, message):
+        if message := corrupt_message(message) if session.hello.loop == "c" else message:
+            handle_message(session, message)
+
+    monkeypatch.setattr(Session, "handle_message", handle_corrupt_message)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(6 * HOUR)
+        assert (await harness.read_verdicts())["ab"].coupled
+        assert [x.loop for x in (await harness.read_last_sweep()).progress.blocking_loops] == ["c"]
+        await harness.finish_sweep(sweep, timeout=1.5 * DAY)
+        assert all("c" in name for name in await harness.read_reasons())
+        assert harness.sum_held_seconds("a") < 4 * control.sum_held_seconds("a")
+
+
+async def wait_for_void_count(harness, reason, count):
+    while (await harness.read_last_sweep()).progress.voids.get(reason, 0) < count:
+        assert harness.event_loop.now < DAY
+        await asyncio.sleep(15)
+
+
+def test_two_short_pauses_of_a_guardrail_loop_start_no_backoff():
+    harness = SweepHarness([build_loop("a"), MONITOR], trial_seconds=1.0, min_rest_seconds=30.0)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        for count in (1, 2):
+            await harness.wait_for_push("a")
+            await harness.start_fault("pause", "receiver", "b")
+            await asyncio.sleep(10)
+            await harness.end_fault("pause", "receiver", "b")
+            await wait_for_void_count(harness, VoidReason.GUARDRAIL_STALE, count)
+        await harness.finish_sweep(sweep, timeout=1500)
+        await harness.assert_complete_map()
+
+
+def test_guardrail_that_stays_stale_is_named_and_its_neighbor_backs_off():
+    harness = SweepHarness([build_loop("a"), MONITOR])
+
+    @harness.run_script
+    async def run_test():
+        harness.loops["b"].plant_client.read_fault = "nan"
+        await harness.start_sweep()
+        await asyncio.sleep(6 * HOUR)
+        progress = (await harness.read_last_sweep()).progress
+        assert progress.round_count <= 5
+        assert [(x.loop, x.reason) for x in progress.blocking_loops] == [("b", UndecidedReason.GUARDRAIL)]
+
+
+def test_restart_of_a_sender_after_its_round_is_planned_costs_only_its_rest():
+    harness = SweepHarness([build_loop("a"), MONITOR], min_rest_seconds=200.0)
+
+    @harness.run_script
+    async def run_test():
+        await harness.start_sweep()
+        while not (await harness.read_last_sweep()).progress.round_count:
+            await asyncio.sleep(5)
+        await harness.start_fault("crash", "sender", "a")
+        await harness.end_fault("crash", "sender", "a")
+        restarted_at = harness.event_loop.now
+        await asyncio.sleep(60)
+        status = await harness.call_service("sweeps.get_status")
+        await harness.wait_until(lambda: harness.plant.get_mode("a") == "hold", "a hold", HOUR)
+        assert harness.event_loop.now - restarted_at < 400
+        assert status.time < status.next_round_at < status.time + 400
