@@ -16,6 +16,7 @@ from vantra.simulation.ground_truth import MARGINAL_RATIO, TrueEffect, compute_t
 from vantra.simulation.run_record import EffectRow, RunRecord, VerdictRow, load_run_record
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.timeline import (
+    CRASH_KINDS,
     Interval,
     Timeline,
     compute_peak_concurrency,
@@ -281,7 +282,7 @@ class EvidenceChecker:
         self._expiries: dict[str, list[Interval]] = defaultdict(list)
         for fault in record.faults:
             outlasts_lease = fault.end - fault.start > topology.settings.lease_seconds
-            if fault.kind == "crash" or (fault.kind in ("pause", "partition") and outlasts_lease):
+            if fault.kind in CRASH_KINDS or (fault.kind in ("pause", "partition") and outlasts_lease):
                 self._expiries[fault.target].append((fault.start, fault.end))
         self._other_pushes: dict[tuple[str, int, str], bool] = {}
 

@@ -8,6 +8,8 @@ from operator import attrgetter
 
 from vantra.simulation.run_record import ActuationRow, FaultRow
 
+CRASH_KINDS = ("crash", "state_loss")
+
 Interval = tuple[float, float]
 Intervals = defaultdict[str, list[Interval]]  # By loop id, sorted and disjoint.
 
@@ -23,7 +25,7 @@ class Timeline:
         self.token_spans = self._build_token_spans()
         self.outages: Intervals = defaultdict(list)  # While the loop's process is stopped.
         for fault in sorted(faults, key=attrgetter("start")):
-            if fault.kind in ("pause", "crash"):
+            if fault.kind in ("pause", *CRASH_KINDS):
                 self.outages[fault.target].append((fault.start, fault.end))
 
     def _build_intervals(self, *modes: str) -> Intervals:

@@ -7,7 +7,8 @@ from collections.abc import Iterator
 
 from vantra.coordinator.node import Coordinator
 from vantra.simulation.faults.history import History, StopEpisode
-from vantra.simulation.faults.schedule import PUSH_TRIGGER, Fault, Kind, Target
+from vantra.simulation.faults.schedule import PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
+from vantra.simulation.faults.tuner_faults import TunerFaults
 from vantra.simulation.run_record import FaultRow
 from vantra.simulation.virtual.actuator import AppliedWrite, ReadFault, WriteFault
 from vantra.simulation.virtual.deployment import Deployment
@@ -31,11 +32,13 @@ WRITE_FAULTS: dict[str, WriteFault] = {
     Kind.WRITE_LATE: "late",
 }
 READ_FAULTS: dict[str, ReadFault] = {Kind.READ_FAIL: "fail", Kind.READ_HANG: "hang", Kind.READ_NAN: "nan"}
+_SHARED_CATEGORIES = {Kind.PAUSE: "crash", Kind.STATE_LOSS: "duplicate"}
 _INSTANT_KINDS = (Kind.CONNECTION_RESET, Kind.CLOCK_STEP, Kind.WALL_CLOCK_STEP, Kind.OWNER_ABORT)
 
 
 class ScheduleInjector:
     def __init__(self, deployment: Deployment, history: History, seed: int) -> None:
+        self.tuner_faults = TunerFaults(deployment, seed)
         self._deployment = deployment
         self._history = history
         self._event_loop = deployment.event_loop
@@ -95,8 +98,11 @@ class ScheduleInjector:
 
     async def _inject_on_host(self, fault: Fault, host: Host) -> None:
         """Faults of one category exclude each other on a host."""
-        category = "crash" if fault.kind is Kind.PAUSE else fault.kind.partition("_")[0]
-        if (host.id, category) in self._active_faults:
+        category = _SHARED_CATEGORIES.get(fault.kind, fault.kind.partition("_")[0])
+        is_undetectable = (
+            fault.kind is Kind.SECOND_WRITER and not self._deployment.loops[host.id].has_readback
+        )
+        if (host.id, category) in self._active_faults or is_undetectable:
             return
         self._active_faults.add((host.id, category))
         start = self._event_loop.now
@@ -104,6 +110,8 @@ class ScheduleInjector:
             await self._run_emergency_stop(fault, host)
         elif fault.kind is Kind.RESTORE:
             await self._restore_backup(fault)
+        elif fault.kind in TUNER_KINDS:
+            await self.tuner_faults.run_fault(fault, host.id)
         else:
             with self._apply_fault(fault, host):
                 self._deployment.update_connectivity()

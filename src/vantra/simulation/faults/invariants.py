@@ -30,6 +30,8 @@ _ZERO_COUNTS = (
     "loops_left_held",
     "pairs_without_verdict",
 )
+REPLACEMENT_KINDS = (Kind.DUPLICATE_PROCESS, Kind.STATE_LOSS)
+_WATCHDOG_FAILURE_KINDS = (*WRITE_FAULTS, Kind.STATE_LOSS, Kind.SECOND_WRITER)
 
 
 class Violation(msgspec.Struct, frozen=True):
@@ -63,11 +65,24 @@ class PromiseChecker:
             for fault in self.history.faults
         )
 
+    def has_other_writer(self, loop_id: str, start: float, end: float) -> bool:
+        """Return whether the plant's record of the loop may show other writes than those of one agent."""
+        return self.has_fault([loop_id], (Kind.DUPLICATE_PROCESS, Kind.SECOND_WRITER), start, end)
+
     def _check_evidence(self) -> Iterator[Violation]:
         """P2 and P5, for every verdict that a reader ever saw."""
-        checker = EvidenceChecker(self.topology, self.timeline, RunRecord(faults=self.history.faults))
-        rows = list(dict.fromkeys(row for rows in self.history.map_reads for row in rows))
-        for verdict in convert_verdicts(rows):
+        # While a loop has two machines, an outage of one says nothing about the other's experiments.
+        faults = [
+            fault
+            for fault in self.history.faults
+            if fault.kind not in (Kind.PAUSE, Kind.CRASH)
+            or not self.has_fault([fault.target], REPLACEMENT_KINDS, fault.start, fault.end)
+        ]
+        timeline = Timeline(self.history.actuations, faults)
+        checker = EvidenceChecker(self.topology, timeline, RunRecord(faults=faults))
+        for verdict in dict.fromkeys(
+            row for rows in self.history.map_reads for row in convert_verdicts(rows)
+        ):
             pair = f"{verdict.sender} -> {verdict.receiver}"
             spans = [self.timeline.token_spans.get((verdict.sender, token)) for token in verdict.tokens]
             if not checker.has_complete_phases(verdict):
@@ -156,13 +171,17 @@ class PromiseChecker:
             checker = HoldChecker(loop, settings, self.timeline)
             tolerance = self.history.clock_errors[loop.id] + 1e-6
             for hold in checker.list_overlong_holds(tolerance):
-                yield Violation("hold_over_cap", f"{loop.id} at {hold}")
+                if not self.has_fault([loop.id], [Kind.SECOND_WRITER], hold[0], hold[0]):
+                    yield Violation("hold_over_cap", f"{loop.id} at {hold}")
             # A delayed write of neutral may take effect after the tuner has resumed.
             delayed_times = {w.time for w in self.history.writes if w.is_delayed and w.loop == loop.id}
             step_times = self._list_neutral_crossings(loop)
             for rest in checker.list_short_rests(tolerance, delayed_times | step_times):
-                yield Violation("short_rest", f"{loop.id} at {rest}")
+                if not self.has_other_writer(loop.id, *rest):
+                    yield Violation("short_rest", f"{loop.id} at {rest}")
             cap_seconds = loop.get_max_hold_seconds(settings) + tolerance
             for start, end in self.timeline.holds[loop.id] if loop.id in self.schedule.watchdog_loops else ():
-                if end - start > cap_seconds and not self.has_fault([loop.id], WRITE_FAULTS, start, end):
+                if end - start > cap_seconds and not self.has_fault(
+                    [loop.id], _WATCHDOG_FAILURE_KINDS, start, end
+                ):
                     yield Violation("hold_over_cap_with_watchdog", f"{loop.id} at {(start, end)}")

@@ -19,7 +19,7 @@ from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS
 RECOVERY_SECONDS = 60.0
 SECONDS_PER_DAY = 86400.0
 _TOLERANCE = 1.001  # Covers the rate error of a healthy clock.
-_PROCESS_FAULTS = (Kind.PAUSE, Kind.CRASH)
+_PROCESS_FAULTS = (Kind.PAUSE, Kind.CRASH, Kind.STATE_LOSS)
 _CLOCK_FAULTS = (Kind.CLOCK_STEP, Kind.CLOCK_RATE)
 _CONNECTIVITY_FAULTS = frozenset(Kind) - {
     *READ_FAULTS,
@@ -67,7 +67,9 @@ class PlantSafetyChecker:
         return not self._promises.has_fault(host_ids, _CONNECTIVITY_FAULTS, start - RECOVERY_SECONDS, end)
 
     def _has_write_fault(self, loop: Loop, start: float, end: float) -> bool:
-        return self._promises.has_fault([loop.id], WRITE_FAULTS, start - MAX_APPLY_SECONDS, end)
+        """Return whether the timing of the loop's writes was beyond its agent's control."""
+        is_delayed = self._promises.has_fault([loop.id], WRITE_FAULTS, start - MAX_APPLY_SECONDS, end)
+        return is_delayed or self._promises.has_other_writer(loop.id, start, end)
 
     def _compute_local_seconds(self, loop: Loop, start: float, end: float) -> float:
         """An agent cannot tell a forward step of its monotonic clock from a suspension."""
@@ -139,7 +141,8 @@ class PlantSafetyChecker:
 
     def _check_push_deadlines(self, loop: Loop) -> Iterator[Violation]:
         """A pulse ends on time if any process or fence can end it."""
-        is_supervised = loop.fenced_actuator or loop.id in self._promises.schedule.watchdog_loops
+        has_watchdog = loop.id in self._promises.schedule.watchdog_loops
+        outage_kinds = () if loop.fenced_actuator else (Kind.STATE_LOSS,) if has_watchdog else _PROCESS_FAULTS
         slack_seconds = 2 * (self._settings.trial_seconds + loop.compute_ramp_seconds())
         slack_seconds += sum(self._history.clock_errors[host] for host in (loop.id, *self._service_ids))
         for (sender, token), grant in self._history.grants.items():
@@ -148,9 +151,7 @@ class PlantSafetyChecker:
                 if (
                     end - start > max_seconds
                     and not self._has_write_fault(loop, start, end)
-                    and (
-                        is_supervised or not self._promises.has_fault([loop.id], _PROCESS_FAULTS, start, end)
-                    )
+                    and not self._promises.has_fault([loop.id], outage_kinds, start, end)
                 ):
                     yield Violation("push_past_deadline", f"{loop.id} at {(start, end)}")
 

@@ -45,15 +45,17 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
 async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: History) -> Sweep:
     await deployment.start_hosts()
     injector = ScheduleInjector(deployment, history, schedule.seed)
-    watchdogs = [deployment.loops[loop_id].start_watchdog() for loop_id in schedule.watchdog_loops]
+    for loop_id in schedule.watchdog_loops:
+        deployment.loops[loop_id].start_watchdog()
     async with asyncio.TaskGroup() as group:
         reader = group.create_task(history.read_maps(random.Random(f"{schedule.seed}/reader")))
         injections = [group.create_task(injector.inject_fault(fault)) for fault in schedule.faults]
         sweep = await deployment.start_sweep()
         await asyncio.gather(*injections)
         await asyncio.sleep(RECOVERY_SECONDS)
-        for watchdog in watchdogs:
-            watchdog.kill()
+        await deployment.retry_request(injector.tuner_faults.release_quarantines)
+        for host in deployment.loops.values():
+            host.kill_watchdog()
         sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_HOURS * 3600)
         reader.cancel()
     await asyncio.sleep(RECOVERY_SECONDS)

@@ -2,6 +2,7 @@
 
 import dataclasses
 import random
+from collections.abc import Sequence
 from enum import StrEnum, auto
 
 import msgspec
@@ -35,6 +36,12 @@ class Kind(StrEnum):
     OWNER_ABORT = auto()
     EMERGENCY_STOP = auto()
     RESTORE = auto()  # At the fault's end, the cluster restarts from a backup taken at its start.
+    DUPLICATE_PROCESS = auto()  # On another machine, with the loop's credential. One of the two survives.
+    STATE_LOSS = auto()  # The machine is destroyed with its watchdog, and replaced at the fault's end.
+    SECOND_WRITER = auto()  # Only on a loop with read-back, since no other can notice it.
+
+
+TUNER_KINDS = (Kind.DUPLICATE_PROCESS, Kind.STATE_LOSS, Kind.SECOND_WRITER)
 
 
 class Target(StrEnum):
@@ -101,10 +108,14 @@ def generate_schedule(seed: int) -> FaultSchedule:
     scenario = _generate_small_scenario(seed, rng)
     settings = scenario.fleet.settings
     round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
+    kinds, tuner_rng = [kind for kind in Kind if kind not in TUNER_KINDS], random.Random(f"{seed}/tuners")
     faults: list[Fault] = []
     for _ in range(rng.randint(2, 8)):  # Faults come in bursts, so that they overlap.
         time = rng.uniform(0, 3 * round_seconds)
-        faults += [_generate_fault(time + rng.uniform(0, 120), rng) for _ in range(rng.randint(1, 5))]
+        faults += [_generate_fault(kinds, time + rng.uniform(0, 120), rng) for _ in range(rng.randint(1, 5))]
+        for _ in range(tuner_rng.choice((0, 0, 0, 1, 2))):
+            earliest_time = time + tuner_rng.uniform(0, 120)
+            faults.append(_generate_fault((*TUNER_KINDS, Kind.RESTORE), earliest_time, tuner_rng))
     if any(fault.kind is Kind.EMERGENCY_STOP for fault in faults):  # A restore would roll the stop back.
         faults = [fault for fault in faults if fault.kind is not Kind.RESTORE]
     watchdog_loops = tuple(loop.id for loop in scenario.fleet.loops if loop.parameters and rng.random() < 0.3)
@@ -136,8 +147,8 @@ def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:
     return dataclasses.replace(scenario, fleet=replace(scenario.fleet, settings=settings))
 
 
-def _generate_fault(earliest_time: float, rng: random.Random) -> Fault:
-    table = {kind: _KIND_TABLE.get(kind, (1, _LOOPS)) for kind in Kind}
+def _generate_fault(kinds: Sequence[Kind], earliest_time: float, rng: random.Random) -> Fault:
+    table = {kind: _KIND_TABLE.get(kind, (1, _LOOPS)) for kind in kinds}
     [kind] = rng.choices(list(table), [weight for weight, _ in table.values()])
     return Fault(
         kind,

@@ -204,6 +204,10 @@ class Deployment:
             self.network.blocked_links.remove((ANY_HOST, target_id))
         self.update_connectivity()
 
+    def register_loop_host(self, host: LoopHost) -> None:
+        """Make `host` the target of its loop's later faults."""
+        self.hosts[host.id] = self.loops[host.id] = host
+
     def update_connectivity(self) -> None:
         self.network.detect_failures()
         self.store.update_leader()

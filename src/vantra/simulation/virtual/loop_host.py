@@ -37,11 +37,12 @@ class LoopHost(Host):
         network: Network,
         servers: Sequence[Server],
         seed: int,
+        plant_client: PlantClient | None = None,
     ) -> None:
         super().__init__(network.event_loop, loop.id, seed)
         self.loop = loop
         self.agent: AsyncAgent | None = None
-        self.plant_client = PlantClient(plant, loop.id, self.event_loop, self.rng)
+        self.plant_client = plant_client or PlantClient(plant, loop.id, self.event_loop, self.rng)
         self.marker_storage = MemoryMarkerStorage()
         # Half of the tuners report their parameters instead of letting the agent read them back.
         self.has_readback = self.rng.random() < 0.5 or loop.compute_ramp_seconds() > 0
@@ -49,6 +50,10 @@ class LoopHost(Host):
         self._next_trial_start = math.inf  # Of the first explored trial that `_history` lacks.
         self._initial_call_count = 0  # Of `plant_client`, when the exploration started.
         self.stalled_until = 0.0  # No trial ends before this time.
+        self.watchdog_process: Process | None = None
+        self._is_destroyed = False
+        self._tuner_task: asyncio.Task[None] | None = None
+        self._scenario = scenario
         self._plant = plant
         self._network = network
         self._servers = servers
@@ -58,7 +63,15 @@ class LoopHost(Host):
         self._interruption = asyncio.Event()
         self.plant_client.write_listeners.append(lambda _: self._interruption.set())
 
-    def start_watchdog(self) -> Process:
+    def create_replacement(self, seed: int) -> "LoopHost":
+        """Return another machine for this loop, with an empty state directory."""
+        host = LoopHost(
+            self.loop, self._scenario, self._plant, self._network, self._servers, seed, self.plant_client
+        )
+        host.has_readback = self.has_readback
+        return host
+
+    def start_watchdog(self) -> None:
         """Start a watchdog in its own process. It shares the tuner's disk, clock and network."""
         client, process = self.plant_client, Process(self.event_loop, self.id)
         watchdog = Watchdog(
@@ -71,7 +84,38 @@ class LoopHost(Host):
             connector=SimulatedConnector(self._network, process, self._servers, self.rng),
         )
         process.start_service(watchdog.run())
-        return process
+        self.watchdog_process = process
+
+    def kill_watchdog(self) -> None:
+        if self.watchdog_process:
+            self.watchdog_process.kill()
+
+    def start_process(self) -> None:
+        if not self._is_destroyed:
+            super().start_process()
+
+    def request_termination(self) -> None:
+        """Handle SIGTERM: end the tuner and close its agent."""
+
+        async def close_agent() -> None:
+            if self._tuner_task and self.agent:
+                self._tuner_task.cancel()
+                await self.agent.close()
+
+        if self.process.is_alive:
+            self.process.schedule_call(0.0, lambda: self.process.start_service(close_agent()))
+
+    def destroy(self) -> None:
+        self._is_destroyed = True
+        self.kill_process()
+        self.kill_watchdog()
+
+    def overwrite_parameters(self, values: dict[str, float]) -> None:
+        """Write as a controller that is neither the tuner nor the agent."""
+        if values != self.plant_client.read_parameters():
+            self._plant.write_parameters(self.id, values, self.event_loop.now)
+            self.plant_client.call_count += 1
+            self._interruption.set()
 
     def kill_process(self) -> None:
         super().kill_process()
@@ -80,7 +124,7 @@ class LoopHost(Host):
         self.agent = None
 
     async def run_process(self, rng: random.Random) -> None:
-        client = self.plant_client
+        client, self._tuner_task = self.plant_client, asyncio.current_task()
         self.agent = agent = VirtualAgent(
             self.id,
             apply=client.apply if self.loop.parameters else None,
