@@ -54,8 +54,8 @@ def test_mutation_adds_removes_and_changes_a_tenth_of_the_pairs(tmp_path):
 @pytest.mark.parametrize(
     ("section", "fields", "expected_message"),
     [
-        ("channel", {"sigma": -1}, r"\['objective'\].*-1.*sigma"),
-        ("channel", {"sigam": 1}, r"\['objective'\].*unknown field `sigam`"),
+        ("channel", {"sigma": -1}, r"objective\.sigma is -1"),
+        ("channel", {"sigam": 1}, r"objective: unknown field 'sigam'"),
         ("channel", {"tail_df": 2}, r"tail_df is 2"),
         ("channel", {"ar_seconds": 0}, r"ar_seconds is 0"),
         ("channel", {"trace": "absent.dat"}, r"absent\.dat"),

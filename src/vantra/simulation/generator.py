@@ -37,7 +37,7 @@ SHAPE_WEIGHTS = {"linear": 4, "dead_zone": 3, "saturation": 1, "threshold": 1, "
 
 
 def generate_scenario(options: GeneratorOptions) -> Scenario:
-    """Return the scenario that `options` determine, or raise `FleetError`."""
+    """Return the scenario that `options` determine, or raise `DocumentError`."""
     options.validate_fields()
     rng = random.Random(options.seed)
     traces = _load_traces(options.trace_directory)

@@ -9,10 +9,12 @@ from typing import Annotated, Literal
 
 import msgspec
 
-from vantra.fleet.errors import FleetError, raise_problems
+from vantra.documents.errors import DocumentError, raise_problems
+from vantra.documents.loading import load_document
 from vantra.fleet.loading import load_fleet
 from vantra.fleet.model import Fleet, Loop
 
+MAX_PLANT_BYTES = 2**30
 _MAX_MAGNITUDE = 1e100  # Squares and sums of such values stay finite.
 Finite = Annotated[float, msgspec.Meta(ge=-_MAX_MAGNITUDE, le=_MAX_MAGNITUDE)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=_MAX_MAGNITUDE)]
@@ -23,7 +25,7 @@ FaultKind = Literal["pause", "partition", "crash"]
 FaultTarget = Literal["sender", "receiver", "coordinator", "store"]
 
 
-class ScenarioError(FleetError):
+class ScenarioError(DocumentError):
     """An invalid scenario or generator option."""
 
 
@@ -130,17 +132,17 @@ class Scenario:
 
 def load_scenario(directory: Path) -> Scenario:
     """Return the validated scenario in `directory`, or raise `ScenarioError`."""
-    plant_path = directory / "plant.json"
     try:
         fleet = load_fleet(directory / "fleet.json")
-        plant = _decode_plant(plant_path.read_bytes())
-        raise_problems(f"{plant_path}: {problem}" for problem in _find_problems(fleet, plant))
-    except FleetError as error:
+        plant = load_document(
+            directory / "plant.json",
+            PlantModel,
+            "plant",
+            lambda plant: raise_problems(_find_problems(fleet, plant)),
+            max_bytes=MAX_PLANT_BYTES,
+        )
+    except DocumentError as error:
         raise ScenarioError(*error.problems) from None
-    except OSError as error:
-        raise ScenarioError(f"{plant_path}: cannot read the plant: {error.strerror}") from None
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ScenarioError(f"{plant_path}: {error}") from None
     paths = {model.trace for models in plant.channels.values() for model in models.values() if model.trace}
     return Scenario(fleet, plant, {path: load_trace(directory / path) for path in sorted(paths)})
 
@@ -169,26 +171,6 @@ def load_trace(path: Path) -> list[float]:
     if not values or not all(map(math.isfinite, values)):
         raise ScenarioError(f"{path}: a trace must have one finite number per line")
     return values
-
-
-class _RawChannels(msgspec.Struct):
-    channels: dict[str, dict[str, msgspec.Raw]]
-
-
-def _decode_plant(data: bytes) -> PlantModel:
-    try:
-        return msgspec.json.decode(data, type=PlantModel)
-    except msgspec.ValidationError:
-        # msgspec omits dictionary keys from error paths, so locate an invalid channel separately.
-        for loop_id, models in msgspec.json.decode(data, type=_RawChannels).channels.items():
-            for channel_id, model in models.items():
-                try:
-                    msgspec.json.decode(model, type=ChannelModel)
-                except msgspec.ValidationError as error:
-                    raise msgspec.ValidationError(
-                        f"channels[{loop_id!r}][{channel_id!r}] is {bytes(model).decode()[:400]}: {error}"
-                    ) from None
-        raise
 
 
 def _find_problems(fleet: Fleet, plant: PlantModel) -> Iterator[str]:
