@@ -140,7 +140,7 @@ async def measure_queries(node, rng, pair_count):
 
 async def measure_history(node, sweep):
     """Archive the last map again for each remaining week of a year, and print the stored bytes."""
-    store, archive = node.store, await node.services.snapshots.encode_archive()
+    store, archive = node.store, await node.snapshots.encode_archive()
     for sweep_id in range(sweep.id + 1, 53):
         await node.history.save_archive(sweep_id, archive, [])
         later = replace(sweep, id=sweep_id, started_at=sweep.started_at + sweep_id * WEEK_SECONDS)

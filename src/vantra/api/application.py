@@ -7,6 +7,7 @@ from functools import cache, partial
 
 import msgspec
 from aiohttp import web
+from numpy.linalg import LinAlgError
 
 from vantra.api import agent_socket
 from vantra.api.credentials import Principal, Role
@@ -140,6 +141,8 @@ def _convert_error(error: Exception) -> ApiError:
             return ApiError(507, "store_full", f"the store is full: {error}")
         case StoreError() | TimeoutError():
             return ApiError(503, "unavailable", f"the node has no quorum: {error}")
+        case msgspec.MsgspecError() | LinAlgError():  # These are `ValueError`s, but not about the request.
+            pass
         case ValueError() | ConnectionError() | web.RequestPayloadError():
             return ApiError(400, "invalid_request", str(error))
         case LookupError() if not isinstance(error, KeyError | IndexError):
