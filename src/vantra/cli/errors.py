@@ -1,6 +1,7 @@
 """The error that commands report without a traceback."""
 
 import contextlib
+import io
 import sys
 from collections.abc import Iterator
 
@@ -17,6 +18,8 @@ class CommandError(Exception):
 
 @contextlib.contextmanager
 def exit_on_error() -> Iterator[None]:
+    if isinstance(sys.stdout, io.TextIOWrapper):  # A unit such as °C is no error in an ASCII locale.
+        sys.stdout.reconfigure(errors="backslashreplace")
     try:
         yield
     except (CommandError, DocumentError, OSError) as error:

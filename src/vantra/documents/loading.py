@@ -78,7 +78,9 @@ def _describe_position(text: str, index: int, has_secrets: bool) -> str:
     line_number, line_start = text.count("\n", 0, index) + 1, text.rfind("\n", 0, index) + 1
     position = f"line {line_number}, column {index - line_start + 1}"
     excerpt = text[max(line_start, index - EXCERPT_RADIUS) : index + EXCERPT_RADIUS].partition("\n")[0]
-    return position if has_secrets else f"{position}, near {format_value(excerpt)}"
+    if has_secrets:  # Only invisible characters, such as a tab or a no-break space.
+        excerpt = "".join(character for character in excerpt.rstrip("\r") if not character.isprintable())
+    return f"{position}, near {format_value(excerpt)}" if excerpt else position
 
 
 def _parse_text(text: str) -> tuple[object, bool]:

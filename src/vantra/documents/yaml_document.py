@@ -26,7 +26,11 @@ def parse_yaml(text: str) -> object:
     try:
         return _DocumentBuilder(text).build_document()
     except yaml.MarkedYAMLError as error:
-        index = error.problem_mark.index if error.problem_mark else 0
+        # The scanner notices a malformed token only at its end, which may be on a later line.
+        mark = (
+            error.context_mark if isinstance(error, yaml.scanner.ScannerError) else None
+        ) or error.problem_mark
+        index = mark.index if mark else 0
         raise DocumentSyntaxError("YAML", index, f"{error.problem} {error.context or ''}".rstrip()) from None
     except yaml.YAMLError as error:
         raise DocumentError(f"invalid YAML: {error}") from None
