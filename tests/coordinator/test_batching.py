@@ -1,4 +1,5 @@
 import asyncio
+import os
 import signal
 
 import pytest
@@ -58,7 +59,7 @@ async def test_batch_over_the_size_limit_is_split(store):
 
 async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_crash():
     sweep = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["missing_readings"], Settings(), 5, 0.5, 8, 0), 0)
-    child, verdict_count = AnalysisProcess(), 0
+    analyzer, verdict_count = AnalysisProcess(), 0
     try:
         for plan in iter(sweep.plan_round, None):
             results = sweep.execute_round(plan)
@@ -67,9 +68,9 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
                 for x, context in results
             ]
             if plan.id == 2:
-                child.process.kill()
-                assert await child.analyze_holds(batch) == [None] * len(batch)
-            analyses = await child.analyze_holds(batch)
+                analyzer.child.process.kill()
+                assert await analyzer.analyze_holds(batch) == [None] * len(batch)
+            analyses = await analyzer.analyze_holds(batch)
             for analysis, (observation, context) in zip(analyses, results, strict=True):
                 state = sweep.states[observation.loop]
                 expected = analyze_hold(state, observation, context)
@@ -81,18 +82,18 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
                 verdict_count += analysis.new_verdict_count
             sweep.analyze_holds(results)
     finally:
-        await child.close()
+        await analyzer.close()
     assert verdict_count >= 20
 
 
 async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priority():
-    child = AnalysisProcess()
+    analyzer = AnalysisProcess()
     try:
-        assert await child.analyze_holds([]) == []
-        child.priority, starved_process = Priority.IDLE, child.process
-        starved_process.send_signal(signal.SIGSTOP)
-        await child.analyze_holds([])
-        assert starved_process.returncode == -signal.SIGKILL
-        assert child.priority is Priority.NICE
+        assert await analyzer.analyze_holds([]) == []
+        analyzer.priority, starved_process = Priority.IDLE, analyzer.child.process
+        os.kill(starved_process.pid, signal.SIGSTOP)
+        await analyzer.analyze_holds([])
+        assert starved_process.exitcode == -signal.SIGKILL
+        assert analyzer.priority is Priority.NICE
     finally:
-        await child.close()
+        await analyzer.close()

@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_guardrails import get_reasons, start_pushes
 from tests.coordinator.test_observations import build_observation, load_state, read_outcome, start_receiver
-from vantra.coordinator.analysis import process
+from vantra.coordinator.analysis import child
 from vantra.protocol.messages import Availability, GuardrailViolation, ObservationProcessed, SubmitObservation
 from vantra.protocol.records import VoidReason
 
@@ -75,7 +75,7 @@ async def test_observation_is_not_acknowledged_while_the_detector_fails(cluster,
     await cluster.save_round()
     message, node = SubmitObservation(build_observation(cluster.plan)), cluster.nodes[1]
     with monkeypatch.context() as patch:
-        patch.setattr(process, "analyze_hold", fail_analysis)
+        patch.setattr(child, "analyze_hold", fail_analysis)
         receiver.send_message(message)
         await asyncio.sleep(1)
     assert ObservationProcessed(1) not in receiver.received

@@ -8,10 +8,11 @@ from functools import partial
 
 from msgspec.structs import replace
 
+from vantra.coordinator.analysis.child import EncodedAnalysis, analyze_stored_hold
 from vantra.coordinator.analysis.hold_context import HoldContextReader
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.pacing import AnalysisPacer
-from vantra.coordinator.analysis.process import AnalysisProcess, EncodedAnalysis, analyze_stored_hold
+from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.analysis.trial_logs import RoundTrialLogs
 from vantra.coordinator.analysis.validation import describe_unusable_readings, validate_observation
 from vantra.coordinator.errors import InvalidMessageError
