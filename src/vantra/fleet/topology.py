@@ -11,6 +11,7 @@ class Topology:
         self.settings = fleet.settings
         self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
         self.loop_ids = list(self.loops)
+        self.resource_kinds = {resource.id: resource.kind for resource in fleet.resources}
         self.senders_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
         self.receivers_by_resource: dict[str, list[str]] = {r.id: [] for r in fleet.resources}
         self._groups_by_resource: dict[str, list[str]] = {}

@@ -61,17 +61,26 @@ def _find_size_problems(fleet: Fleet) -> Iterator[str]:
         yield f"the resources have {pair_count:,} ordered pairs of loops: the limit is {MAX_PAIRS:,}"
 
 
+def _count_limited_probes(loop: Loop) -> int:
+    """The default probes count as 2 toward `MAX_TESTS_PER_RECEIVER`, however many there are."""
+    return len(loop.probes) or 2 * bool(loop.parameters)
+
+
 def _find_receiver_size_problems(fleet: Fleet) -> Iterator[str]:
     sender_counts = Counter(
         resource for loop in fleet.loops if loop.parameters for resource in loop.resources
     )
-    probe_counts = Counter(resource for loop in fleet.loops for resource in loop.resources * loop.probe_count)
+    probe_counts = Counter(
+        resource for loop in fleet.loops for resource in loop.resources * _count_limited_probes(loop)
+    )
     for loop in fleet.loops:
         resources = [
             resource for channel in loop.channels for resource in loop.get_channel_resources(channel)
         ]
         sender_count = sum(sender_counts[resource] - bool(loop.parameters) for resource in set(resources))
-        test_count = sum(probe_counts[resource] for resource in resources) - len(resources) * loop.probe_count
+        test_count = sum(probe_counts[resource] for resource in resources) - len(
+            resources
+        ) * _count_limited_probes(loop)
         for field, count, limit in (
             ("the number of senders that reach it", sender_count, MAX_SENDERS_PER_RECEIVER),
             (
