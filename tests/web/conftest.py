@@ -7,11 +7,23 @@ from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.memory import MemoryStore
 
 
-@pytest.fixture
-async def page():
+@pytest.fixture(autouse=True)
+def require_chromium():
     if CHROMIUM_PATH is None:
         pytest.skip("no chromium on PATH; on Debian, run `apt-get install chromium`")
+
+
+@pytest.fixture
+async def page():
     async with open_browser_page() as browser_page:
+        yield browser_page
+
+
+@pytest.fixture
+async def phone_page():
+    async with open_browser_page(
+        viewport={"width": 375, "height": 667}, has_touch=True, is_mobile=True
+    ) as browser_page:
         yield browser_page
 
 

@@ -76,24 +76,28 @@ async def apply_loops(server, loops):
     await wait_until(is_reconciled)
 
 
-async def save_sweep(server, sweep_id, verdicts, undecided=None, age_seconds=0):
+async def save_sweep(
+    server, sweep_id, verdicts, undecided=None, age_seconds=0, kind="full", traces=None, **state_fields
+):
     """`undecided` has reasons by receiver and sender."""
     node = server.coordinator
     fleet, end_time = await node.fleets.load_current(), node.service_clock.get_time() - age_seconds
-    verdicts_by_receiver = {}
+    verdicts_by_receiver = {receiver: [] for receiver in undecided or ()}
     for verdict in verdicts:
         verdicts_by_receiver.setdefault(verdict.receiver, []).append(replace(verdict, decided_at=end_time))
     for receiver, row in verdicts_by_receiver.items():
         stored = await node.receivers.load_receiver(receiver)
         state = open_pairs(fleet.topology, receiver, stored.state, sweep_id, ())
-        state = replace(state, verdicts=tuple(row), undecided=(undecided or {}).get(receiver, {}))
-        traces = [build_trace(verdict) for verdict in row if verdict.coupled]
+        state = replace(
+            state, verdicts=tuple(row), undecided=(undecided or {}).get(receiver, {}), **state_fields
+        )
+        row_traces = traces or [build_trace(verdict) for verdict in row if verdict.coupled]
         assert await node.receivers.save_receiver(
-            stored, state, summarize_demand(fleet.topology, state), traces
+            stored, state, summarize_demand(fleet.topology, state), row_traces
         )
     archive = await node.snapshots.encode_archive()
     await node.history.save_archive(sweep_id, archive, [])
-    sweep = Sweep(sweep_id, "full", SweepState.COMPLETED, end_time - 36_000, "schedule", fleet.version)
+    sweep = Sweep(sweep_id, kind, SweepState.COMPLETED, end_time - 36_000, "schedule", fleet.version)
     sweep = replace(sweep, finished_at=end_time, progress=PROGRESS)
     history_put = build_history_put(HistoryRecord(sweep, sum(map(len, archive)), len(archive)))
     await node.sweeps.repository.save_control(SweepControl(sweep), [], None, [history_put])

@@ -45,7 +45,7 @@ async def test_pair_page_plots_evidence_or_explains_its_absence(server, page):
         await page.goto(f"{server.url}/#/pair?sender={sender}&receiver=chiller")
         await expect(page.get_by_role("main")).to_contain_text(explanation)
     await page.get_by_role("link", name="Undecided").click()
-    await expect(page.locator("tbody a")).to_have_text(["fan → chiller"])
+    await expect(page.get_by_role("region", name="Pairs").get_by_role("link")).to_have_text(["fan → chiller"])
 
 
 async def test_changes_and_archived_map(server, page):

@@ -5,18 +5,12 @@ import time
 from playwright.async_api import expect
 
 from tests.api.harness import create_credential, serve_api
-from tests.web.browser import start_session
+from tests.web.browser import confirm_action, start_session
 from tests.web.seeded_map import apply_loops, build_loop
 from vantra.api.credentials import Role
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.protocol.rounds import Hold, RoundPlan
 from vantra.store.rounds import RoundRepository
-
-
-async def confirm_action(page, label):
-    await page.get_by_role("button", name=label).click()
-    await page.get_by_role("dialog").get_by_role("button", name=label).click()
-    await expect(page.get_by_role("dialog", name=label)).to_have_count(0)
 
 
 async def test_sign_in_requires_a_reader_credential_and_readers_have_no_actions(server, page):

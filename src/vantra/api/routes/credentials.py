@@ -6,7 +6,7 @@ import msgspec
 
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
-from vantra.api.routing import OPERATORS, RequestContext, RouteTable
+from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import MAX_PAGE_SIZE, Acknowledgment, Identifier, Input, Reason
 
 routes = RouteTable()
@@ -45,6 +45,12 @@ class RevocationRequest(Input, frozen=True):
 async def get_identity(context: RequestContext) -> Identity:
     """Get the role, subject and id of the request's credential."""
     return Identity(context.principal.role, context.principal.subject, context.principal.credential_id)
+
+
+@routes.register_route("GET", "/v1/peers", READERS, requires_ready=False)
+async def list_peers(context: RequestContext) -> list[str]:
+    """List the API addresses of the other nodes, which accept the same credentials."""
+    return context.services.stop_forwarder.peer_urls
 
 
 @routes.register_route("POST", "/v1/credentials", OPERATORS)

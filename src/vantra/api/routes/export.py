@@ -12,11 +12,12 @@ from aiohttp import HttpVersion11, web
 
 from vantra.api.errors import ApiError
 from vantra.api.export_formats import ROW_ENCODERS, CsvEncoder, encode_csv, encode_graphml, encode_json_lines
-from vantra.api.export_process import EncoderPool
+from vantra.api.export_process import POOL_SIZE, EncoderPool
 from vantra.api.routing import READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
 from vantra.coordinator.maps.export import MapExporter, map_in_order
 from vantra.coordinator.maps.snapshots import MapSnapshots
+from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView, build_verdict_row
 from vantra.store.chunks import is_inline
 from vantra.store.interface import Entry
@@ -33,9 +34,6 @@ _WRITE_BYTES = 2**20
 _TIME_SLICE_SECONDS = 0.001
 _PAGE_SIZE = 250
 _STATES_PER_YIELD = 4
-# A smaller fleet does not amortize the start of child processes.
-_MIN_POOL_LOOPS = 2000
-_POOL_SIZE = 4
 _MAX_POOLS = 2  # Further concurrent exports are encoded in the worker.
 
 Item = TypeVar("Item")
@@ -75,7 +73,7 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
 
 
 async def encode_live_map(
-    snapshots: MapSnapshots, exporter: MapExporter, export_format: str, min_pool_loops: int = _MIN_POOL_LOOPS
+    snapshots: MapSnapshots, exporter: MapExporter, export_format: str, min_pool_loops: int = LARGE_LOOP_COUNT
 ) -> AsyncGenerator[bytes, None]:
     snapshot = await snapshots.open_map(None)
     uses_pool = len(snapshot.fleet.topology.loops) >= min_pool_loops and exporter.active_count < _MAX_POOLS
@@ -96,7 +94,7 @@ async def encode_live_map(
         return b"".join(parts)
 
     header = CsvEncoder(VerdictRow).header if export_format == "csv" else b""
-    chunks = map_in_order(encode_entries, exporter.iterate_entries(snapshot), _POOL_SIZE if uses_pool else 1)
+    chunks = map_in_order(encode_entries, exporter.iterate_entries(snapshot), POOL_SIZE if uses_pool else 1)
     async with aclosing(pool), aclosing(chunks):
         yield header + await anext(chunks, b"")
         async for chunk in chunks:

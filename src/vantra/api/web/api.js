@@ -1,7 +1,7 @@
 // Requests to the API of the node that served the page.
 
 import { formatQuery } from "./routes.js";
-import { endSession, getCredential, session } from "./session.js";
+import { getCredential, session } from "./session.js";
 
 const REQUEST_TIMEOUT_MILLISECONDS = 30_000;
 
@@ -10,6 +10,8 @@ export class ApiError extends Error {
   constructor(status, message) {
     super(message);
     this.status = status;
+    this.isInvalidInput = status === 400 || status === 404;
+    this.isOutage = status === 0 || status === 503;
   }
 }
 
@@ -28,9 +30,11 @@ async function sendRequest(path, options, timeoutMilliseconds = REQUEST_TIMEOUT_
     throw new ApiError(0, `the node at ${location.host} did not respond${outcome}`);
   }
   if (response.ok) return response.json();
-  if (response.status === 401 && session.identity) endSession();
   const body = await response.json().catch(() => ({}));
-  throw new ApiError(response.status, body.message ?? `HTTP status ${response.status}`);
+  const error = new ApiError(response.status, body.message ?? `HTTP status ${response.status}`);
+  if (error.status === 401 && session.identity)
+    session.dispatchEvent(new CustomEvent("rejected", { detail: error }));
+  throw error;
 }
 
 export const getJson = (path, parameters = {}, timeoutMilliseconds = undefined) =>

@@ -1,50 +1,39 @@
 // Verdicts and pair statuses in plain terms.
 
-import {
-  formatDuration,
-  formatEnumValue,
-  formatPercentChange,
-  formatQuantity,
-  formatTime,
-} from "./format.js";
+import { formatChange, formatDuration, formatPercentChange, formatQuantity, formatTime } from "./format.js";
 import { liveStatus } from "./live_status.js";
 
 // Sweeps are weekly, so a verdict of this age has missed one.
 const OLD_VERDICT_SECONDS = 8 * 86400;
 const LIST_FORMAT = new Intl.ListFormat("en-US");
+const ALTERNATIVES_FORMAT = new Intl.ListFormat("en-US", { type: "disjunction" });
 
-const UNDECIDED_REASONS = {
-  loop_offline: "A required loop was offline.",
-  loop_excluded: "The sweep policy excludes a required loop.",
-  owner_veto: "A loop's owner refused the experiments.",
-  guardrail: "Pushes violated a guardrail, also at reduced amplitude.",
-  quarantined: "A shared resource was quarantined.",
-  hold_budget: "A loop exhausted its hold budget.",
-  repeated_voids: "The experiments were voided repeatedly.",
-  too_slow_for_cap: "The channel responds too slowly for the loop's hold cap.",
-  held_fraction: "max_held_fraction does not allow the required loops to hold together.",
-  push_limit: "The sender reached its limit on pushes.",
-  unknown_lag: "No fast effect was found, but drift or the hold cap hides a slow one. Declare the channel's max_lag_seconds.",
-  coarse_sensor: "The receiver's sensor is too coarse to show the smallest effect at its current level.",
-  stuck_sensor: "The receiver's sensor appears to be stuck.",
-  missing_readings: "Too many of the receiver's readings were missing.",
-  inconclusive: "The evidence remained inconclusive within the effort limit.",
-  sweep_cancelled: "The sweep was cancelled.",
-  emergency_stop: "An emergency stop was in force.",
-  plan_limit: "A loop reached a bound of the sweep plan.",
-  blackout: "The blackout windows left no time for the experiments.",
-};
-
-export const describeReason = (reason) => UNDECIDED_REASONS[reason] ?? `${formatEnumValue(reason)}.`;
-
-/** Return the label and the style class of a coupling's relation to the channel's goal. */
-export function classifyCoupling({ harmful, goal }) {
-  if (harmful === null) return { label: "No goal declared", severity: "warning" };
+/** Return the label and the style class of an effect's relation to its channel's goal. */
+export function classifyEffect({ harmful, goal, moment }) {
+  if (moment === "variance")
+    return harmful
+      ? { label: "Raises the spread", severity: "danger" }
+      : { label: "Lowers the spread", severity: "info" };
+  if (harmful === null) return { label: "No goal: may be harmful", severity: "unrated" };
   if (harmful) return { label: `Against goal: ${goal}`, severity: "danger" };
   return { label: `Toward goal: ${goal}`, severity: "info" };
 }
 
-export function describePush({ push_values: pushValues, neutral_values: neutralValues }) {
+/** Return a coupling's effects: the harmful, those without a goal, then the helpful, each by relative size. */
+export function sortEffects({ effects }) {
+  const rankHarm = ({ harmful }) => [true, null, false].indexOf(harmful);
+  const computeSize = ({ effect, baseline }) => Math.abs(effect / baseline);
+  return effects.toSorted(
+    (first, second) => rankHarm(first) - rankHarm(second) || computeSize(second) - computeSize(first),
+  );
+}
+
+export const classifyCoupling = (verdict) => classifyEffect(sortEffects(verdict)[0]);
+
+export const formatEffectSize = ({ effect, unit, moment }) =>
+  (moment === "variance" ? "standard deviation " : "") + formatChange(effect, unit);
+
+export function describePush(pushValues, neutralValues) {
   const roundValue = (value) => Number(value.toPrecision(6));
   const changes = Object.entries(pushValues)
     .filter(([name, value]) => value !== neutralValues[name])
@@ -55,30 +44,49 @@ export function describePush({ push_values: pushValues, neutral_values: neutralV
   return LIST_FORMAT.format(changes) || "pushes (with an earlier configuration)";
 }
 
-export function describeCoupling(verdict) {
-  const direction = verdict.effect > 0 ? "rises" : "falls";
-  const percent = verdict.percent === null ? "" : ` (${formatPercentChange(verdict.percent)})`;
-  const change = `${direction} by ${formatQuantity(Math.abs(verdict.effect), verdict.unit)}${percent}`;
-  return `When ${verdict.sender} ${describePush(verdict)}, ${verdict.channel} of ${verdict.receiver} ${change}.`;
+export function describeEffect(verdict, effect) {
+  const subject = `${effect.moment === "variance" ? "the standard deviation of " : ""}${effect.channel} of ${verdict.receiver}`;
+  const percent = effect.percent === null ? "" : ` (${formatPercentChange(effect.percent)})`;
+  const change = `${effect.effect > 0 ? "rises" : "falls"} by ${formatQuantity(Math.abs(effect.effect), effect.unit)}${percent}`;
+  const path =
+    verdict.unheld_loops.length > 0
+      ? `, directly or through ${ALTERNATIVES_FORMAT.format(verdict.unheld_loops)}`
+      : "";
+  return `When ${verdict.sender} ${describePush(effect.push_values, verdict.neutral_values)}, ${subject} ${change}${path}.`;
 }
 
-export const describeRuledOutLag = ({ ruled_out_lag_seconds: seconds }) =>
-  seconds === null ? "not recorded" : `up to ${Math.round(seconds)} s`;
+export const describeCoupling = (verdict) =>
+  sortEffects(verdict)
+    .map((effect) => describeEffect(verdict, effect))
+    .join(" ");
 
-export function describePair({ sender, receiver, status, reason, verdict }) {
-  const bound = verdict
-    ? ` An effect of ${formatQuantity(verdict.ruled_out_effect, verdict.unit)} or more on ${verdict.channel} is ruled out.` +
-      ` Lags tested: ${describeRuledOutLag(verdict)}.`
-    : "";
+export function describeLagRange({ lag_seconds: seconds }) {
+  if (seconds === null) return "not recorded";
+  return seconds < 1 ? "within one trial" : `up to ${Math.round(seconds)} s`;
+}
+
+/** With `resource`, describe only the channels that it reaches. */
+export function describeBounds(verdict, resource) {
+  const sentences = (verdict?.bounds ?? [])
+    .filter((bound) => bound.ruled_out_effect !== null && (!resource || bound.resources.includes(resource)))
+    .map(
+      (bound) =>
+        `An effect of ${formatQuantity(bound.ruled_out_effect, bound.unit)} or more on ${bound.channel} is ruled out.` +
+        ` Lags tested: ${describeLagRange(bound)}.`,
+    );
+  return sentences.join(" ") || `No bound is recorded${resource ? ` for the channels on ${resource}` : ""}.`;
+}
+
+/** Describe a pair that is not coupled. */
+export function describePair({ sender, receiver, status, verdict }, resource) {
+  const bounds = describeBounds(verdict, resource);
   switch (status) {
-    case "coupled":
-      return describeCoupling(verdict);
     case "uncoupled":
-      return `Pushes of ${sender} had no detectable effect on ${receiver}.${bound}`;
+      return `Pushes of ${sender} had no detectable effect on ${receiver}. ${bounds}`;
     case "uncoupled_at_reduced_amplitude":
-      return `Reduced pushes of ${sender} had no detectable effect on ${receiver}.${bound} A full push is not cleared.`;
+      return `Reduced pushes of ${sender} had no detectable effect on ${receiver}. ${bounds} A full push is not cleared.`;
     case "undecided":
-      return `The sweep reached no verdict. ${describeReason(reason)}`;
+      return "The sweep reached no verdict, so the pair may or may not be coupled.";
     case "open":
       return "There is no verdict yet: the current sweep is measuring this pair.";
     case "no_shared_resource":
@@ -102,6 +110,12 @@ export function listCaveats(verdict) {
     verdict.is_outdated && "Configuration changed since",
     liveStatus.status?.time - verdict.decided_at > OLD_VERDICT_SECONDS && "Old verdict",
   ].filter(Boolean);
+}
+
+/** A running sweep that an emergency stop halts is "stopped". */
+export function describeSweepState({ state, progress }) {
+  const isStopped = progress.is_stopped || liveStatus.stops?.some(({ stop }) => stop.resources.length === 0);
+  return state === "running" && isStopped ? "stopped" : state;
 }
 
 export const describeStopScope = ({ resources }) =>

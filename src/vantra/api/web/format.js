@@ -50,9 +50,3 @@ export const formatValues = (values) =>
   Object.entries(values)
     .map(([name, value]) => `${name} = ${value}`)
     .join(", ");
-
-/** Shorten the middle: ids in one fleet often differ only in their suffix. */
-export function truncateText(text, maxLength) {
-  const partLength = Math.floor((maxLength - 1) / 2);
-  return text.length <= maxLength ? text : `${text.slice(0, partLength)}…${text.slice(-partLength)}`;
-}

@@ -1,6 +1,7 @@
 // Polls the cluster's state once for all views that display it.
 
 import { getJson } from "./api.js";
+import { session } from "./session.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
 const POLL_TIMEOUT_MILLISECONDS = 10_000;
@@ -27,7 +28,7 @@ export async function refreshLiveStatus() {
 }
 
 export async function pollLiveStatus() {
-  for (;;) {
+  while (session.identity) {
     await new Promise((resolve) => setTimeout(resolve, POLL_INTERVAL_MILLISECONDS));
     if (!document.hidden) await refreshLiveStatus();
   }
@@ -38,3 +39,26 @@ export function watchLiveStatus(listener, signal) {
   listener(liveStatus);
   events.addEventListener("change", () => listener(liveStatus), { signal });
 }
+
+/** Call `listener` after each later refresh that succeeds. */
+export const watchRecovery = (listener, signal) =>
+  events.addEventListener("change", () => liveStatus.error || listener(), { signal });
+
+function watchSweep(selectFields, listener, signal) {
+  const encodeFields = () =>
+    JSON.stringify(liveStatus.status?.sweep ? selectFields(liveStatus.status.sweep) : null);
+  let previousFields = encodeFields();
+  watchLiveStatus(() => {
+    if (encodeFields() === previousFields) return;
+    previousFields = encodeFields();
+    listener();
+  }, signal);
+}
+
+/** Call `listener` when a sweep starts or ends. */
+export const watchSweepBoundaries = (listener, signal) =>
+  watchSweep((sweep) => [sweep.id, sweep.finished_at], listener, signal);
+
+/** Like `watchSweepBoundaries`, and also when the sweep finishes or reopens pairs. */
+export const watchMapChanges = (listener, signal) =>
+  watchSweep((sweep) => [sweep.id, sweep.finished_at, sweep.progress.open_count], listener, signal);

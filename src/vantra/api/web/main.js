@@ -1,11 +1,12 @@
 // Entry point: authenticates, then renders the page that the URL fragment names.
 
 import { ApiError, getJson } from "./api.js";
-import { createButton, createErrorMessage, createPageHeading } from "./components/elements.js";
-import { markCurrentPage, mountHeader } from "./components/header.js";
-import { createArchiveNotice } from "./components/sweep_selector.js";
+import { createNotice } from "./components/elements.js";
+import { createOutageNotice, renderErrorPage } from "./components/errors.js";
+import { mountHeader, updateHeader } from "./components/header.js";
+import { loadArchiveNotice } from "./components/sweep_selector.js";
 import { createElement, setChildren } from "./dom.js";
-import { pollLiveStatus, refreshLiveStatus } from "./live_status.js";
+import { pollLiveStatus, refreshLiveStatus, watchRecovery } from "./live_status.js";
 import { renderChangesPage } from "./pages/changes.js";
 import { renderCouplingsPage } from "./pages/couplings.js";
 import { renderLoopPage } from "./pages/loop.js";
@@ -16,7 +17,14 @@ import { renderSearchPage } from "./pages/search.js";
 import { renderSignInPage } from "./pages/sign_in.js";
 import { renderUndecidedPage } from "./pages/undecided.js";
 import { parseRoute, reloadPage } from "./routes.js";
-import { consumeFragmentCredential, deleteCredential, getCredential, session } from "./session.js";
+import { restoreScrollPositions, saveScrollPositions } from "./scroll_positions.js";
+import {
+  consumeFragmentCredential,
+  deleteCredential,
+  getCredential,
+  requestSharedCredential,
+  session,
+} from "./session.js";
 
 // Each renderer takes the URL's parameters and a signal that aborts when the user leaves the page.
 const PAGE_RENDERERS = new Map([
@@ -30,38 +38,58 @@ const PAGE_RENDERERS = new Map([
   ["search", renderSearchPage],
   ["undecided", renderUndecidedPage],
 ]);
+const REQUIRED_PARAMETERS = { loop: ["id"], pair: ["sender", "receiver"], resource: ["id"] };
 
 const main = document.getElementById("main");
+const outageContainer = createElement("div.stack");
 let pageController = new AbortController();
+let displayedPage = null;
 
-function showContent(content) {
+function showContent(content, keepsFocus = false) {
   const focusedId = main.contains(document.activeElement) ? document.activeElement.id : "";
   setChildren(main, content);
   main.removeAttribute("aria-busy");
   document.title = `${main.querySelector("h1").textContent} · Vantra`;
-  (document.getElementById(focusedId) ?? main.querySelector("[autofocus]") ?? main).focus();
-  scrollTo(0, 0);
+  if (keepsFocus && !focusedId) return;
+  (document.getElementById(focusedId) ?? main.querySelector("[autofocus]") ?? main).focus({
+    preventScroll: true,
+  });
 }
 
-async function renderCurrentPage() {
+async function renderPage(page, parameters, signal) {
+  if (!PAGE_RENDERERS.has(page)) throw new ApiError(404, `there is no page named "${page}"`);
+  const missingName = REQUIRED_PARAMETERS[page]?.find((name) => !parameters[name]);
+  if (missingName) throw new ApiError(400, `the link has no ${missingName}`);
+  return [await loadArchiveNotice(parameters.sweep), await PAGE_RENDERERS.get(page)(parameters, signal)];
+}
+
+async function renderCurrentPage(isRefresh = false) {
   pageController.abort();
   pageController = new AbortController();
   const { signal } = pageController;
   const { page, parameters } = parseRoute();
-  markCurrentPage(page);
+  updateHeader(page, parameters);
   main.setAttribute("aria-busy", "true");
-  let content;
-  try {
-    if (!PAGE_RENDERERS.has(page)) throw new Error(`there is no page named "${page}"`);
-    content = await PAGE_RENDERERS.get(page)(parameters, signal);
-  } catch (error) {
-    content = [
-      createPageHeading("Cannot show this page"),
-      createErrorMessage(error),
-      createElement("p", {}, createButton("Retry", reloadPage)),
-    ];
+  let error = null;
+  const content = await renderPage(page, parameters, signal).catch((reason) =>
+    renderErrorPage((error = reason)),
+  );
+  if (signal.aborted) return;
+  if (error?.isOutage) watchRecovery(reloadPage, signal);
+  if (error?.isOutage && page === displayedPage) {
+    setChildren(
+      outageContainer,
+      createOutageNotice(error),
+      createNotice("neutral", "Below is the last result that loaded."),
+    );
+    main.prepend(outageContainer);
+    main.removeAttribute("aria-busy");
+    return outageContainer.scrollIntoView();
   }
-  if (!signal.aborted) showContent([createArchiveNotice(parameters.sweep), content]);
+  saveScrollPositions();
+  showContent(content, isRefresh);
+  restoreScrollPositions();
+  displayedPage = error ? null : page;
 }
 
 async function authenticateUser() {
@@ -72,6 +100,7 @@ async function authenticateUser() {
       `the credential has the role ${identity.role}; the map requires reader or operator`,
     );
   }
+  [session.peerUrls, session.reasons] = await Promise.all([getJson("peers"), getJson("reasons")]);
   session.identity = identity;
 }
 
@@ -91,9 +120,20 @@ async function startSession() {
   await renderCurrentPage();
 }
 
-addEventListener("hashchange", () => {
+// The event of `reloadPage` has no URL.
+addEventListener("hashchange", ({ newURL }) => {
   if (consumeFragmentCredential()) location.reload();
-  else if (session.identity) renderCurrentPage();
+  else if (session.identity) renderCurrentPage(!newURL);
+});
+addEventListener("pagehide", () => session.identity && saveScrollPositions());
+session.addEventListener("shared", startSession);
+// There is no reload, so that an open dialog can report that its action failed.
+session.addEventListener("rejected", ({ detail: error }) => {
+  session.identity = null;
+  pageController.abort();
+  for (const id of ["header", "alerts"]) document.getElementById(id).hidden = true;
+  showContent(renderSignInPage(() => location.reload(), error));
 });
 consumeFragmentCredential();
+if (!getCredential()) requestSharedCredential();
 startSession();

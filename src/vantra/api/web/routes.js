@@ -2,7 +2,8 @@
 
 export function parseRoute() {
   const [, page, query] = location.hash.match(/^#?\/?([^?]*)\??(.*)$/);
-  return { page: page || "couplings", parameters: Object.fromEntries(new URLSearchParams(query)) };
+  const entries = [...new URLSearchParams(query)].filter(([, value]) => value !== "");
+  return { page: page || "couplings", parameters: Object.fromEntries(entries) };
 }
 
 /** Return a query string with its "?", without the parameters that are null, undefined or empty. */
@@ -22,10 +23,20 @@ export function openPage(page, parameters = {}) {
   else location.hash = url;
 }
 
+/** Open the first page of the list that `changes` select. */
 export function updateParameters(changes) {
   const { page, parameters } = parseRoute();
-  openPage(page, { ...parameters, ...changes });
+  openPage(page, { ...parameters, page: null, ...changes });
 }
+
+/** Record a change that the page has already applied, without a new history entry. */
+export function replaceParameters(changes) {
+  const { page, parameters } = parseRoute();
+  history.replaceState(history.state, "", buildUrl(page, { ...parameters, ...changes }));
+}
+
+/** Return 0 for a parameter that is absent or not a number. */
+export const getIntegerParameter = (name) => Number.parseInt(parseRoute().parameters[name], 10) || 0;
 
 export function reloadPage() {
   dispatchEvent(new HashChangeEvent("hashchange"));

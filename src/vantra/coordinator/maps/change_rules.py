@@ -41,13 +41,15 @@ def is_effect_ruled_out(topology: Topology, effect: Effect, source: Verdict, oth
 def is_resolved(topology: Topology, old: Verdict, new: Verdict) -> bool:
     """Return whether `new` is uncoupled at full amplitude, with a bound below the coupling `old`.
 
-    The bound must be below the largest effect on each harmed channel, or on each channel if none was harmed.
+    Every harm must be ruled out, or every effect if none was harmful.
     """
     effects = list(_group_effects(old).values())
     harms = [effect for effect in effects if is_effect_harmful(topology.loops[old.receiver], effect)]
-    channels = {effect.channel for effect in harms or effects}
-    ruled_out = {x.channel for x in harms or effects if is_effect_ruled_out(topology, x, old, new)}
-    return not new.coupled and new.amplitude == 1 and channels == ruled_out
+    return (
+        not new.coupled
+        and new.amplitude == 1
+        and all(is_effect_ruled_out(topology, effect, old, new) for effect in harms or effects)
+    )
 
 
 def list_effect_changes(topology: Topology, old: Verdict, new: Verdict) -> list[EffectChange]:

@@ -7,7 +7,7 @@ from typing import Annotated, TypeVar
 
 import msgspec
 
-from vantra.fleet.errors import format_value
+from vantra.documents.errors import format_value
 from vantra.protocol.views import MAX_PAGE_SIZE, ResultPage
 
 Item = TypeVar("Item")

@@ -6,7 +6,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.fleet.errors import format_value
+from vantra.documents.errors import format_value
 from vantra.fleet.model import Resource
 from vantra.fleet.topology import Topology
 from vantra.protocol.views import CouplingFilter, LoopSummary, PairFilter, ResourceSummary, SearchResults

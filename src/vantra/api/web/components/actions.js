@@ -6,7 +6,8 @@ import { createElement, setChildren } from "../dom.js";
 import { refreshLiveStatus } from "../live_status.js";
 import { openPage } from "../routes.js";
 import { isOperator } from "../session.js";
-import { createButton, createErrorMessage, createForm, createInputField, createNotice } from "./elements.js";
+import { openDialog } from "./dialog.js";
+import { createButton, createErrorMessage, createForm, createInputField } from "./elements.js";
 
 const SWEEP_ACTIONS = {
   start: ["Start sweep", "sweeps", "Loops will hold and push their parameters to the configured extremes."],
@@ -22,17 +23,6 @@ const SWEEP_ACTIONS = {
     "Holds end and the sweep cannot be resumed. Saved verdicts remain.",
   ],
 };
-
-function openDialog(title, createContent) {
-  const dialog = createElement("dialog", { "aria-label": title, onclose: () => dialog.remove() });
-  setChildren(
-    dialog,
-    createElement("h2", {}, title),
-    createContent(() => dialog.close()),
-  );
-  document.body.append(dialog);
-  dialog.showModal();
-}
 
 function createConfirmationForm({ label, description, createFields, sendRequest, isDangerous }, closeDialog) {
   const errorContainer = createElement("div");
@@ -58,45 +48,10 @@ function createConfirmationForm({ label, description, createFields, sendRequest,
   );
 }
 
-function createActionButton(action, attributes = {}) {
+export function createActionButton(action, attributes = {}) {
   const confirmAction = () =>
     openDialog(action.label, (closeDialog) => createConfirmationForm(action, closeDialog));
   return isOperator() && createButton(action.label, confirmAction, attributes);
-}
-
-function reportPartialStop({ unreached_nodes: unreachedNodes }) {
-  const advice =
-    unreachedNodes.length > 0
-      ? `These nodes were not reached: ${unreachedNodes.join(", ")}. Repeat the stop on each of them.`
-      : "All configured peer nodes received it.";
-  openDialog("The stop is partial", (closeDialog) =>
-    createForm(
-      "stack",
-      closeDialog,
-      createNotice("warning", `This node has no quorum and saved the stop locally. ${advice}`),
-      createElement("button", {}, "Close"),
-    ),
-  );
-}
-
-/** `resources` is empty for the whole fleet. */
-export function createStopButton(label, resources) {
-  return createActionButton(
-    {
-      label,
-      description: `Ends every push and hold on ${describeStopScope({ resources })} now. No experiment starts there until the stop is released.`,
-      isDangerous: true,
-      createFields: () => createInputField("Reason (optional)", { name: "reason" }),
-      async sendRequest({ reason }) {
-        const result = await postJson("stops", {
-          resources: resources.length > 0 ? resources : undefined,
-          reason,
-        });
-        if (result.is_partial) reportPartialStop(result);
-      },
-    },
-    { class: resources.length === 0 && "destructive" },
-  );
 }
 
 export function createStopReleaseButton(stop) {
@@ -131,16 +86,21 @@ export function createQuarantineReleaseButton({ loop }) {
   );
 }
 
-export function createSweepButton(actionName) {
-  const [label, path, description] = SWEEP_ACTIONS[actionName];
-  return createActionButton({ label, description, sendRequest: () => postJson(path) });
+/** The action names `sweepId`, so that a dialog that was left open cannot act on a later sweep. */
+export function createSweepButton(actionName, sweepId = undefined) {
+  const [label, path, consequence] = SWEEP_ACTIONS[actionName];
+  const description = sweepId ? `Sweep ${sweepId}: ${consequence}` : consequence;
+  return createActionButton(
+    { label, description, sendRequest: () => postJson(path, { id: sweepId }) },
+    { "data-sweep": sweepId },
+  );
 }
 
-export function createRetestButton(label, scope) {
+export function createRetestButton(label, loadScope) {
   return createActionButton({
     label,
     description:
       "The senders will push, and the loops that share their resources will hold, until each pair is measured again.",
-    sendRequest: () => postJson("sweeps/retest", scope),
+    sendRequest: async () => postJson("sweeps/retest", await loadScope()),
   });
 }

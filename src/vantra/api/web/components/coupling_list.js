@@ -1,8 +1,15 @@
 // The ranked list of couplings beside their graph.
 
-import { classifyCoupling, describeAge, describeCoupling, listCaveats } from "../descriptions.js";
+import {
+  classifyCoupling,
+  classifyEffect,
+  describeAge,
+  describeEffect,
+  formatEffectSize,
+  listCaveats,
+  sortEffects,
+} from "../descriptions.js";
 import { createElement } from "../dom.js";
-import { formatChange } from "../format.js";
 import { buildUrl } from "../routes.js";
 import {
   createBadge,
@@ -14,16 +21,35 @@ import {
 } from "./elements.js";
 import { createGraph } from "./graph.js";
 
+export function createEffectBadge(effect) {
+  const { label, severity } = classifyEffect(effect);
+  return createBadge(label, severity);
+}
+
 export function createVerdictBadges(verdict) {
-  const { label, severity } = classifyCoupling(verdict);
   return [
-    verdict.coupled && createBadge(label, severity),
+    verdict.coupled && createEffectBadge(sortEffects(verdict)[0]),
     listCaveats(verdict).map((text) => createBadge(text, "warning")),
   ];
 }
 
+export function createEffectList(verdict) {
+  const items = sortEffects(verdict).map((effect, index) => {
+    const { label, severity } = classifyEffect(effect);
+    const hasOwnLabel = index > 0 && label !== classifyCoupling(verdict).label;
+    return createElement(
+      `li.${severity}`,
+      {},
+      describeEffect(verdict, effect),
+      hasOwnLabel && [" ", createBadge(label, severity)],
+    );
+  });
+  return createElement("ul.effects", {}, items);
+}
+
 function createCouplingItem(verdict, rank) {
   const { sender, receiver } = verdict;
+  const resources = [...new Set(verdict.effects.flatMap((effect) => effect.resources))];
   const owners = [...new Set([verdict.sender_owner, verdict.receiver_owner])].filter(Boolean);
   const details = [
     createElement(
@@ -31,7 +57,7 @@ function createCouplingItem(verdict, rank) {
       { href: buildUrl("pair", { sender, receiver }), "aria-label": `Evidence for ${sender} to ${receiver}` },
       "Evidence",
     ),
-    verdict.resources.length > 0 && ["via ", createResourceLinks(verdict.resources)],
+    resources.length > 0 && ["via ", createResourceLinks(resources)],
     owners.length > 0 && [
       "owned by ",
       joinNodes(owners.map((owner) => createLink("couplings", { owner }, owner))),
@@ -53,10 +79,10 @@ function createCouplingItem(verdict, rank) {
         createElement(
           `strong.effect.${classifyCoupling(verdict).severity}`,
           {},
-          formatChange(verdict.effect, verdict.unit),
+          formatEffectSize(sortEffects(verdict)[0]),
         ),
       ),
-      createElement("p", {}, describeCoupling(verdict)),
+      createEffectList(verdict),
       createElement("p.muted.small", {}, joinNodes(details, " · ")),
     ),
   );

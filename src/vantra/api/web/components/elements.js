@@ -3,6 +3,7 @@
 import { createElement } from "../dom.js";
 import { capitalizeText } from "../format.js";
 import { buildUrl } from "../routes.js";
+import { session } from "../session.js";
 
 export const createLink = (page, parameters, ...children) =>
   createElement("a", { href: buildUrl(page, parameters) }, children);
@@ -11,15 +12,23 @@ export const createLoopLink = (id) => createLink("loop", { id }, id);
 
 export const createResourceLink = (id) => createLink("resource", { id }, id);
 
-export const createPairLink = ({ sender, receiver }, text = `${sender} → ${receiver}`) =>
-  createLink("pair", { sender, receiver }, text);
+export const createPairLink = ({ sender, receiver }) =>
+  createLink("pair", { sender, receiver }, `${sender} → ${receiver}`);
 
 export const joinNodes = (nodes, separator = ", ") =>
   nodes.filter(Boolean).map((node, index) => [index > 0 && separator, node]);
 
 export const createResourceLinks = (ids) => joinNodes(ids.map(createResourceLink));
 
-/** `severity` is "danger", "warning", "info", "success" or "neutral". */
+/** Link to the current page on each other node. */
+export const createPeerLinks = () =>
+  joinNodes(
+    session.peerUrls.map((url) =>
+      createElement("a", { href: `${url}/${location.hash}`, target: "_blank" }, new URL(url).host),
+    ),
+  );
+
+/** `severity` is "danger", "unrated", "warning", "info", "success" or "neutral". */
 export const createBadge = (text, severity = "neutral") => createElement(`span.badge.${severity}`, {}, text);
 
 export const createNotice = (severity, ...children) => createElement(`p.notice.${severity}`, {}, children);
@@ -58,6 +67,15 @@ export function createInputField(label, attributes) {
     createElement("input", { autocomplete: "off", spellcheck: "false", ...attributes }),
   );
 }
+
+export const createFilterField = (label, name, parameters) =>
+  createInputField(label, {
+    name,
+    id: `${name}-filter`,
+    value: parameters[name],
+    placeholder: "any",
+    size: 12,
+  });
 
 /** `options` is an array of [value, text]. */
 export function createSelectField(label, id, options, selectedValue, onSelect) {
@@ -99,7 +117,9 @@ export function createTable(headers, rows) {
     createElement(
       "tr",
       {},
-      cells.map((cell) => createElement("td", {}, cell)),
+      cells.map((cell, index) =>
+        createElement("td", { "data-label": headers[index] }, createElement("div", {}, cell)),
+      ),
     ),
   );
   const table = createElement(

@@ -1,45 +1,59 @@
 // A deterministic grid layout for small directed graphs.
+// Every edge joins adjacent columns, so none passes behind a node.
 
-/** Assign columns breadth-first: a receiver is one column to the right of its sender. */
-function assignColumns(rootId, neighbors) {
+/** Assign columns breadth-first, from 0: a receiver is one column to the right of its sender. */
+function assignColumns(rootId, edges) {
   const columns = new Map([[rootId, 0]]);
   for (const [id, column] of columns) {
-    for (const [neighborId, direction] of neighbors.get(id)) {
-      if (!columns.has(neighborId)) columns.set(neighborId, column + direction);
+    for (const { sender, receiver } of edges) {
+      if (sender === id && !columns.has(receiver)) columns.set(receiver, column + 1);
+      if (receiver === id && !columns.has(sender)) columns.set(sender, column - 1);
     }
   }
   const firstColumn = Math.min(...columns.values());
-  const idsByColumn = [];
-  for (const [id, column] of columns) (idsByColumn[column - firstColumn] ??= []).push(id);
-  return idsByColumn;
+  return new Map([...columns].map(([id, column]) => [id, column - firstColumn]));
 }
 
-/** Stack the connected components in the order of their first edge, each across the full width. */
-export function computeLayout(edges) {
-  const neighbors = new Map(
-    edges.flatMap(({ sender, receiver }) => [
-      [sender, []],
-      [receiver, []],
-    ]),
-  );
-  for (const { sender, receiver } of edges) {
-    neighbors.get(sender).push([receiver, 1]);
-    neighbors.get(receiver).push([sender, -1]);
-  }
-  const positions = new Map();
+/**
+ * Stack the connected components in the order of their first edge, each across the full width.
+ * A component that cannot be layered in `maxColumnCount` columns has its senders on the left and its
+ * receivers on the right, so a loop may appear twice. `endpoints` has the two nodes of each edge.
+ */
+export function computeLayout(edges, maxColumnCount) {
+  const endpoints = new Map();
+  const nodes = [];
   let rowCount = 0;
-  let columnCount = 0;
-  for (const rootId of neighbors.keys()) {
-    if (positions.has(rootId)) continue;
-    const idsByColumn = assignColumns(rootId, neighbors);
-    const componentRowCount = Math.max(...idsByColumn.map((ids) => ids.length));
-    idsByColumn.forEach((ids, column) => {
-      const firstRow = rowCount + (componentRowCount - ids.length) / 2;
-      const widthFraction = column / (idsByColumn.length - 1);
-      ids.forEach((id, index) => positions.set(id, { widthFraction, row: firstRow + index }));
+  for (const rootEdge of edges) {
+    if (endpoints.has(rootEdge)) continue;
+    const columns = assignColumns(rootEdge.sender, edges);
+    // In breadth-first order, which keeps neighbors in nearby rows.
+    const componentEdges = [...columns.keys()].flatMap((id) => edges.filter(({ sender }) => sender === id));
+    const isLayered =
+      Math.max(...columns.values()) < maxColumnCount &&
+      componentEdges.every(
+        ({ sender, receiver }) => Math.abs(columns.get(sender) - columns.get(receiver)) === 1,
+      );
+    const nodesByColumn = [];
+    const addNode = (id, column) => {
+      const columnNodes = (nodesByColumn[column] ??= new Map());
+      if (!columnNodes.has(id)) columnNodes.set(id, { id, row: columnNodes.size });
+      return columnNodes.get(id);
+    };
+    for (const edge of componentEdges) {
+      endpoints.set(
+        edge,
+        [edge.sender, edge.receiver].map((id, side) => addNode(id, isLayered ? columns.get(id) : side)),
+      );
+    }
+    const componentRowCount = Math.max(...nodesByColumn.map((columnNodes) => columnNodes.size));
+    nodesByColumn.forEach((columnNodes, column) => {
+      for (const node of columnNodes.values()) {
+        node.row += rowCount + (componentRowCount - columnNodes.size) / 2;
+        node.widthFraction = column / (nodesByColumn.length - 1);
+        nodes.push(node);
+      }
     });
     rowCount += componentRowCount;
-    columnCount = Math.max(columnCount, idsByColumn.length);
   }
-  return { positions, rowCount, columnCount };
+  return { nodes, endpoints, rowCount };
 }

@@ -1,13 +1,13 @@
 // Navigation, search, the emergency stop and the alerts that appear on every page.
 
-import { describeStopScope } from "../descriptions.js";
+import { describeStopScope, describeSweepState } from "../descriptions.js";
 import { createElement, patchChildren, setChildren } from "../dom.js";
 import { formatPlural } from "../format.js";
 import { watchLiveStatus } from "../live_status.js";
 import { buildUrl, openPage } from "../routes.js";
 import { endSession, session } from "../session.js";
-import { createStopButton } from "./actions.js";
 import { createButton, createForm, createNotice } from "./elements.js";
+import { createStopButton } from "./stop_dialog.js";
 
 const NAVIGATION_LABELS = {
   couplings: "Couplings",
@@ -17,10 +17,18 @@ const NAVIGATION_LABELS = {
   operations: "Operations",
 };
 const OPERATIONS_URL = "#/operations";
+const SEARCH_LABEL = "Search loops, owners, resources";
 
 const navigation = createElement("nav", { "aria-label": "Pages" });
+const searchInput = createElement("input", {
+  type: "search",
+  name: "query",
+  placeholder: SEARCH_LABEL,
+  "aria-label": SEARCH_LABEL,
+});
 
-export function markCurrentPage(currentPage) {
+export function updateHeader(currentPage, { query }) {
+  if (currentPage === "search") searchInput.value = query ?? "";
   setChildren(
     navigation,
     Object.entries(NAVIGATION_LABELS).map(([page, label]) => {
@@ -32,10 +40,13 @@ export function markCurrentPage(currentPage) {
 
 function describeSweep(sweep) {
   if (!sweep) return "No sweep yet";
-  const { pair_count: pairCount, open_count: openCount } = sweep.progress;
-  const hasProgress = sweep.finished_at === null && pairCount > 0;
-  const progress = hasProgress ? ` · ${Math.floor((100 * (pairCount - openCount)) / pairCount)}%` : "";
-  return `Sweep ${sweep.id} ${sweep.state}${progress}`;
+  const {
+    pair_count: pairCount,
+    coupled_count: coupledCount,
+    uncoupled_count: uncoupledCount,
+  } = sweep.progress;
+  const percent = Math.floor((100 * (coupledCount + uncoupledCount)) / pairCount);
+  return `Sweep ${sweep.id} ${describeSweepState(sweep)}${percent < 100 ? ` · ${percent}% decided` : ""}`;
 }
 
 function createAlerts({ stops, quarantines, error }) {
@@ -58,14 +69,7 @@ function createAlerts({ stops, quarantines, error }) {
 }
 
 function createSearchForm() {
-  const label = "Search loops, owners, resources";
-  const input = createElement("input", {
-    type: "search",
-    name: "query",
-    placeholder: label,
-    "aria-label": label,
-  });
-  const form = createForm("search", ({ query }) => openPage("search", { query }), input);
+  const form = createForm("search", ({ query }) => openPage("search", { query }), searchInput);
   form.setAttribute("role", "search");
   return form;
 }

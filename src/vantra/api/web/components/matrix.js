@@ -2,15 +2,17 @@
 // a labelled grid of one window into it.
 
 import { createElement, setChildren } from "../dom.js";
-import { formatCount, truncateText } from "../format.js";
-import { buildUrl, openPage } from "../routes.js";
+import { formatCount } from "../format.js";
+import { shortenIds } from "../labels.js";
+import { buildUrl, getIntegerParameter, openPage, replaceParameters } from "../routes.js";
 
 const WINDOW_SIZE = 50;
 const MAX_LABEL_LENGTH = 17;
 const NOT_A_PAIR = "-";
 const CELL_TYPES = {
   H: { className: "cell-harmful", symbol: "!", label: "Harmful" },
-  C: { className: "cell-coupled", symbol: "+", label: "Otherwise coupled" },
+  G: { className: "cell-unrated", symbol: "±", label: "No goal: may be harmful" },
+  C: { className: "cell-coupled", symbol: "+", label: "Helpful" },
   E: { className: "cell-other-resource", symbol: "↗", label: "Coupled through another resource" },
   U: { className: "cell-uncoupled", symbol: "", label: "Uncoupled" },
   R: { className: "cell-reduced", symbol: "~", label: "Uncoupled at reduced amplitude" },
@@ -31,6 +33,11 @@ const KEY_OFFSETS = {
 };
 
 const clampValue = (value, minimum, maximum) => Math.max(minimum, Math.min(value, maximum));
+
+/** Combine the API's status and note of a cell. A verdict that was not renewed no longer clears the pair. */
+export function getCellCode(status, note) {
+  return note === "G" || (note === "X" && "UR".includes(status)) ? note : status;
+}
 
 function createLegend(rows) {
   const counts = {};
@@ -68,22 +75,19 @@ function drawOverview(rows) {
   return canvas;
 }
 
-function createHeaderCell(id, scope) {
-  const link = createElement(
-    "a",
-    { href: buildUrl("loop", { id }), title: id, tabindex: -1 },
-    truncateText(id, MAX_LABEL_LENGTH),
-  );
+function createHeaderCell(id, label, scope) {
+  const link = createElement("a", { href: buildUrl("loop", { id }), title: id, tabindex: -1 }, label);
   return createElement("th", { scope }, link);
 }
 
 class MatrixView {
   constructor(matrix) {
     this.matrix = matrix;
-    this.origin = { row: 0, column: 0 };
+    this.labels = shortenIds([...matrix.senders, ...matrix.receivers], MAX_LABEL_LENGTH);
+    this.origin = this.clampOrigin(getIntegerParameter("row"), getIntegerParameter("column"));
     this.windowOutline = createElement("div.window-outline");
     this.cellDescription = createElement(
-      "p.muted",
+      "p.muted.cell-description",
       {},
       "Select a cell to open the pair. Arrow keys move between cells.",
     );
@@ -92,6 +96,7 @@ class MatrixView {
       "aria-label": "Pairs, with receivers in rows and senders in columns",
       onclick: (event) => this.openPair(event.target),
       onkeydown: (event) => this.handleKey(event),
+      onkeyup: (event) => event.key in KEY_OFFSETS && this.saveOrigin(),
       onpointerover: (event) => this.describeCell(event.target),
       onfocusin: (event) => this.describeCell(event.target),
     });
@@ -109,7 +114,8 @@ class MatrixView {
 
   openPair(element) {
     const pair = this.findPair(element);
-    if (pair && pair.code !== NOT_A_PAIR) openPage("pair", { sender: pair.sender, receiver: pair.receiver });
+    if (pair && pair.code !== NOT_A_PAIR)
+      openPage("pair", { sender: pair.sender, receiver: pair.receiver, resource: this.matrix.resource });
   }
 
   describeCell(element) {
@@ -135,9 +141,19 @@ class MatrixView {
     if (previousCell !== cell) previousCell.removeAttribute("tabindex");
   }
 
-  moveWindow(firstRow, firstColumn) {
+  clampOrigin(firstRow, firstColumn) {
     const row = clampValue(Math.round(firstRow), 0, this.matrix.receivers.length - WINDOW_SIZE);
     const column = clampValue(Math.round(firstColumn), 0, this.matrix.senders.length - WINDOW_SIZE);
+    return { row, column };
+  }
+
+  /** Browsers limit the rate of history updates, so the origin is saved only at the end of a gesture. */
+  saveOrigin() {
+    replaceParameters({ row: this.origin.row || null, column: this.origin.column || null });
+  }
+
+  moveWindow(firstRow, firstColumn) {
+    const { row, column } = this.clampOrigin(firstRow, firstColumn);
     if (row === this.origin.row && column === this.origin.column) return;
     this.origin = { row, column };
     this.renderWindow();
@@ -155,14 +171,14 @@ class MatrixView {
         const tabindex = rowIndex === 0 && columnIndex === 0 ? 0 : null;
         return createElement(`td.cell.${className}`, { title, "aria-label": title, tabindex }, symbol);
       });
-      return createElement("tr", {}, createHeaderCell(receiver, "row"), cells);
+      return createElement("tr", {}, createHeaderCell(receiver, this.labels.get(receiver), "row"), cells);
     });
     const corner = createElement("td.muted", {}, "Sender →", createElement("br"), "Receiver ↓");
     const headerRow = createElement(
       "tr",
       {},
       corner,
-      senders.map((id) => createHeaderCell(id, "col")),
+      senders.map((id) => createHeaderCell(id, this.labels.get(id), "col")),
     );
     setChildren(this.grid, createElement("thead", {}, headerRow), createElement("tbody", {}, bodyRows));
     Object.assign(this.windowOutline.style, {
@@ -177,6 +193,7 @@ class MatrixView {
     const canvas = drawOverview(this.matrix.rows);
     const centerWindow = (event) => {
       if (event.buttons !== 1) return;
+      canvas.setPointerCapture(event.pointerId);
       this.moveWindow(
         (event.offsetY / canvas.clientHeight) * canvas.height - WINDOW_SIZE / 2,
         (event.offsetX / canvas.clientWidth) * canvas.width - WINDOW_SIZE / 2,
@@ -184,6 +201,7 @@ class MatrixView {
     };
     canvas.addEventListener("pointerdown", centerWindow);
     canvas.addEventListener("pointermove", centerWindow);
+    canvas.addEventListener("pointerup", () => this.saveOrigin());
     const caption = `All ${canvas.height} receivers and ${canvas.width} senders. Click or drag to move the window that the grid shows.`;
     return createElement(
       "figure.overview",

@@ -3,63 +3,83 @@
 import { getJson } from "../api.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCount } from "../format.js";
-import { reloadPage } from "../routes.js";
+import { getIntegerParameter, reloadPage, replaceParameters } from "../routes.js";
 import { createButton, createErrorMessage } from "./elements.js";
 
 const PAGE_SIZE = 20;
+const MAX_ITEMS_PER_REQUEST = 1000;
+// Opening a link loads all pages up to its own.
+const MAX_LINKED_PAGE_NUMBER = 500;
 
-/** `loadPage(cursor)` returns the API's page structure. */
-function createPaginator(firstPage, loadPage, renderItems) {
-  const pages = [firstPage];
-  let pageIndex = 0;
+/** Extend `list` to `itemCount` items of one snapshot, or to all. An empty object starts a list. */
+export async function loadItems(path, parameters, itemCount, list = {}) {
+  list.items ??= [];
+  while (list.items.length < itemCount && list.next_cursor !== null) {
+    const limit = Math.min(MAX_ITEMS_PER_REQUEST, itemCount - list.items.length);
+    const page = await getJson(path, { ...parameters, limit, cursor: list.next_cursor });
+    Object.assign(list, page, { items: [...list.items, ...page.items] });
+  }
+  return list;
+}
+
+const getPageNumber = (parameterName) => Math.max(1, getIntegerParameter(parameterName));
+
+/** The URL keeps the page number in `parameterName`. */
+function createPaginator(list, extendList, renderItems, parameterName) {
   const content = createElement("div");
   const errorContainer = createElement("div");
   const position = createElement("span.muted", { role: "status" });
-  const previousButton = createButton("Previous", () => selectPage(pageIndex - 1));
-  const nextButton = createButton("Next", () => selectPage(pageIndex + 1));
+  const previousButton = createButton("Previous", () => selectPage(pageNumber - 1));
+  const nextButton = createButton("Next", () => selectPage(pageNumber + 1));
+  let pageNumber = getPageNumber(parameterName);
+  let isLoading = false;
 
   function renderPage() {
-    const { items, next_cursor: nextCursor, total_count: totalCount } = pages[pageIndex];
-    const offset = pages.slice(0, pageIndex).reduce((sum, page) => sum + page.items.length, 0);
-    const range = `${formatCount(offset + 1)}–${formatCount(offset + items.length)}`;
-    const total = totalCount === null ? "" : ` of ${formatCount(totalCount)}`;
-    position.textContent = items.length > 0 ? range + total : "No further entries";
-    previousButton.disabled = pageIndex === 0;
-    nextButton.disabled = !nextCursor;
-    setChildren(content, (items.length > 0 || pageIndex === 0) && renderItems(items, offset));
+    pageNumber = Math.min(pageNumber, Math.ceil(list.items.length / PAGE_SIZE) || 1);
+    const offset = (pageNumber - 1) * PAGE_SIZE;
+    const items = list.items.slice(offset, offset + PAGE_SIZE);
+    const total = list.total_count === null ? "" : ` of ${formatCount(list.total_count)}`;
+    position.textContent = `${formatCount(offset + 1)}–${formatCount(offset + items.length)}${total}`;
+    previousButton.disabled = pageNumber === 1;
+    nextButton.disabled = !list.next_cursor && offset + PAGE_SIZE >= list.items.length;
+    setChildren(content, renderItems(items, offset));
     setChildren(errorContainer);
   }
 
-  async function selectPage(index) {
+  async function selectPage(number) {
+    if (isLoading) return;
+    isLoading = true;
     try {
-      pages[index] ??= await loadPage(pages[index - 1].next_cursor);
+      await extendList(number * PAGE_SIZE);
     } catch (error) {
       return setChildren(errorContainer, createErrorMessage(error), createButton("Reload", reloadPage));
+    } finally {
+      isLoading = false;
     }
-    pageIndex = index;
+    if (!content.isConnected) return;
+    pageNumber = number;
+    replaceParameters({ [parameterName]: number > 1 ? number : null });
     renderPage();
     if (content.getBoundingClientRect().top < 0) content.scrollIntoView();
   }
 
   renderPage();
   const controls = createElement("div.pagination", {}, position, previousButton, nextButton);
-  return createElement("div", {}, content, errorContainer, firstPage.next_cursor && controls);
+  return createElement(
+    "div",
+    {},
+    content,
+    errorContainer,
+    !(previousButton.disabled && nextButton.disabled) && controls,
+  );
 }
 
 export async function loadPaginatedList(path, parameters, renderItems) {
-  async function loadPage(cursor) {
-    const page = await getJson(path, { ...parameters, limit: PAGE_SIZE, cursor });
-    // A filtered scan may return an empty page before its end.
-    return page.items.length === 0 && page.next_cursor ? loadPage(page.next_cursor) : page;
-  }
-  return createPaginator(await loadPage(null), loadPage, renderItems);
+  const list = {};
+  const extendList = (itemCount) => loadItems(path, parameters, itemCount, list);
+  await extendList(Math.min(getPageNumber("page"), MAX_LINKED_PAGE_NUMBER) * PAGE_SIZE);
+  return createPaginator(list, extendList, renderItems, "page");
 }
 
-export function createPaginatedList(items, renderItems) {
-  const slicePage = (offset) => ({
-    items: items.slice(offset, offset + PAGE_SIZE),
-    total_count: items.length,
-    next_cursor: offset + PAGE_SIZE < items.length ? offset + PAGE_SIZE : null,
-  });
-  return createPaginator(slicePage(0), slicePage, renderItems);
-}
+export const createPaginatedList = (items, renderItems, parameterName = "page") =>
+  createPaginator({ items, total_count: items.length }, () => {}, renderItems, parameterName);

@@ -1,6 +1,6 @@
 // Selection of an earlier sweep's map.
 
-import { getJson } from "../api.js";
+import { ApiError, getJson } from "../api.js";
 import { formatTime } from "../format.js";
 import { parseRoute, updateParameters } from "../routes.js";
 import { createLink, createNotice, createSelectField } from "./elements.js";
@@ -28,9 +28,14 @@ export function createMapSelector(sweeps, selectedId) {
   );
 }
 
-export function createArchiveNotice(sweepId) {
+export async function loadArchiveNotice(sweepId) {
   if (!sweepId) return null;
+  const sweep = (await loadSweeps()).find(({ id }) => String(id) === sweepId);
+  if (!sweep) throw new ApiError(404, `sweep ${sweepId} does not exist, or its map is no longer retained`);
   const { page, parameters } = parseRoute();
   const link = createLink(page, { ...parameters, sweep: null }, "Show the current map");
-  return createNotice("info", `This is the archived map of sweep ${sweepId}. `, link);
+  const text = hasArchivedMap(sweep)
+    ? `This is the archived map of sweep ${sweepId}. `
+    : `Sweep ${sweepId} has not finished, so its map is still changing. `;
+  return createNotice("info", text, link);
 }

@@ -1,10 +1,14 @@
 // Couplings that are new, resolved or changed since an earlier sweep.
 
-import { createVerdictBadges } from "../components/coupling_list.js";
+import { getJson } from "../api.js";
+import { createEffectList, createVerdictBadges } from "../components/coupling_list.js";
+import { loadMapNotices } from "../components/coverage.js";
 import {
   createBadge,
   createCard,
   createEmptyMessage,
+  createLink,
+  createNotice,
   createPageHeading,
   createPairLink,
   createSelectField,
@@ -17,30 +21,42 @@ import {
   hasArchivedMap,
   loadSweeps,
 } from "../components/sweep_selector.js";
-import { describeCoupling } from "../descriptions.js";
+import { classifyCoupling, describeBounds } from "../descriptions.js";
 import { createElement } from "../dom.js";
-import { formatEnumValue } from "../format.js";
-import { updateParameters } from "../routes.js";
+import { formatEnumValue, formatPlural } from "../format.js";
+import { watchSweepBoundaries } from "../live_status.js";
+import { reloadPage, updateParameters } from "../routes.js";
 
-const KIND_SEVERITIES = { new: "danger", resolved: "success", changed: "warning" };
-
-const createVerdictSummary = (verdict) => [
-  createElement("p", {}, describeCoupling(verdict)),
-  createVerdictBadges(verdict),
+const KIND_OPTIONS = [
+  ["", "All"],
+  ...["new", "resolved", "changed", "unconfirmed"].map((kind) => [kind, formatEnumValue(kind)]),
 ];
 
+const createVerdictSummary = (verdict) => [createEffectList(verdict), createVerdictBadges(verdict)];
+
+const createClearanceSummary = (verdict) => [
+  createElement("p", {}, `Uncoupled. ${describeBounds(verdict)}`),
+  verdict && createVerdictBadges(verdict),
+];
+
+function selectSeverity({ kind, before, after }) {
+  if (after) return classifyCoupling(after).severity;
+  if (kind === "unconfirmed") return "warning";
+  return before.harmful ? "success" : "neutral";
+}
+
 function createChangeTable(changes) {
-  if (changes.length === 0) return createEmptyMessage("No coupling changed in this selection.");
   const rows = changes.map((change) => [
-    createBadge(formatEnumValue(change.kind), KIND_SEVERITIES[change.kind]),
+    createBadge(formatEnumValue(change.kind), selectSeverity(change)),
     createPairLink(change),
     change.before ? createVerdictSummary(change.before) : formatEnumValue(change.before_status),
-    change.after ? createVerdictSummary(change.after) : "Uncoupled",
+    change.after ? createVerdictSummary(change.after) : createClearanceSummary(change.clearance),
   ]);
   return createCard("Changed pairs", createTable(["Change", "Pair", "Before", "After"], rows));
 }
 
-export async function renderChangesPage({ since, sweep, kind }) {
+export async function renderChangesPage({ since, sweep, kind }, signal) {
+  watchSweepBoundaries(reloadPage, signal);
   const sweeps = await loadSweeps();
   const laterId = Number(sweep ?? sweeps[0]?.id);
   const earlierSweeps = sweeps.filter((entry) => entry.id < laterId && hasArchivedMap(entry));
@@ -50,27 +66,41 @@ export async function renderChangesPage({ since, sweep, kind }) {
       createEmptyMessage("There is no earlier sweep to compare this map with."),
     ];
   }
-  // The default skips retests, so that it shows what changed since the previous weekly map.
-  const previousFullSweep = sweeps.filter(
-    (entry) => entry.id <= laterId && entry.kind === "full" && entry.state !== "cancelled",
-  )[1];
-  const sinceId = since ?? (previousFullSweep ?? earlierSweeps.at(-1)).id;
-  const kindOptions = [
-    ["", "All"],
-    ...Object.keys(KIND_SEVERITIES).map((value) => [value, formatEnumValue(value)]),
-  ];
+  const { since: sinceId, kind_counts: kindCounts } = await getJson("changes", { since, sweep, limit: 1 });
+  const emptyText = hasArchivedMap(sweeps.find(({ id }) => id === laterId))
+    ? "No change was found among the measured pairs of this selection."
+    : `No change so far: sweep ${laterId} has not finished.`;
+  const [notices, list] = await Promise.all([
+    loadMapNotices({ sweep }, signal),
+    loadPaginatedList("changes", { since: sinceId, sweep, kind }, (changes) =>
+      changes.length > 0 ? createChangeTable(changes) : createEmptyMessage(emptyText),
+    ),
+  ]);
   return [
     createPageHeading(
       `Changes since sweep ${sinceId}`,
-      "A pair whose result changed is retested before it is listed as new or resolved.",
+      "A coupling is resolved only when an effect of its earlier size is ruled out.",
       createSelectField("Since", "since-selector", earlierSweeps.map(formatSweepOption), sinceId, (value) =>
         updateParameters({ since: value }),
       ),
       createMapSelector(sweeps, sweep),
-      createSelectField("Kind", "kind-selector", kindOptions, kind, (value) =>
+      createSelectField("Kind", "kind-selector", KIND_OPTIONS, kind, (value) =>
         updateParameters({ kind: value }),
       ),
     ),
-    await loadPaginatedList("changes", { since: sinceId, sweep, kind }, createChangeTable),
+    notices,
+    kindCounts.unconfirmed > 0 &&
+      kind !== "unconfirmed" &&
+      createNotice(
+        "warning",
+        "Neither found again nor ruled out: ",
+        createLink(
+          "changes",
+          { since, kind: "unconfirmed" },
+          formatPlural(kindCounts.unconfirmed, "earlier coupling"),
+        ),
+        ".",
+      ),
+    list,
   ];
 }

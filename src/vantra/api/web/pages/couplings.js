@@ -1,76 +1,21 @@
 // The start page: ranked couplings, filters and the graph of the selection.
 
 import { createCouplingSelection } from "../components/coupling_list.js";
+import { loadMapNotices } from "../components/coverage.js";
 import {
-  createButton,
   createEmptyMessage,
-  createErrorMessage,
+  createFilterField,
   createForm,
-  createInputField,
-  createLink,
-  createNotice,
   createPageHeading,
   createSelectField,
 } from "../components/elements.js";
+import { handleFilterError } from "../components/errors.js";
 import { loadPaginatedList } from "../components/pagination.js";
 import { createMapSelector, loadSweeps } from "../components/sweep_selector.js";
-import { createElement, patchChildren } from "../dom.js";
-import { formatPlural } from "../format.js";
-import { liveStatus, watchLiveStatus } from "../live_status.js";
-import { reloadPage, updateParameters } from "../routes.js";
-
-/** State what the list omits, so that a short list is not mistaken for a fleet without couplings. */
-function createCoverageNotice(sweep) {
-  if (!sweep)
-    return createNotice(
-      "info",
-      "No sweep has run yet. An operator can start one under ",
-      createLink("operations", {}, "Operations"),
-      ".",
-    );
-  const { open_count: openCount, undecided_count: undecidedCount } = sweep.progress;
-  return [
-    sweep.state !== "completed" &&
-      createNotice(
-        "info",
-        `Sweep ${sweep.id} is ${sweep.state}, with ${formatPlural(openCount, "pair")} not measured yet.`,
-      ),
-    undecidedCount > 0 &&
-      createNotice(
-        "warning",
-        `Sweep ${sweep.id} reached no verdict for `,
-        createLink("undecided", {}, formatPlural(undecidedCount, "pair")),
-        ".",
-      ),
-  ];
-}
-
-/** The list is a snapshot and does not reorder while it is read; offer a reload instead. */
-function createLiveNotices(initialSweep, signal) {
-  const container = createElement("div.stack");
-  const summarizeSweep = (sweep) => `${sweep?.progress.coupled_count ?? 0} ${sweep?.finished_at ?? null}`;
-  watchLiveStatus(({ status }) => {
-    if (!status) return;
-    const hasChanged = summarizeSweep(status.sweep) !== summarizeSweep(initialSweep);
-    patchChildren(
-      container,
-      hasChanged &&
-        createNotice("info", "The map has newer verdicts. ", createButton("Refresh list", reloadPage)),
-      createCoverageNotice(status.sweep),
-    );
-  }, signal);
-  return container;
-}
+import { createElement } from "../dom.js";
+import { updateParameters } from "../routes.js";
 
 function createFilters(parameters, sweeps) {
-  const createFilterField = (label, name) =>
-    createInputField(label, {
-      name,
-      id: `${name}-filter`,
-      value: parameters[name],
-      placeholder: "any",
-      size: 12,
-    });
   return createForm(
     "controls",
     updateParameters,
@@ -85,9 +30,9 @@ function createFilters(parameters, sweeps) {
       parameters.show,
       (show) => updateParameters({ show }),
     ),
-    createFilterField("Loop", "loop"),
-    createFilterField("Resource", "resource"),
-    createFilterField("Owner", "owner"),
+    createFilterField("Loop", "loop", parameters),
+    createFilterField("Resource", "resource", parameters),
+    createFilterField("Owner", "owner", parameters),
     createElement("button", { id: "apply-filters" }, "Filter"),
   );
 }
@@ -95,27 +40,24 @@ function createFilters(parameters, sweeps) {
 export async function renderCouplingsPage(parameters, signal) {
   const { sweep, loop, resource, owner } = parameters;
   const harmful = parameters.show === "all" ? null : true;
-  const initialSweep = liveStatus.status?.sweep;
   const renderItems = (verdicts, offset) =>
     verdicts.length > 0
       ? createCouplingSelection(verdicts, offset)
-      : createEmptyMessage("The map has no coupling that matches this selection.");
-  const [sweeps, list] = await Promise.all([
+      : createEmptyMessage("No known coupling matches this selection.");
+  const [sweeps, notices, list] = await Promise.all([
     loadSweeps(),
-    loadPaginatedList("couplings", { sweep, loop, resource, owner, harmful }, renderItems).catch((error) => {
-      // Keep the filters visible, so that a mistyped id can be corrected.
-      if (error.status === 400 || error.status === 404) return createErrorMessage(error);
-      throw error;
-    }),
+    loadMapNotices({ sweep, loop, resource }, signal),
+    loadPaginatedList("couplings", { sweep, loop, resource, owner, harmful }, renderItems).catch(
+      handleFilterError,
+    ),
   ]);
-  const archivedSweep = sweeps.find(({ id }) => String(id) === sweep);
   return [
     createPageHeading(
       harmful ? "Harmful couplings" : "All couplings",
-      "Ranked by the change relative to the channel's level.",
+      "Ranked by the largest change relative to the channel's level.",
       createFilters(parameters, sweeps),
     ),
-    archivedSweep ? createCoverageNotice(archivedSweep) : createLiveNotices(initialSweep, signal),
+    notices,
     list,
   ];
 }

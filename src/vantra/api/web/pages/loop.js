@@ -3,9 +3,11 @@
 import { getJson } from "../api.js";
 import { createRetestButton } from "../components/actions.js";
 import { createCouplingSelection } from "../components/coupling_list.js";
+import { loadMapNotices } from "../components/coverage.js";
 import {
   createCard,
   createEmptyMessage,
+  createErrorMessage,
   createForm,
   createInputField,
   createLink,
@@ -14,9 +16,9 @@ import {
   createTable,
   joinNodes,
 } from "../components/elements.js";
-import { createPaginatedList, loadPaginatedList } from "../components/pagination.js";
+import { createPaginatedList } from "../components/pagination.js";
 import { createPairTable } from "../components/pair_table.js";
-import { createElement } from "../dom.js";
+import { createElement, setChildren } from "../dom.js";
 import { openPage } from "../routes.js";
 
 function createParametersCard({ parameters }) {
@@ -50,23 +52,48 @@ function createChannelsCard(loop) {
   );
 }
 
-function createPairsCard(title, pairs) {
-  const rankPair = ({ status }) => ({ coupled: 0, uncoupled: 2 })[status] ?? 1;
+function createPairsCard(title, pairs, parameterName) {
+  const rankPair = ({ status, reason }) => ({ coupled: 0, uncoupled: reason ? 1 : 2 })[status] ?? 1;
   const sortedPairs = pairs.toSorted((first, second) => rankPair(first) - rankPair(second));
   return createCard(
     title,
-    pairs.length > 0 ? createPaginatedList(sortedPairs, createPairTable) : createEmptyMessage("None."),
+    pairs.length > 0
+      ? createPaginatedList(sortedPairs, createPairTable, parameterName)
+      : createEmptyMessage("None."),
   );
 }
 
-export async function renderLoopPage({ id, sweep }) {
-  const renderCouplings = (verdicts, offset) =>
+function createCouplingsSection(title, verdicts, pairs, parameterName) {
+  const isMeasured = pairs.every((pair) => !pair.is_open && !pair.reason && pair.status !== "not_measured");
+  return createElement(
+    "section.stack",
+    { "aria-label": title },
+    createElement("h2", {}, title),
     verdicts.length > 0
-      ? createCouplingSelection(verdicts, offset)
-      : createEmptyMessage("The map has no coupling of this loop.");
-  const [{ loop, incoming, outgoing }, couplings] = await Promise.all([
+      ? createPaginatedList(verdicts, createCouplingSelection, parameterName)
+      : createEmptyMessage(isMeasured ? "None was found." : "Unknown: not all of these pairs are measured."),
+  );
+}
+
+function createPairForm(sender, sweep, errorContainer) {
+  const openPair = ({ receiver }) =>
+    getJson("pair", { sender, receiver, sweep }).then(
+      (pair) => openPage("pair", { sender, receiver: pair.receiver }),
+      (error) => setChildren(errorContainer, createErrorMessage(error)),
+    );
+  return createForm(
+    "controls",
+    openPair,
+    createInputField("Effect on another loop", { name: "receiver", placeholder: "loop id", required: true }),
+    createElement("button", {}, "Open pair"),
+  );
+}
+
+export async function renderLoopPage({ id, sweep }, signal) {
+  const [{ loop, incoming, outgoing }, couplings, notices] = await Promise.all([
     getJson("loop", { id, sweep }),
-    loadPaginatedList("couplings", { loop: id, sweep }, renderCouplings),
+    getJson("loop/couplings", { id, sweep }),
+    loadMapNotices({ sweep, loop: id }, signal),
   ]);
   const details = [
     loop.kind ? `Loop of kind ${loop.kind}` : "Loop",
@@ -74,26 +101,34 @@ export async function renderLoopPage({ id, sweep }) {
     ["on ", createResourceLinks(loop.resources)],
     loop.fenced_actuator && "fenced actuator",
   ];
-  const pairForm = createForm(
-    "controls",
-    ({ receiver }) => openPage("pair", { sender: id, receiver }),
-    createInputField("Effect on another loop", { name: "receiver", placeholder: "loop id", required: true }),
-    createElement("button", {}, "Open pair"),
-  );
+  const errorContainer = createElement("div.stack");
   return [
     createPageHeading(
-      id,
+      loop.id,
       joinNodes(details, " · "),
-      pairForm,
-      !sweep && createRetestButton("Retest loop", { loops: [id] }),
+      createPairForm(loop.id, sweep, errorContainer),
+      !sweep && createRetestButton("Retest loop", () => ({ loops: [loop.id] })),
     ),
-    couplings,
+    errorContainer,
+    notices,
+    createCouplingsSection(
+      `Incoming: loops that affect ${loop.id}`,
+      couplings.incoming,
+      incoming,
+      "incoming_page",
+    ),
+    createCouplingsSection(
+      `Outgoing: loops that ${loop.id} affects`,
+      couplings.outgoing,
+      outgoing,
+      "outgoing_page",
+    ),
     createElement("div.columns", {}, createParametersCard(loop), createChannelsCard(loop)),
     createElement(
       "div.columns",
       {},
-      createPairsCard("Pairs as sender", outgoing),
-      createPairsCard("Pairs as receiver", incoming),
+      createPairsCard("Pairs as sender", outgoing, "sender_page"),
+      createPairsCard("Pairs as receiver", incoming, "receiver_page"),
     ),
   ];
 }

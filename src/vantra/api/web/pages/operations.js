@@ -18,7 +18,7 @@ import {
   createResourceLinks,
   createTable,
 } from "../components/elements.js";
-import { describeAge, describeStopScope } from "../descriptions.js";
+import { describeAge, describeStopScope, describeSweepState } from "../descriptions.js";
 import { createElement, patchChildren } from "../dom.js";
 import {
   formatCount,
@@ -33,39 +33,55 @@ import { watchLiveStatus } from "../live_status.js";
 const MAX_LIVE_ROWS = 200;
 const ACTIONS_BY_STATE = { running: ["pause", "cancel"], paused: ["resume", "cancel"], cancelling: [] };
 
-const createLimitMessage = (totalCount) =>
-  totalCount > MAX_LIVE_ROWS &&
-  createElement(
-    "p.muted.small",
-    {},
-    `The first ${MAX_LIVE_ROWS} of ${formatCount(totalCount)} are listed. The API lists all.`,
-  );
+const createLimitMessage = (totalCount, rowCount = MAX_LIVE_ROWS) =>
+  totalCount > rowCount &&
+  createElement("p.muted.small", {}, `The first ${rowCount} of ${formatCount(totalCount)} are listed.`);
 
 function createProgress({ sweep, time, held_loop_count: heldLoopCount, loop_count: loopCount }) {
   const { progress } = sweep;
-  const finishedCount = progress.coupled_count + progress.uncoupled_count + progress.undecided_count;
+  const decidedCount = progress.coupled_count + progress.uncoupled_count;
   const origin = `Started ${formatTime(sweep.started_at)}${sweep.started_by && ` by ${sweep.started_by}`}`;
   return [
     createElement("progress", {
       max: progress.pair_count || 1,
-      value: finishedCount,
-      "aria-label": "Finished pairs",
+      value: decidedCount,
+      "aria-label": "Decided pairs",
     }),
     createElement(
       "p.muted",
       {},
-      `${formatCount(finishedCount)} of ${formatPlural(progress.pair_count, "pair")} finished. ${origin}.`,
+      `${formatCount(decidedCount)} of ${formatPlural(progress.pair_count, "pair")} decided. ${origin}.`,
     ),
     createDefinitionList("statistics", [
       ["Coupled", createLink("couplings", { show: "all" }, formatCount(progress.coupled_count))],
       ["Uncoupled", formatCount(progress.uncoupled_count)],
       ["Undecided", createLink("undecided", {}, formatCount(progress.undecided_count))],
+      ["Not measured", formatCount(progress.pair_count - decidedCount - progress.undecided_count)],
       ["Loops held now", `${formatCount(heldLoopCount)} of ${formatCount(loopCount)}`],
       ["Held loop-hours", formatCount(progress.held_loop_hours)],
       ["Elapsed", formatDuration((sweep.finished_at ?? time) - sweep.started_at)],
+      sweep.finished_at === null &&
+        progress.expected_end_at && ["Expected to end in", formatDuration(progress.expected_end_at - time)],
+      sweep.finished_at === null &&
+        sweep.deadline_seconds && [
+          "Deadline in",
+          formatDuration(sweep.deadline_seconds - progress.active_seconds),
+        ],
       ["Rounds", formatCount(progress.round_count)],
       ["Experiments", formatCount(progress.experiment_count)],
     ]),
+  ];
+}
+
+function createBlockingLoopsTable({ blocking_loops: loops, blocking_loop_count: totalCount }) {
+  const rows = loops.map(({ loop, reason, detail }) => [
+    createLoopLink(loop),
+    formatEnumValue(reason),
+    detail,
+  ]);
+  return [
+    createTable(["Blocking loop", "Reason", "Detail"], rows),
+    createLimitMessage(totalCount, rows.length),
   ];
 }
 
@@ -79,11 +95,16 @@ function createSweepCard(status) {
   const waits = Object.entries(sweep?.progress.waiting_for ?? {}).map(
     ([reason, count]) => `${reason.replaceAll("_", " ")} (${formatPlural(count, "loop")})`,
   );
-  const buttons = (ACTIONS_BY_STATE[sweep?.state] ?? ["start"]).map(createSweepButton);
+  const buttons =
+    ACTIONS_BY_STATE[sweep?.state]?.map((action) => createSweepButton(action, sweep.id)) ??
+    createSweepButton("start");
   return createCard(
-    sweep ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${sweep.state}` : "No sweep yet",
+    sweep
+      ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${describeSweepState(sweep)}`
+      : "No sweep yet",
     sweep ? createProgress(status) : createElement("p", {}, "Nothing moves until a sweep starts."),
     waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),
+    sweep?.progress.blocking_loop_count > 0 && createBlockingLoopsTable(sweep.progress),
     blackoutUntil !== null &&
       createNotice("info", `A blackout window prevents holds and pushes until ${formatTime(blackoutUntil)}.`),
     createElement(

@@ -2,91 +2,108 @@
 
 import { getJson } from "../api.js";
 import { createRetestButton } from "../components/actions.js";
-import { createVerdictBadges } from "../components/coupling_list.js";
+import { createEffectList, createVerdictBadges } from "../components/coupling_list.js";
 import {
   createCard,
   createDefinitionList,
+  createLink,
   createLoopLink,
   createNotice,
   createPageHeading,
-  createPairLink,
-  createResourceLinks,
 } from "../components/elements.js";
-import { createEdgesPlot, createReadingsPlot } from "../components/evidence_plot.js";
+import { createEdgesPlot, createTrainPlots } from "../components/evidence_plot.js";
 import { createStatusBadge } from "../components/pair_table.js";
-import { describeAge, describePair, describePush, describeReason, describeRuledOutLag } from "../descriptions.js";
+import { createBoundsTable, createEffectsCard, createScopeCard } from "../components/verdict_tables.js";
+import { describeAge, describePair, describePush } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatChange, formatNumber, formatQuantity, formatTime } from "../format.js";
+import { watchMapChanges } from "../live_status.js";
+import { reloadPage } from "../routes.js";
 
 const UNTESTABLE_STATUSES = ["no_shared_resource", "monitor_only_sender"];
 
+function createResultCard(pair, resource) {
+  const { verdict, reason_description: reason } = pair;
+  return createCard(
+    "Result",
+    createElement("div.controls", {}, createStatusBadge(pair), verdict && createVerdictBadges(verdict)),
+    createElement(
+      "div.summary",
+      {},
+      verdict?.coupled ? createEffectList(verdict) : describePair(pair, resource),
+    ),
+    verdict && pair.is_open && createNotice("info", "The current sweep is measuring this pair again."),
+    reason &&
+      createNotice(
+        "warning",
+        pair.status !== "undecided" && "A later sweep could not renew this verdict. ",
+        `${reason.cause} ${reason.remedy}`,
+      ),
+    pair.undecided_bounds.length > 0 && [
+      createElement("h3", {}, "Reached before the sweep stopped"),
+      createBoundsTable(pair.undecided_bounds),
+    ],
+  );
+}
+
 function createEvidenceCard({ verdict, trace }) {
+  const push = describePush(verdict.push_values, verdict.neutral_values);
   return createCard(
     "Evidence",
-    createElement(
-      "div.plots",
-      {},
-      trace && createReadingsPlot(trace, verdict.unit),
-      createEdgesPlot(verdict),
-    ),
-    !trace && createElement("p.muted", {}, "The readings behind this verdict are not retained."),
+    createElement("p", {}, `Confirmed on ${verdict.channel} while ${verdict.sender} ${push}.`),
+    trace
+      ? createTrainPlots(trace, verdict.unit)
+      : createElement("p.muted", {}, "The readings behind this verdict are not retained."),
+    trace?.adjusted_readings.length === 0 &&
+      createElement(
+        "p.muted",
+        {},
+        "Only the raw readings were saved. They include drift and settling, which can be larger than the effect.",
+      ),
+    createElement("div.plots", {}, createEdgesPlot(verdict), createMeasurements(verdict)),
   );
 }
 
-function createMeasurementsCard(verdict) {
+function createMeasurements(verdict) {
   const { unit, coupled } = verdict;
-  return createCard(
-    "Measurements",
-    createDefinitionList("details", [
-      ["Channel", verdict.channel],
-      ["Shared resources", createResourceLinks(verdict.resources)],
-      ["Push", capitalizeText(describePush(verdict))],
-      [
-        "Steady-state effect ± standard error",
-        `${formatChange(verdict.effect)} ± ${formatQuantity(verdict.effect_error, unit)}`,
-      ],
-      !coupled && ["Smallest effect ruled out", formatQuantity(verdict.ruled_out_effect, unit)],
-      !coupled && ["Lags tested", capitalizeText(describeRuledOutLag(verdict))],
-      ["Level at neutral", formatQuantity(verdict.baseline, unit)],
-      coupled && ["Rise edge", formatChange(verdict.rise, unit)],
-      coupled && ["Fall edge", formatChange(verdict.fall, unit)],
-      coupled && ["Threshold", formatQuantity(verdict.threshold, unit)],
-      verdict.p_value !== null && ["p-value of the randomization test", formatNumber(verdict.p_value)],
-      [
-        "Measured",
-        `${describeAge(verdict.decided_at)}, in sweep ${verdict.sweep_id} (${formatTime(verdict.decided_at)})`,
-      ],
-      ["Fencing tokens", verdict.tokens.join(", ")],
-      ["Verdict version", verdict.version],
-    ]),
-  );
+  return createDefinitionList("details", [
+    coupled && ["Fitted level at neutral", formatQuantity(verdict.baseline, unit)],
+    !coupled && [
+      `Effect on ${verdict.channel} ± standard error`,
+      `${formatChange(verdict.effect)} ± ${formatQuantity(verdict.effect_error, unit)}`,
+    ],
+    verdict.p_value !== null && ["p-value of the randomization test", formatNumber(verdict.p_value)],
+    [
+      "Measured",
+      `${describeAge(verdict.decided_at)}, in sweep ${verdict.sweep_id} (${formatTime(verdict.decided_at)})`,
+    ],
+    ["Fencing tokens", verdict.tokens.join(", ")],
+    ["Verdict version", verdict.version],
+  ]);
 }
 
-export async function renderPairPage({ sender, receiver, sweep }) {
-  const pair = await getJson("pair", { sender, receiver, sweep });
-  const { verdict } = pair;
+const encodeResult = (pair) => JSON.stringify([pair.is_open, pair.reason, pair.verdict?.version]);
+
+export async function renderPairPage({ sweep, resource, ...parameters }, signal) {
+  const loadPair = () => getJson("pair", { sender: parameters.sender, receiver: parameters.receiver, sweep });
+  const firstLoad = loadPair();
+  async function reloadIfChanged() {
+    const results = await Promise.all([firstLoad, loadPair()]).catch(() => null);
+    if (!signal.aborted && (!results || encodeResult(results[0]) !== encodeResult(results[1]))) reloadPage();
+  }
+  if (!sweep) watchMapChanges(reloadIfChanged, signal);
+  const pair = await firstLoad;
+  const { sender, receiver, verdict } = pair;
   const canRetest = !sweep && !UNTESTABLE_STATUSES.includes(pair.status);
   return [
     createPageHeading(
       [createLoopLink(sender), " → ", createLoopLink(receiver)],
-      createPairLink({ sender: receiver, receiver: sender }, "Show the opposite direction"),
-      canRetest && createRetestButton("Retest pair", { pairs: [[sender, receiver]] }),
+      createLink("pair", { sender: receiver, receiver: sender, resource }, "Show the opposite direction"),
+      canRetest && createRetestButton("Retest pair", () => ({ pairs: [[sender, receiver]] })),
     ),
-    createCard(
-      "Result",
-      createElement(
-        "div.controls",
-        {},
-        createStatusBadge(pair.status),
-        verdict && createVerdictBadges(verdict),
-      ),
-      createElement("p.summary", {}, describePair(pair)),
-      verdict && pair.is_open && createNotice("info", "The current sweep is measuring this pair again."),
-      pair.reason &&
-        pair.status !== "undecided" &&
-        createNotice("warning", `A later sweep could not renew this verdict. ${describeReason(pair.reason)}`),
-    ),
-    verdict?.coupled && createEvidenceCard(pair),
-    verdict && createMeasurementsCard(verdict),
+    createResultCard(pair, resource),
+    verdict?.coupled && [createEvidenceCard(pair), createEffectsCard(verdict)],
+    verdict && createScopeCard(verdict),
+    verdict?.coupled === false && createCard("Measurements", createMeasurements(verdict)),
   ];
 }

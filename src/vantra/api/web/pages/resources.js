@@ -1,22 +1,25 @@
 // The list of resources, and one resource's matrix.
 
 import { getJson } from "../api.js";
-import { createRetestButton, createStopButton } from "../components/actions.js";
+import { createRetestButton } from "../components/actions.js";
+import { loadMapNotices } from "../components/coverage.js";
 import {
   createCard,
   createEmptyMessage,
+  createFilterField,
   createForm,
-  createInputField,
   createLink,
   createPageHeading,
   createResourceLink,
   createTable,
   joinNodes,
 } from "../components/elements.js";
-import { createMatrix } from "../components/matrix.js";
+import { createMatrix, getCellCode } from "../components/matrix.js";
 import { loadPaginatedList } from "../components/pagination.js";
+import { createStopButton } from "../components/stop_dialog.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCount, formatPlural } from "../format.js";
+import { replaceParameters } from "../routes.js";
 
 const NUMERIC_COLLATOR = new Intl.Collator("en-US", { numeric: true });
 
@@ -41,28 +44,46 @@ export async function renderResourcesPage() {
   ];
 }
 
-function createFilteredMatrix({ senders, receivers, rows }, { sender = "", receiver = "" }) {
+function createFilteredMatrix(
+  { resource, senders, receivers, rows, notes },
+  { senders: senderText = "", receivers: receiverText = "" },
+) {
   const findIndexes = (ids, text) =>
     [...ids.keys()]
       .filter((index) => ids[index].toLowerCase().includes(text.toLowerCase()))
       .sort((first, second) => NUMERIC_COLLATOR.compare(ids[first], ids[second]));
-  const [columnIndexes, rowIndexes] = [findIndexes(senders, sender), findIndexes(receivers, receiver)];
+  const [columnIndexes, rowIndexes] = [
+    findIndexes(senders, senderText),
+    findIndexes(receivers, receiverText),
+  ];
   if (columnIndexes.length === 0 || rowIndexes.length === 0) return createEmptyMessage("No pairs.");
   return createMatrix({
+    resource: resource.id,
     senders: columnIndexes.map((index) => senders[index]),
     receivers: rowIndexes.map((index) => receivers[index]),
-    rows: rowIndexes.map((row) => columnIndexes.map((column) => rows[row][column]).join("")),
+    rows: rowIndexes.map((row) =>
+      columnIndexes.map((column) => getCellCode(rows[row][column], notes[row][column])).join(""),
+    ),
   });
 }
 
-export async function renderResourcePage({ id, sweep }) {
-  const matrix = await getJson("resource", { id, sweep });
-  const container = createElement("div.stack", {}, createFilteredMatrix(matrix, {}));
+export async function renderResourcePage(parameters, signal) {
+  const { sweep } = parameters;
+  const [matrix, notices] = await Promise.all([
+    getJson("resource", { id: parameters.id, sweep }),
+    loadMapNotices({ sweep, resource: parameters.id }, signal),
+  ]);
+  const { id } = matrix.resource;
+  const container = createElement("div.stack", {}, createFilteredMatrix(matrix, parameters));
+  function applyFilters(values) {
+    replaceParameters({ ...values, row: null, column: null });
+    setChildren(container, createFilteredMatrix(matrix, values));
+  }
   const filters = createForm(
     "controls",
-    (values) => setChildren(container, createFilteredMatrix(matrix, values)),
-    createInputField("Sender contains", { name: "sender" }),
-    createInputField("Receiver contains", { name: "receiver" }),
+    applyFilters,
+    createFilterField("Sender contains", "senders", parameters),
+    createFilterField("Receiver contains", "receivers", parameters),
     createElement("button", {}, "Filter"),
   );
   const details = [
@@ -71,11 +92,12 @@ export async function renderResourcePage({ id, sweep }) {
     createLink("couplings", { resource: id }, "Ranked couplings and graph"),
   ];
   const actions = [
-    createRetestButton("Retest resource", { resources: [id] }),
+    createRetestButton("Retest resource", () => ({ resources: [id] })),
     createStopButton("Stop resource", [id]),
   ];
   return [
     createPageHeading(id, joinNodes(details, " · "), !sweep && actions),
+    notices,
     createCard("Pair matrix", filters, container),
   ];
 }

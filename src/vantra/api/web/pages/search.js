@@ -34,7 +34,7 @@ function createResultsCard(title, items, matchCount, renderItems) {
     createCard(
       title,
       matchCount > items.length && createElement("p.muted", {}, limitMessage),
-      createPaginatedList(items, renderItems),
+      createPaginatedList(items, renderItems, `${title.toLowerCase()}_page`),
     )
   );
 }

@@ -1,19 +1,102 @@
 // The pairs for which a sweep reached no verdict.
 
-import { createCard, createEmptyMessage, createPageHeading } from "../components/elements.js";
-import { loadPaginatedList } from "../components/pagination.js";
+import { getJson } from "../api.js";
+import { createRetestButton } from "../components/actions.js";
+import {
+  createCard,
+  createEmptyMessage,
+  createFilterField,
+  createForm,
+  createLink,
+  createPageHeading,
+  createSelectField,
+  createTable,
+} from "../components/elements.js";
+import { handleFilterError } from "../components/errors.js";
+import { loadItems, loadPaginatedList } from "../components/pagination.js";
 import { createPairTable } from "../components/pair_table.js";
+import { createElement } from "../dom.js";
+import { formatCount, formatEnumValue, formatPlural } from "../format.js";
+import { watchSweepBoundaries } from "../live_status.js";
+import { reloadPage, updateParameters } from "../routes.js";
+import { session } from "../session.js";
 
-export async function renderUndecidedPage({ sweep }) {
-  const renderItems = (pairs) =>
-    pairs.length > 0
-      ? createCard("Pairs", createPairTable(pairs))
-      : createEmptyMessage("No pair is undecided.");
+// Keeps the request within the API's limit on a body, also with the longest ids.
+const MAX_RETEST_PAIRS = 2000;
+
+function createFilters(parameters) {
+  const reasonOptions = [
+    ["", "Any"],
+    ...Object.keys(session.reasons)
+      .sort()
+      .map((reason) => [reason, formatEnumValue(reason)]),
+  ];
+  return createForm(
+    "controls",
+    updateParameters,
+    createSelectField("Reason", "reason-filter", reasonOptions, parameters.reason, (reason) =>
+      updateParameters({ reason }),
+    ),
+    createFilterField("Loop", "loop", parameters),
+    createFilterField("Resource", "resource", parameters),
+    createElement("button", { id: "apply-filters" }, "Filter"),
+  );
+}
+
+function createSelectionRetestButton(query, pairCount) {
+  const label = `Retest ${pairCount > MAX_RETEST_PAIRS ? "the first " : ""}${formatPlural(Math.min(pairCount, MAX_RETEST_PAIRS), "pair")}`;
+  return createRetestButton(label, async () => {
+    const { items } = await loadItems("pairs", query, Math.min(pairCount, MAX_RETEST_PAIRS));
+    return { pairs: items.map(({ sender, receiver }) => [sender, receiver]) };
+  });
+}
+
+async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
+  const query = { status: "undecided", sweep, loop, resource, reason };
+  const [coverage, list] = await Promise.all([
+    getJson("coverage", { sweep, loop, resource }),
+    loadPaginatedList("pairs", query, createPairTable),
+  ]);
+  const pairCount = reason ? (coverage.undecided_reasons[reason] ?? 0) : coverage.undecided_count;
+  const pendingCount = coverage.open_count + coverage.not_measured_count;
+  const pendingText =
+    pendingCount > 0 && ` Not measured yet, and not listed here: ${formatPlural(pendingCount, "pair")}.`;
+  if (pairCount === 0) return createEmptyMessage("No pair in this selection is undecided.", pendingText);
+  const rows = Object.entries(coverage.undecided_reasons)
+    .filter(([name]) => !reason || name === reason)
+    .map(([name, count]) => [
+      createLink("undecided", { loop, resource, reason: name }, formatEnumValue(name)),
+      formatCount(count),
+      session.reasons[name].remedy,
+    ]);
+  return [
+    createCard(
+      "Reasons",
+      createElement(
+        "div.heading",
+        {},
+        createElement(
+          "p",
+          {},
+          `Undecided: ${formatCount(pairCount)} of ${formatPlural(coverage.pair_count, "pair")}.`,
+          pendingText,
+        ),
+        !sweep && createSelectionRetestButton(query, pairCount),
+      ),
+      createTable(["Reason", "Pairs", "What would help"], rows),
+    ),
+    createCard("Pairs", list),
+  ];
+}
+
+export async function renderUndecidedPage(parameters, signal) {
+  if (!parameters.sweep) watchSweepBoundaries(reloadPage, signal);
   return [
     createPageHeading(
       "Undecided pairs",
       "These pairs may or may not be coupled. Remove the cause, then retest them.",
+      createFilters(parameters),
     ),
-    await loadPaginatedList("pairs", { status: "undecided", sweep }, renderItems),
+    await loadUndecidedPairs(parameters).catch(handleFilterError),
   ];
 }

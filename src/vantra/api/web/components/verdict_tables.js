@@ -1,0 +1,68 @@
+// A verdict's effects, and what it rules out.
+
+import { describeLagRange, describePush, formatEffectSize } from "../descriptions.js";
+import { createElement } from "../dom.js";
+import { capitalizeText, formatDuration, formatQuantity } from "../format.js";
+import { createEffectBadge } from "./coupling_list.js";
+import {
+  createCard,
+  createDefinitionList,
+  createResourceLinks,
+  createLoopLink,
+  createTable,
+  joinNodes,
+} from "./elements.js";
+
+export function createEffectsCard(verdict) {
+  const rows = verdict.effects.map((effect) => [
+    effect.channel,
+    `${formatEffectSize(effect)} ± ${formatQuantity(effect.effect_error, effect.unit)}`,
+    createEffectBadge(effect),
+    capitalizeText(describePush(effect.push_values, verdict.neutral_values)),
+    createResourceLinks(effect.resources),
+    effect.lag_seconds === null ? "not recorded" : formatDuration(effect.lag_seconds),
+  ]);
+  return createCard(
+    "Effects",
+    createTable(
+      ["Channel", "Steady-state change ± standard error", "Impact", "Push", "Through", "Lag"],
+      rows,
+    ),
+  );
+}
+
+export function createBoundsTable(bounds) {
+  const rows = bounds.map((bound) => [
+    bound.channel,
+    bound.ruled_out_effect === null
+      ? "none"
+      : `${formatQuantity(bound.ruled_out_effect, bound.unit)} or more`,
+    describeLagRange(bound),
+    createResourceLinks(bound.resources),
+  ]);
+  return createTable(["Channel", "Effect ruled out", "Lags tested", "Through"], rows);
+}
+
+export function createScopeCard(verdict) {
+  const pushes = verdict.covered_pushes.map((values) =>
+    createElement("p", {}, capitalizeText(describePush(values, verdict.neutral_values))),
+  );
+  const isComplete = verdict.probe_count !== null;
+  return createCard(
+    "What this verdict covers",
+    createDefinitionList("details", [
+      ["Pushes", pushes.length > 0 ? pushes : "Those of an earlier configuration"],
+      isComplete && [
+        "Loops that could not be held",
+        verdict.unheld_loops.length > 0 ? joinNodes(verdict.unheld_loops.map(createLoopLink)) : "None",
+      ],
+    ]),
+    verdict.bounds.length > 0 && createBoundsTable(verdict.bounds),
+    !isComplete &&
+      createElement(
+        "p.muted",
+        {},
+        "This verdict is from an earlier release, which recorded one channel and did not test the spread of readings.",
+      ),
+  );
+}

@@ -1,0 +1,136 @@
+"""Ranking, filters, matrices and changes for pairs with several effects."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.map_harness import FLEET, archive_map, list_names, open_nodes, replace_fleet, save_row
+from tests.coordinator.sweep_harness import build_fleet, build_loop
+from tests.coordinator.sweep_records import build_verdict
+from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
+from vantra.coordinator.maps.index import MAX_UPDATED_ROWS
+from vantra.fleet.model import Channel
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import ChannelBound, Effect, UndecidedReason
+from vantra.protocol.views import CouplingFilter, PairStatus
+
+CHANNELS = (Channel("draw", ("feed",), "minimize"), Channel("flow", ("water",), "maximize"))
+MIXED_FLEET = build_fleet(
+    [replace(build_loop(x, channels=CHANNELS), resources=("feed", "water")) for x in "abc"]
+)
+
+
+@pytest.fixture
+async def node():
+    async with open_nodes() as nodes:
+        yield nodes[0]
+
+
+def build_effect(size, channel="draw", probe_index=0, **fields):
+    return Effect(channel, probe_index, size, 0.1, 100.0, **fields)
+
+
+def build_coupling(*effects, sender="a", **fields):
+    return build_verdict(sender, "b", effects[0].effect, effects=effects, **fields)
+
+
+def build_clearance(bound, channel="draw", **fields):
+    return build_verdict("a", "b", 0.0, bounds=(ChannelBound(channel, bound, 30.0),), **fields)
+
+
+async def test_rank_filters_and_matrices_use_all_effects(node):
+    await replace_fleet(node, MIXED_FLEET)
+    mixed = build_coupling(build_effect(-9.0), build_effect(-2.0, "flow"))
+    await save_row(
+        node,
+        "b",
+        mixed,
+        build_coupling(build_effect(1.0), build_effect(5.0, "flow", moment="variance"), sender="c"),
+    )
+    for selection, expected_names in [
+        (CouplingFilter(), ["ab", "cb"]),
+        (CouplingFilter(harmful=True), ["cb", "ab"]),
+        (CouplingFilter(harmful=False), []),
+        (CouplingFilter(resource="water"), ["cb", "ab"]),
+        (CouplingFilter(harmful=True, resource="feed"), ["cb"]),
+    ]:
+        assert list_names((await node.maps.list_couplings(selection)).items) == expected_names
+    assert [(await node.maps.get_resource_matrix(x)).rows[1] for x in ("feed", "water")] == ["C-H", "H-H"]
+
+
+@pytest.mark.parametrize(
+    ("new", "expected_kinds"),
+    [
+        (build_coupling(build_effect(-5.0, probe_index=1), build_effect(5.2)), []),
+        (build_coupling(build_effect(-5.0, probe_index=1), build_effect(10.0)), ["grown"]),
+        (build_coupling(build_effect(10.0, probe_index=1)), ["grown"]),
+        (build_coupling(build_effect(2.5)), ["shrunk"]),
+        (build_coupling(build_effect(2.5), amplitude=0.5), []),
+        (build_coupling(build_effect(10.0), amplitude=0.5), ["grown"]),
+        (build_coupling(build_effect(-5.0)), ["new"]),
+        (build_coupling(build_effect(5.0), build_effect(-3.0, "flow")), ["new"]),
+        (build_coupling(build_effect(3.0, "flow"), bounds=(ChannelBound("draw", 2.0, 0.0),)), ["resolved"]),
+    ],
+)
+def test_effects_are_compared_across_probes(new, expected_kinds):
+    changes = list_effect_changes(Topology(MIXED_FLEET), build_verdict("a", "b", 5.0), new)
+    assert [change.kind for change in changes] == expected_kinds
+
+
+@pytest.mark.parametrize(
+    ("effects", "clearance", "expected"),
+    [
+        ([build_effect(5.0)], build_clearance(2.0), True),
+        ([build_effect(5.0)], build_clearance(6.0), False),
+        ([build_effect(5.0)], build_clearance(2.0, "flow"), False),
+        ([build_effect(5.0), build_effect(-5.0, "flow")], build_clearance(2.0), False),
+        ([build_effect(5.0, lag_seconds=600.0)], build_clearance(2.0), False),
+        ([build_effect(5.0, moment="variance")], build_clearance(2.0), False),
+        ([build_effect(5.0), build_effect(5.0, moment="variance")], build_clearance(2.0), False),
+        ([build_effect(11.0, moment="variance")], build_clearance(2.0), True),
+    ],
+)
+def test_coupling_is_resolved_only_by_a_bound_below_it(effects, clearance, expected):
+    assert is_resolved(Topology(MIXED_FLEET), build_coupling(*effects), clearance) is expected
+
+
+@pytest.mark.parametrize(("bound", "expected_kind"), [(2.0, "resolved"), (6.0, "unconfirmed")])
+async def test_archives_keep_the_bound_of_a_formerly_coupled_pair(node, bound, expected_kind):
+    await save_row(node, "b", build_verdict("a", "b", 5.0))
+    await archive_map(node, 1)
+    await save_row(node, "b", build_clearance(bound, version=2))
+    for sweep_id in (2, 3):
+        await archive_map(node, sweep_id)
+    for sweep_id in (None, 2, 3):
+        page = await node.maps.list_changes(1, sweep_id=sweep_id)
+        assert (page.kind_counts, page.total_count) == ({expected_kind: 1}, int(expected_kind == "resolved"))
+    assert (await node.maps.list_changes(sweep_id=3)).since == 2
+    assert (await node.maps.get_pair("A", "B", sweep_id=3)).verdict.bounds[0].ruled_out_effect == bound
+
+
+async def test_coverage_counts_an_undecided_pair_despite_its_older_verdict(node):
+    await save_row(
+        node, "b", build_clearance(2.0), build_verdict("c", "b"), undecided={"a": UndecidedReason.DEADLINE}
+    )
+    await save_row(node, "c", build_verdict("a", "c"), open_senders=["a"])
+    coverage = await node.maps.get_coverage()
+    assert (coverage.pair_count, coverage.coupled_count, coverage.uncoupled_count) == (9, 1, 0)
+    assert (coverage.open_count, coverage.not_measured_count) == (1, 6)
+    assert coverage.undecided_reasons == {UndecidedReason.DEADLINE: 1}
+    assert (await node.maps.get_coverage(loop="a")).pair_count == 5
+    for loop_id, expected_count in {"a": 1, "c": 0}.items():
+        page = await node.maps.list_pairs(status=PairStatus.UNDECIDED, loop=loop_id)
+        assert len(page.items) == page.total_count == expected_count
+
+
+async def test_ids_that_differ_only_in_case_need_the_exact_case(node):
+    await replace_fleet(node, replace(FLEET, loops=(build_loop("Pump"), build_loop("pump"))))
+    assert (await node.maps.get_loop_pairs("Pump")).loop.id == "Pump"
+    with pytest.raises(ValueError, match="matches Pump, pump"):
+        await node.maps.get_loop_pairs("PUMP")
+
+
+async def test_ranking_that_is_far_behind_is_rebuilt(node):
+    assert (await node.maps.list_couplings()).items == []
+    for version in range(1, 2 * MAX_UPDATED_ROWS):
+        await save_row(node, "b", build_verdict("a", "b", float(version), version=version))
+    assert [item.version for item in (await node.maps.list_couplings()).items] == [version]

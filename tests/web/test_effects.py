@@ -1,0 +1,108 @@
+"""Every effect, bound and train of a verdict is displayed, in colors that match its meaning."""
+
+import re
+
+from msgspec.structs import replace
+from playwright.async_api import expect
+
+from tests.web.browser import open_route, start_session
+from tests.web.seeded_map import apply_loops, build_loop, build_verdict, save_sweep
+from vantra.fleet.model import Channel
+from vantra.protocol.verdicts import ChannelBound, Effect, EvidenceTrace
+
+CHANNELS = (
+    Channel("temp", ("chw-0",), "minimize", unit="°C"),
+    Channel("power", ("feed-1",), "maximize", unit="kW"),
+    Channel("flow", ("chw-0",)),
+)
+LOOPS = [replace(build_loop(x), resources=("chw-0", "feed-1"), channels=CHANNELS) for x in "abc"]
+
+
+async def test_all_effects_and_the_possible_relay_appear_on_every_page(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    effects = (
+        Effect("temp", 0, -2.0, 0.1, 20.0, 30.0),
+        Effect("power", 1, -56.0, 1.0, 200.0, 0.0),
+        Effect("flow", 0, 3.0, 0.1, 50.0, 0.0, "variance"),
+    )
+    await save_sweep(empty_server, 1, [])
+    verdict = build_verdict("a", "b", -2.0, 2, effects=effects, unheld_loops=("c",), probe_count=2)
+    await save_sweep(empty_server, 2, [verdict])
+    await start_session(page, empty_server)
+    for route, title in {
+        "loop?id=b": "b",
+        "changes": "Changes since sweep 1",
+        "pair?sender=a&receiver=b": "a → b",
+        "couplings": "Harmful couplings",
+    }.items():
+        await open_route(page, empty_server, route)
+        await expect(page.locator("h1")).to_have_text(title)
+        await expect(page.locator(".effects .danger:not(.badge)")).to_contain_text(
+            [
+                "from 18 to 16, power of b falls by 56 kW (\N{MINUS SIGN}28%), directly or through c.",
+                "the standard deviation of flow of b rises by 3, directly or through c.",
+            ]
+        )
+        await expect(page.locator(".effects li.info")).to_contain_text("temp of b falls by 2 °C")
+
+
+async def test_pair_opened_from_a_matrix_gives_the_bounds_of_that_resource(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    bounds = (ChannelBound("temp", 0.25, 60.0), ChannelBound("power", 4.0, 0.0))
+    verdicts = [
+        build_verdict("a", "b", 0, bounds=bounds, probe_count=2, unheld_loops=("c",)),
+        build_verdict("c", "b", 0),
+    ]
+    await save_sweep(empty_server, 1, verdicts)
+    await start_session(page, empty_server)
+    await open_route(page, empty_server, "resource?id=feed-1")
+    await page.get_by_label("a → b: Uncoupled").click()
+    result, scope = (
+        page.get_by_role("region", name="Result"),
+        page.get_by_role("region", name="verdict covers"),
+    )
+    await expect(result).to_contain_text("4 kW or more on power is ruled out. Lags tested: within one trial.")
+    await expect(result).not_to_contain_text("temp")
+    for text in ("from 18 to 22", "from 18 to 16", "could not be heldc", "0.25 °C or moreup to 60 s"):
+        await expect(scope).to_contain_text(text)
+    await page.go_back()
+    await page.get_by_label("c → b: Uncoupled").click()
+    await expect(result).to_contain_text("No bound is recorded for the channels on feed-1.")
+    await expect(scope).to_contain_text("from an earlier release")
+
+
+async def test_fitted_response_rises_in_every_train_while_the_raw_readings_fall(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    times, windows = (
+        [start + 15.0 * index for start in (0, 9000) for index in range(30)],
+        [(150, 300), (9150, 9300)],
+    )
+    fitted = [20 + 0.035 * any(start < time <= end for start, end in windows) for time in times]
+    readings = [value - 0.1 * (index % 30) for index, value in enumerate(fitted)]
+    trace = EvidenceTrace("a", "b", "temp", 4701, times, readings, windows, fitted, fitted, [0, 30])
+    await save_sweep(empty_server, 1, [build_verdict("a", "b", 0.035)], traces=[trace])
+    await start_session(page, empty_server)
+    await page.get_by_role("link", name="Evidence for a to b").click()
+    for selector, count in {".fitted-response": 2, ".push-window": 4, ".reading": 120}.items():
+        await expect(page.locator(selector)).to_have_count(count)
+    for line in await page.locator(".fitted-response").all():
+        offsets = [float(y) for y in re.findall(r",([\d.]+)", await line.get_attribute("d"))]
+        assert offsets[0] - offsets[15] > 100
+
+
+async def test_colors_follow_harm_and_the_loop_page_separates_directions(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    await save_sweep(empty_server, 1, [])
+    await save_sweep(
+        empty_server, 2, [build_verdict("a", "b", -2.0, 2), build_verdict("b", "c", 1.0, 2, channel="flow")]
+    )
+    await start_session(page, empty_server)
+    await expect(page.locator(".coupling .badge.unrated")).to_have_text("No goal: may be harmful")
+    await open_route(page, empty_server, "resource?id=chw-0")
+    await expect(page.get_by_label("b → c: No goal: may be harmful")).to_have_class("cell cell-unrated")
+    await expect(page.get_by_label("a → b: Helpful")).to_have_class("cell cell-coupled")
+    await open_route(page, empty_server, "changes")
+    await expect(page.locator("td:first-child .badge")).to_have_class(["badge info", "badge unrated"])
+    await open_route(page, empty_server, "loop?id=b")
+    for name, title in {"Incoming": "a → b", "Outgoing": "b → c"}.items():
+        await expect(page.get_by_role("region", name=name).locator(".coupling h3")).to_have_text([title])
