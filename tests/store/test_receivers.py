@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Put, StoreUnavailableError
+from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Delete, Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.pair_codes import compute_pair_codes
 from vantra.store.receivers import ReceiverRepository, VerdictOrderError
@@ -99,3 +99,19 @@ def test_stored_codes_of_reasons_are_stable():
         "d": UndecidedReason.BLACKOUT,
     }
     assert compute_pair_codes(build_state("b", undecided=reasons)) == {"a": 8, "c": 56, "d": 72}
+
+
+async def test_hold_evidence_is_written_once_and_is_not_read_with_the_verdicts():
+    store = MemoryStore()
+    repository, state = ReceiverRepository(store), build_state("b", [build_verdict("a", "b")])
+    first, second, third = (random.Random(seed).randbytes(20_000) for seed in range(3))
+    for items, new_count in (((first,), 1), ((first, second), 1), ((second, third, second), 1), ((), 0)):
+        revision = await save_state(repository, replace(state, hold_evidence=items))
+        assert (await repository.load_receiver("b")).state == replace(state, hold_evidence=items)
+        large_entries = [entry for entry in (await store.get_range("")).entries if len(entry.value) > 1000]
+        assert sorted(entry.value for entry in large_entries) == sorted(set(items))
+        assert sum(entry.revision == revision for entry in large_entries) == new_count
+
+    await save_state(repository, replace(state, hold_evidence=(first,)))
+    await store.commit([], [Delete("evidence/", is_prefix=True)])
+    assert await repository.load_map_states(["a", "b"]) == [state]

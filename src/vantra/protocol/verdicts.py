@@ -125,6 +125,8 @@ class ReceiverState(msgspec.Struct, frozen=True):
     evidence: bytes  # Pooled statistics and error budgets; only `vantra.detection` decodes them.
     # For undecided pairs with any evidence, the bounds reached.
     undecided_bounds: dict[str, tuple[ChannelBound, ...]] = msgspec.field(default_factory=dict)
+    # The bulk of the evidence, in items that rarely change. The store writes each item once.
+    hold_evidence: tuple[bytes, ...] = ()
 
 
 class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -3,18 +3,25 @@
 Every save compares the revision that its caller loaded. Of two saves from one revision at most one
 commits, also if the first timed out and lands late. So a caller reloads after any failure, finds the
 round in `ReceiverState.last_round_id` if its save did commit, and never counts evidence twice.
+
+Each item of `ReceiverState.hold_evidence` has its own key and is written once. The stored state has the
+items' digests in their place, so a save is small, and reading verdicts transfers none of them.
 """
 
+import hashlib
 import zlib
 from collections.abc import Sequence
+from urllib.parse import quote
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, Verdict
 from vantra.store.chunks import (
     CHUNK_BYTES,
     compress_value,
     decode_inline,
+    resolve_chunked,
     resolve_compressed,
     save_compressed,
 )
@@ -27,6 +34,7 @@ from vantra.store.interface import (
     Entry,
     Put,
     Store,
+    StoreUnavailableError,
 )
 from vantra.store.pair_codes import compute_pair_codes
 
@@ -40,11 +48,14 @@ DEMAND_CODEC = Codec(ReceiverDemand)
 
 _STATUS_PREFIX = "status/"
 _TRACE_PREFIX = "trace/"
+_EVIDENCE_PREFIX = "evidence/"
+_ITEMS_CODEC = Codec(tuple[bytes, ...])
 _STATE_CODEC = Codec(ReceiverState)
 _COUPLINGS_CODEC = Codec(list[Verdict])
 _CODES_CODEC = Codec(dict[str, int])
 _TRACE_CODEC = Codec(EvidenceTrace)
 _MANIFEST_OPERATION_COUNT = 3
+_MAX_EVIDENCE_DELETIONS = 32  # In one save. Any others stay until the evidence is empty.
 _KEY_BYTES = 300  # Upper bound for one operation.
 
 
@@ -65,6 +76,7 @@ class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
     compressed_state: bytes
     records: dict[str, bytes | None]
     traces: dict[str, bytes | None]
+    deletes_evidence: bool
 
 
 def decode_couplings(value: bytes) -> list[Verdict]:
@@ -72,11 +84,19 @@ def decode_couplings(value: bytes) -> list[Verdict]:
 
 
 def decode_inline_state(manifest: bytes) -> ReceiverState:
-    return _STATE_CODEC.decode(decode_inline(manifest))
+    """Return the state without its `hold_evidence`."""
+    return replace(_STATE_CODEC.decode(decode_inline(manifest)), hold_evidence=())
 
 
 def decompress_state(data: bytes) -> ReceiverState:
-    return _STATE_CODEC.decode(zlib.decompress(data))
+    """Decode a compressed state that is followed by the items of its `hold_evidence`, if it has any."""
+    decompressor = zlib.decompressobj()
+    state = _STATE_CODEC.decode(decompressor.decompress(data))
+    return (
+        replace(state, hold_evidence=_ITEMS_CODEC.decode(decompressor.unused_data))
+        if state.hold_evidence
+        else state
+    )
 
 
 def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
@@ -119,7 +139,19 @@ def prepare_write(
         or (old_state.open_senders, old_state.undecided) != (state.open_senders, state.undecided)
     ):
         records[_STATUS_PREFIX + receiver] = compress_value(_CODES_CODEC.encode(compute_pair_codes(state)))
-    return ReceiverWrite(receiver, compress_value(_STATE_CODEC.encode(state)), records, trace_records)
+    old_digests = [_compute_digest(item) for item in old_state.hold_evidence] if old_state else []
+    digests = tuple(map(_compute_digest, state.hold_evidence))
+    if digests:
+        records[_get_evidence_key(receiver)] = _ITEMS_CODEC.encode(digests)
+        for digest in [x for x in old_digests if x not in digests][:_MAX_EVIDENCE_DELETIONS]:
+            records[_get_evidence_key(receiver, digest)] = None
+        for digest, item in zip(digests, state.hold_evidence, strict=True):
+            if digest not in old_digests:
+                records[_get_evidence_key(receiver, digest)] = item
+    compressed_state = compress_value(_STATE_CODEC.encode(replace(state, hold_evidence=digests)))
+    return ReceiverWrite(
+        receiver, compressed_state, records, trace_records, bool(old_digests and not digests)
+    )
 
 
 class ReceiverRepository:
@@ -127,27 +159,30 @@ class ReceiverRepository:
         self._store = store
 
     async def load_receiver(self, receiver_id: str, *, revision: int = 0) -> StoredReceiver:
-        entry = await self._store.get(RECEIVER_PREFIX + receiver_id, revision=revision)
-        return await self._resolve_receiver(receiver_id, entry, revision)
+        return (await self.load_receivers([receiver_id], revision=revision))[0]
 
     async def load_receivers(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[StoredReceiver]:
-        entries = await self._store.get_many(
-            [RECEIVER_PREFIX + receiver for receiver in receiver_ids], revision=revision
-        )
+        entries = await self._load_compressed_states(receiver_ids, revision)
         return [
-            await self._resolve_receiver(*item, revision) for item in zip(receiver_ids, entries, strict=True)
+            StoredReceiver(name, decompress_state(x.value), x.revision)
+            if x
+            else StoredReceiver(name, None, 0)
+            for name, x in zip(receiver_ids, entries, strict=True)
         ]
 
     async def load_compressed_state(self, receiver_id: str) -> Entry | None:
         """Return the receiver's entry, with the value that `decompress_state` takes."""
-        if (entry := await self._store.get(RECEIVER_PREFIX + receiver_id)) is None:
-            return None
-        data = await resolve_compressed(self._store, entry.key, entry.value, entry.revision)
-        return Entry(entry.key, data, entry.revision)
+        return (await self._load_compressed_states([receiver_id], 0))[0]
+
+    async def load_map_states(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[ReceiverState]:
+        """Return the states that exist, without their `hold_evidence`."""
+        entries = await self._store.get_many([RECEIVER_PREFIX + x for x in receiver_ids], revision=revision)
+        return [await self.resolve_state(entry, revision or entry.revision) for entry in entries if entry]
 
     async def resolve_state(self, entry: Entry, revision: int) -> ReceiverState:
-        """Decode an entry that a read below `RECEIVER_PREFIX` returned at `revision`."""
-        return decompress_state(await resolve_compressed(self._store, entry.key, entry.value, revision))
+        """Decode an entry below `RECEIVER_PREFIX` that was read at `revision`, without `hold_evidence`."""
+        data = await resolve_chunked(self._store, entry.key, entry.value, revision)
+        return replace(_STATE_CODEC.decode(data), hold_evidence=())
 
     async def load_pair_codes(
         self, receiver_ids: Sequence[str], *, revision: int = 0
@@ -191,6 +226,8 @@ class ReceiverRepository:
         operations: Sequence[Put | Delete],
     ) -> int | None:
         """Like `save_receiver`, for a `write` that was prepared from the state at `loaded_revision`."""
+        if write.deletes_evidence:
+            operations = [*operations, Delete(_get_evidence_key(write.receiver), is_prefix=True)]
         first_batch, *trace_batches = _split_writes(
             [*operations, *_list_operations(write.records)], _list_operations(write.traces)
         )
@@ -203,11 +240,26 @@ class ReceiverRepository:
                 await self._store.commit([Compare(key, revision)], batch)
         return revision
 
-    async def _resolve_receiver(self, receiver_id: str, entry: Entry | None, revision: int) -> StoredReceiver:
-        if entry is None:
-            return StoredReceiver(receiver_id, None, 0)
-        state = await self.resolve_state(entry, revision or entry.revision)
-        return StoredReceiver(receiver_id, state, entry.revision)
+    async def _load_compressed_states(self, receiver_ids: Sequence[str], revision: int) -> list[Entry | None]:
+        keys = [key for name in receiver_ids for key in (RECEIVER_PREFIX + name, _get_evidence_key(name))]
+        entries = await self._store.get_many(keys, revision=revision)
+        return [
+            entry and await self._append_evidence(name, entry, digest_list, revision)
+            for name, entry, digest_list in zip(receiver_ids, entries[::2], entries[1::2], strict=True)
+        ]
+
+    async def _append_evidence(
+        self, receiver_id: str, entry: Entry, digest_list: Entry | None, revision: int
+    ) -> Entry:
+        data = await resolve_compressed(self._store, entry.key, entry.value, revision or entry.revision)
+        if digest_list:
+            keys = [_get_evidence_key(receiver_id, x) for x in _ITEMS_CODEC.decode(digest_list.value)]
+            # Items are immutable, so the current ones are valid unless a concurrent save has deleted one.
+            items = await self._store.get_many(keys, revision=revision)
+            if not all(items):
+                raise StoreUnavailableError(f"the evidence of receiver {receiver_id!r} changed during a read")
+            data += _ITEMS_CODEC.encode(tuple(item.value for item in items if item))
+        return Entry(entry.key, data, entry.revision)
 
 
 def _split_writes(required: list[Put | Delete], optional: list[Put | Delete]) -> list[list[Put | Delete]]:
@@ -230,6 +282,15 @@ def _count_bytes(write: Put | Delete) -> int:
 
 def _list_operations(records: dict[str, bytes | None]) -> list[Put | Delete]:
     return [Delete(key) if value is None else Put(key, value) for key, value in records.items()]
+
+
+def _compute_digest(item: bytes) -> bytes:
+    return hashlib.blake2b(item, digest_size=8).digest()
+
+
+def _get_evidence_key(receiver: str, digest: bytes = b"") -> str:
+    """Without `digest`, return the receiver's prefix, which is also the key of its list of digests."""
+    return f"{_EVIDENCE_PREFIX}{quote(receiver, safe='')}/{digest.hex()}"
 
 
 def _get_trace_key(receiver: str, sender: str) -> str:
