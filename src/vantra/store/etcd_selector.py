@@ -75,7 +75,7 @@ class EndpointSelector:
     def report_failure(self, endpoint: str, error: Exception) -> None:
         self._errors[endpoint] = str(error)
         if endpoint == self._selected:
-            self._select_endpoint(None)
+            self._set_endpoint(None)
 
     def record_header(self, endpoint: str, header: ReplyHeader, minimum_revision: int) -> None:
         """Refuse a reply below `minimum_revision`, the highest one seen before its request was sent."""
@@ -94,7 +94,7 @@ class EndpointSelector:
             monitor.cancel()
         await asyncio.gather(*self._monitors, return_exceptions=True)
 
-    def _select_endpoint(self, endpoint: str | None) -> None:
+    def _set_endpoint(self, endpoint: str | None) -> None:
         self._selected = endpoint
         if endpoint is None:
             self._has_selection.clear()
@@ -124,7 +124,7 @@ class EndpointSelector:
                     self.report_failure(endpoint, error)
                 else:
                     if self._selected is None or (is_preferred and self._selected != endpoint):
-                        self._select_endpoint(endpoint)
+                        self._set_endpoint(endpoint)
             if self._selected is None:
                 await asyncio.sleep(RETRY_SECONDS)
             else:

@@ -86,7 +86,7 @@ class MemberSupervisor:
                 decision = decide_start(self._config.name, reports, self._lost_names)
                 if isinstance(decision, Start):
                     if decision.existing_members:
-                        self._disk.select_copy(self._disk.get_unused_copy())
+                        self._disk.set_current_copy(self._disk.get_unused_copy())
                     return self._start_voter("no waiting voter has a newer log", decision.existing_members)
                 self._log_blocker(decision.reason, reports=msgspec.to_builtins(reports))
             await asyncio.sleep(POLL_SECONDS * random.uniform(0.5, 1.5))
@@ -116,7 +116,7 @@ class MemberSupervisor:
         copy = self._disk.get_unused_copy()
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
         # The copy becomes current before the promotion, after which it acknowledges writes.
-        await promote_learner(learner_id, process, self._client, peer, lambda: self._disk.select_copy(copy))
+        await promote_learner(learner_id, process, self._client, peer, lambda: self._disk.set_current_copy(copy))
         await self._read_log_state()
         self._report.state = MemberState.VOTING
         return process

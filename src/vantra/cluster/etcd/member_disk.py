@@ -59,7 +59,7 @@ class MemberDisk:
     def get_unused_copy(self) -> Path:
         return self._directory / f"etcd-{max(self._list_copies(), default=0) + 1}"
 
-    def select_copy(self, copy: Path) -> None:
+    def set_current_copy(self, copy: Path) -> None:
         write_atomically(self._pointer_path, copy.name.encode())
 
     def delete_other_copies(self) -> None:
