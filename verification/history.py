@@ -2,6 +2,7 @@
 
 import dataclasses
 import gzip
+import heapq
 from collections.abc import Iterator
 from functools import cached_property
 from pathlib import Path
@@ -42,6 +43,9 @@ class History:
             *(verdict for scan in self.scans for verdict in scan.changed),
         }
 
+    def has_other_writer(self, loop: str, start: float, end: float) -> bool:
+        return any(x.start <= end and start <= x.end and loop in x.overwritten_loops for x in self.injections)
+
     def list_responses(self, *routes: str) -> list[Request]:
         return [request for request in self.requests if request.route in routes and request.is_successful]
 
@@ -56,18 +60,26 @@ def load_history(scenario: Scenario, directory: Path) -> History:
     recording = msgspec.json.decode((directory / records.RECORDING_FILE).read_bytes(), type=Recording)
     injections = list(read_files(records.INJECTIONS_FILE, Injection))
     for injection in injections:
-        for name in ("start", "injected", "repairing", "end"):
-            setattr(injection, name, recording.convert_unix_time(getattr(injection, name)))
+        for name in ("start", "injected", "repairing", "end", "backup_start"):
+            if (unix_time := getattr(injection, name)) is not None:
+                setattr(injection, name, recording.convert_unix_time(unix_time))
+    logs = map(_read_events, sorted(directory.glob(f"**/{records.MESSAGES_PATTERN}")))
     return History(
         scenario,
         recording,
         PlantLog(read_files(f"**/{records.ACTUATIONS_PATTERN}", Actuation)),
-        AgentLog(read_files(f"**/{records.MESSAGES_PATTERN}", AgentEvent)),
+        AgentLog(heapq.merge(*logs, key=lambda event: event.time)),
         list(read_files(records.REQUESTS_FILE, Request)),
         list(read_files(records.SCANS_FILE, Scan)),
         injections,
         list(read_files(records.VERDICTS_FILE, Verdict)),
     )
+
+
+def _read_events(path: Path) -> Iterator[AgentEvent]:
+    for event in records.read_rows(path, AgentEvent):
+        event.host = path.name
+        yield event
 
 
 def compact_logs(load_directory: Path, output_directory: Path) -> None:

@@ -1,17 +1,11 @@
 """Puts the recorder's monotonic clock on the timeline of the plants' and agents' logs."""
 
 import dataclasses
-import socket
-import struct
 import time
-from typing import Any
 
-import msgspec
+from verification.plant_connection import connect_to_plant
 
 MEASUREMENT_COUNT = 50
-TIMEOUT_SECONDS = 60
-
-_HEADER = struct.Struct(">I")
 
 
 @dataclasses.dataclass(frozen=True)
@@ -26,15 +20,7 @@ class PlantClock:
 
 def measure_plant_clock(address: str) -> PlantClock:
     """Read the time of the plant at `address` (HOST:PORT); keep the shortest round trip."""
-    host, _, port = address.rpartition(":")
-    with socket.create_connection((host, int(port)), TIMEOUT_SECONDS) as peer, peer.makefile("rb") as replies:
-
-        def call_plant(request_name: str) -> Any:
-            payload = msgspec.msgpack.encode((0, [request_name]))
-            peer.sendall(_HEADER.pack(len(payload)) + payload)
-            (size,) = _HEADER.unpack(replies.read(_HEADER.size))
-            return msgspec.msgpack.decode(replies.read(size))[1]
-
+    with connect_to_plant(address) as call_plant:
         _, _, speed, *_ = call_plant("GetStatus")
         measurements = []
         for _ in range(MEASUREMENT_COUNT):

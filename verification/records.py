@@ -67,6 +67,8 @@ class Message(msgspec.Struct, omit_defaults=True):
     experiments: list[Experiment] = []
     start: float = 0  # With `end`, the service times of a `HoldProgress`.
     end: float = 0
+    epoch: int = 0
+    channel: str | None = None
 
 
 class AgentEvent(msgspec.Struct, omit_defaults=True):
@@ -75,6 +77,7 @@ class AgentEvent(msgspec.Struct, omit_defaults=True):
     event: Literal["connected", "sent", "received", "closed"]
     message: Message | None = None
     endpoint: str | None = None  # Of a new connection.
+    host: str = ""  # The name of the log. A loop's hosts share no state directory.
 
 
 class Verdict(msgspec.Struct, frozen=True, gc=False):
@@ -140,6 +143,8 @@ class Injection(msgspec.Struct, omit_defaults=True):
     nodes: list[int] = []  # Indexes into the recorder's endpoints.
     loops: list[str] = []  # Loops whose process is stopped.
     removes_quorum: bool = False  # `nodes` cannot reach a majority.
+    overwritten_loops: list[str] = []  # Loops that have a second process or another writer.
+    backup_start: float | None = None  # The fault restores a backup that was started at this time.
 
 
 class Recording(msgspec.Struct):

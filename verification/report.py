@@ -1,11 +1,13 @@
 """Runs every check on a history."""
 
 from collections.abc import Callable, Iterator
+from functools import partial
 
 import msgspec
 
-from verification.checks import availability, evidence, holds, leases, reads
+from verification.checks import availability, equipment, evidence, holds, leases, reads
 from verification.history import History
+from verification.restores import check_each_branch, check_surviving_branch
 
 FAILOVER_SECONDS = 5.0
 EXAMPLE_COUNT = 5
@@ -15,13 +17,13 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "P1 exclusive leases": leases.check_exclusive_leases,
     "P1 pushes are leased": leases.check_pushes_are_leased,
     "P2 cited tokens": evidence.check_cited_tokens,
-    "P3 durable verdicts": reads.check_durable_verdicts,
-    "P3 durable writes": reads.check_durable_writes,
-    "P3 acknowledged verdicts": reads.check_acknowledged_verdicts,
-    "P4 read order": reads.check_read_order,
-    "P4 coupling lists": reads.check_coupling_lists,
-    "P4 version order": reads.check_version_order,
-    "P4 snapshots": reads.check_snapshots,
+    "P3 durable verdicts": partial(check_surviving_branch, reads.check_durable_verdicts),
+    "P3 durable writes": partial(check_surviving_branch, reads.check_durable_writes),
+    "P3 acknowledged verdicts": partial(check_each_branch, reads.check_acknowledged_verdicts),
+    "P4 read order": partial(check_each_branch, reads.check_read_order),
+    "P4 coupling lists": partial(check_each_branch, reads.check_coupling_lists),
+    "P4 version order": partial(check_each_branch, reads.check_version_order),
+    "P4 snapshots": partial(check_each_branch, reads.check_snapshots),
     "P4 minority refusal": reads.check_minority_refusal,
     "P5 phases": evidence.check_phases,
     "P5 sender reports": evidence.check_sender_reports,
@@ -34,6 +36,9 @@ CHECKS: dict[str, Callable[[History], Iterator[str]]] = {
     "token order": leases.check_token_order,
     "cancellations": holds.check_cancellations,
     "emergency stops": holds.check_stops,
+    "fenced deadlines": equipment.check_fenced_deadlines,
+    "guardrails": equipment.check_guardrails,
+    "push limits": equipment.check_push_limits,
     "HTTP statuses": availability.check_statuses,
 }
 # A history without these would pass without showing anything.
@@ -80,6 +85,7 @@ def _count_events(history: History) -> dict[str, int]:
         "holds": sum(map(len, history.plant.holds.values())),
         "stop_receipts": sum(map(len, history.agents.stop_receipts.values())),
         "cancellation_receipts": len(history.agents.cancellations),
+        "guardrail_violations": len(history.agents.guardrail_violations),
         "verdict_versions": len(history.verdicts),
         "final_verdicts": len(history.final_verdicts),
     }

@@ -16,6 +16,7 @@ class Settings(msgspec.Struct):
     false_alarm_rate: float = 0.001
     max_hold_seconds: float = 1800
     min_rest_seconds: float = 900
+    max_concurrent_pushes: int | None = None
     exclusion_groups: list[list[str]] = []
 
 
@@ -38,6 +39,8 @@ class Loop(msgspec.Struct):
     trial_seconds: float | None = None
     max_hold_seconds: float | None = None
     min_dwell_seconds: float = 0
+    max_pushes_per_day: int | None = None
+    fenced_actuator: bool = False
 
     @property
     def channel_resources(self) -> dict[str, list[str]]:
@@ -61,6 +64,7 @@ class _Coupling(msgspec.Struct):
 
 class _Plant(msgspec.Struct):
     couplings: list[_Coupling] = []
+    readback_loops: tuple[str, ...] = ()
 
 
 @dataclasses.dataclass
@@ -68,6 +72,7 @@ class Scenario:
     settings: Settings
     loops: dict[str, Loop]
     coupled_pairs: set[Pair]
+    readback_loops: tuple[str, ...] = ()
 
     def get_trial_seconds(self, loop_id: str) -> float:
         return self.loops[loop_id].trial_seconds or self.settings.trial_seconds
@@ -94,4 +99,5 @@ def load_scenario(directory: Path) -> Scenario:
         fleet.settings,
         {loop.id: loop for loop in fleet.loops},
         {(coupling.sender, coupling.receiver) for coupling in plant.couplings},
+        plant.readback_loops,
     )

@@ -3,15 +3,18 @@
 import ast
 import shutil
 import subprocess
+from itertools import pairwise
 from pathlib import Path
 
 import verification
 from verification.campaign.deployment import VANTRA
+from verification.campaign.machines import SCHEDULED_FAULTS, draw_faults
 from verification.campaign.runner import CampaignOptions, run_campaign
+from verification.campaign.upgrade import find_differences
 from verification.history import compact_logs, load_history
 from verification.recorder import Workload
 from verification.report import check_history, format_report
-from verification.scenario import load_scenario
+from verification.scenario import Settings, load_scenario
 
 
 def test_verification_imports_nothing_from_the_product():
@@ -25,6 +28,23 @@ def test_verification_imports_nothing_from_the_product():
     packages = {name.split(".")[0] for name in imported_modules}
     assert "aiohttp" in packages
     assert "vantra" not in packages
+
+
+def test_schedule_has_each_fault_once_without_overlap():
+    options = CampaignOptions(SCHEDULED_FAULTS)
+    faults = draw_faults(options, Settings(), seed=1)
+    assert faults == draw_faults(options, Settings(), seed=1) != draw_faults(options, Settings(), seed=2)
+    assert sorted(fault.kind for fault in faults) == sorted(SCHEDULED_FAULTS)
+    assert all(a.start + options.fault_seconds <= a.end <= b.start for a, b in pairwise(faults))
+
+
+def test_upgraded_data_may_gain_fields_but_lose_nothing():
+    expected = {"revision": 1, "verdict": {"tokens": [1, 2], "p_value": None}}
+    assert not list(find_differences(expected, expected | {"revision": 2, "new": 0}, "pair"))
+    assert list(find_differences(expected, {"verdict": {"tokens": [1]}}, "pair")) == [
+        "pair: verdict: p_value is 'absent', expected None",
+        "pair: verdict: tokens is [1], expected [1, 2]",
+    ]
 
 
 async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_promises(tmp_path):

@@ -99,6 +99,114 @@ def lose_newest_version(history):
     history.add_pair_read(2000, replace(COUPLED, version=3))
 
 
+def add_restore(history, backup_start, time):
+    history.injections.append(
+        Injection("restore", time, time, time + 10, time + 20, [0, 1, 2], backup_start=backup_start)
+    )
+
+
+def revert_to_backup(history, backup_start):
+    """Version 3 is read at 2000, and the map is back at version 2 after a restore at 3000."""
+    newer = replace(COUPLED, version=3)
+    history.add_pair_read(2000, newer, revision=9)
+    history.add_request(2000, "POST /v1/credentials/revoke", {"subject": "discarded"})
+    history.scans = [Scan(2000, 2001, [9], [newer, UNCOUPLED]), Scan(4000, 4001, [2], [COUPLED])]
+    add_restore(history, backup_start, 3000)
+    history.add_pair_read(4000, COUPLED, revision=2)
+
+
+@expect_failures()
+def discard_what_followed_the_backup(history):
+    revert_to_backup(history, backup_start=1900)
+
+
+@expect_failures("P3 durable verdicts", "P3 durable writes", "P3 acknowledged verdicts", "P4 read order")
+def discard_what_preceded_the_backup(history):
+    revert_to_backup(history, backup_start=2100)
+
+
+@expect_failures("P3 acknowledged verdicts", "P4 read order")
+def read_stale_version_between_backup_and_restore(history):
+    revert_to_backup(history, backup_start=1900)
+    history.add_pair_read(2500, COUPLED, revision=9)
+
+
+def repeat_experiment_id_after_restore(history, token):
+    add_restore(history, 1900, 3000)
+    history.add_message(3020, "a", "Welcome", epoch=1000)
+    history.add_message(3030, "a", "Assignment", round_id=1, experiments=[replace(history.train)])
+    for time, message_type in ((3040, "AcquireLease"), (3041, "LeaseGranted"), (3050, "ReleaseLease")):
+        history.add_message(time, "a", message_type, experiment_id=history.train.id, token=token)
+
+
+@expect_failures()
+def grant_token_of_new_epoch(history):
+    repeat_experiment_id_after_restore(history, 1001)
+
+
+@expect_failures("token order")
+def grant_older_token_after_restore(history):
+    repeat_experiment_id_after_restore(history, 15)
+
+
+def grant_after_unreleased_lease(history):
+    history.add_message(1400, "a", "LeaseGranted", experiment_id="1-1400", token=30)
+    history.add_lease("b", 40, 1500, 1560)
+
+
+@expect_failures()
+def grant_after_release_by_operator(history):
+    grant_after_unreleased_lease(history)
+    history.add_request(1495, "POST /v1/quarantines/release", {"loop": "a"})
+
+
+@expect_failures("P1 exclusive leases")
+def accept_restore_proof_of_process_without_state(history):
+    grant_after_unreleased_lease(history)
+    history.add_message(1495, "a", "NeutralProven")
+    history.find_event("a", "NeutralProven").host = "replacement"
+
+
+@expect_failures("P5 phases")
+def cite_push_that_a_second_writer_reset(history):
+    history.actuations.append(Actuation(1101, "a", "hold"))
+    history.injections.append(Injection("second-writer", 1000, 1000, 1200, 1200, overwritten_loops=["a"]))
+
+
+@expect_failures("fenced deadlines", "P6 confirmations")
+def outlast_fenced_deadline(history):
+    history.scenario.loops["a"].fenced_actuator = True
+    history.train.pulses = [(1100, 1120, 0)]
+
+
+@expect_failures("guardrails")
+def push_beyond_guardrail_violation(history):
+    history.add_message(1140, "c", "GuardrailViolation", channel="load")
+
+
+@expect_failures()
+def end_push_within_a_trial_of_guardrail_violation(history):
+    history.add_message(1150, "c", "GuardrailViolation", channel="load")
+
+
+@expect_failures("push limits")
+def exceed_daily_pushes(history):
+    history.scenario.loops["a"].max_pushes_per_day = 1
+    history.add_experiment("a", 30, 1420, 1480)
+
+
+@expect_failures("push limits")
+def push_within_dwell_time(history):
+    history.scenario.loops["a"].min_dwell_seconds = 300
+    history.add_experiment("a", 30, 1420, 1480)
+
+
+@expect_failures("push limits", "P5 channels")
+def exceed_concurrent_pushes(history):
+    history.scenario.settings.max_concurrent_pushes = 1
+    overlap_on_disjoint_resources(history, 1320)
+
+
 @expect_failures("P3 durable writes")
 def lose_acknowledged_write(history):
     history.recording.audit_targets.clear()

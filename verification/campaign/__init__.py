@@ -1,1 +1,1 @@
-"""Runs a recorded sweep under faults on one machine, through the `vantra` command."""
+"""Runs recorded sweeps under faults, through the `vantra` command."""

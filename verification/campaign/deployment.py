@@ -1,9 +1,9 @@
 """The processes of a campaign: nodes, plants and tuners."""
 
-import asyncio
 import json
 import os
 import random
+import shutil
 import signal
 import socket
 import subprocess
@@ -11,15 +11,14 @@ import sys
 from collections.abc import Iterable
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from typing import Any
 
+import msgspec
 import psutil
 
-from verification.campaign.network import Network, get_address, mount_memory_disk
+from verification.campaign.network import Network
 
 PORTS_PER_NODE = 4
-DISK_MIB = 2048
-LOG_POLL_SECONDS = 0.2
+STOP_TIMEOUT_SECONDS = 90
 TUNER_PROCESS_COUNT = 4
 VANTRA = [sys.executable, "-m", "vantra"]
 
@@ -34,85 +33,117 @@ def find_free_ports(count: int) -> int:
             return first_port
 
 
+class Layout(msgspec.Struct, frozen=True):
+    addresses: list[str]  # HOST:PORT of each node.
+    plant_port: int
+    speed: float
+    worker_count: int
+
+
 class Deployment:
-    """With a `network`, each node has its own address and a small disk in memory."""
+    """The processes on this machine: the nodes of `local_nodes`, and the load once it is started."""
 
-    def __init__(
-        self, directory: Path, speed: float, node_count: int, worker_count: int, network: Network | None
-    ) -> None:
-        self.directory = directory.absolute()
-        self.speed = speed
-        self.nodes = list(range(node_count))
+    def __init__(self, directory: Path, layout: Layout, network: Network | None = None) -> None:
+        self.directory = self.disk_directory = directory.absolute()
+        self.cluster_directory = self.directory / "cluster"
+        self.layout = layout
+        self.speed = layout.speed
+        self.nodes = self.local_nodes = list(range(len(layout.addresses)))
         self.network = network
-        self.plant_port = find_free_ports(1 + PORTS_PER_NODE * node_count)
-        self._worker_count = worker_count
-        self._addresses = [
-            f"{get_address(node) if network else '127.0.0.1'}:{self.plant_port + 1 + PORTS_PER_NODE * node}"
-            for node in self.nodes
-        ]
+        self.plant_address = f"127.0.0.1:{layout.plant_port}"
+        self.command = VANTRA  # Of the installation that starts the next process.
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
-        self.environment = os.environ | {
-            "VANTRA_ENDPOINTS": ",".join(f"{'https' if network else 'http'}://{x}" for x in self._addresses),
-            "VANTRA_CREDENTIAL_FILE": str(self.directory / "cluster/client/operator.credential"),
-            "VANTRA_CA_FILE": str(self.directory / "cluster/client/ca.pem"),
-        }
-        self.environment.pop("VANTRA_CREDENTIAL", None)
 
-    async def run_command(self, *arguments: object) -> None:
-        command = [*VANTRA, *map(str, arguments)]
-        await asyncio.to_thread(
-            subprocess.run, command, env=self.environment, check=True, stdout=subprocess.DEVNULL
+    @property
+    def environment(self) -> dict[str, str]:
+        addresses = self.layout.addresses
+        scheme = "http" if all(address.startswith("127.") for address in addresses) else "https"
+        return {name: value for name, value in os.environ.items() if name != "VANTRA_CREDENTIAL"} | {
+            "VANTRA_ENDPOINTS": ",".join(f"{scheme}://{address}" for address in addresses),
+            "VANTRA_CREDENTIAL_FILE": str(self.cluster_directory / "client/operator.credential"),
+            "VANTRA_CA_FILE": str(self.cluster_directory / "client/ca.pem"),
+        }
+
+    def run_command(self, *arguments: object, is_silent: bool = False) -> None:
+        command = [*self.command, *map(str, arguments)]
+        subprocess.run(
+            command,
+            env=self.environment,
+            check=True,
+            stdout=subprocess.DEVNULL,
+            stderr=subprocess.DEVNULL if is_silent else None,
         )
 
-    async def start_cluster(self) -> None:
-        hosts = [f"--host={address}" for address in self._addresses]
-        await self.run_command("init", self.directory / "cluster", f"--speed={self.speed}", *hosts)
-        for node in self.nodes:
-            self.get_disk(node).mkdir()
-            if self.network:
-                mount_memory_disk(self.get_disk(node), DISK_MIB)
-        self.start_nodes(self.nodes)
+    def initialize_cluster(self) -> None:
+        hosts = [f"--host={address}" for address in self.layout.addresses]
+        self.run_command("init", self.cluster_directory, f"--speed={self.speed}", *hosts)
 
-    async def wait_until_ready(self) -> None:
-        for node in self.nodes:
-            while b"Listening" not in (self.directory / f"node-{node}.log").read_bytes():
-                await asyncio.sleep(LOG_POLL_SECONDS)
-        while True:
-            with suppress(subprocess.CalledProcessError):
-                return await self.run_command("status")
+    def save_backup(self, node: int, path: Path) -> None:
+        if node in self.local_nodes:
+            self.run_command("backup", self.cluster_directory / f"node-{node}", path)
+
+    def restore_backup(self, node: int, path: Path) -> None:
+        """Kill the nodes, erase their disks, and prepare that of `node` to load the backup at `path`."""
+        self.signal_nodes(self.nodes, signal.SIGKILL)
+        self.erase_disks(self.nodes)
+        if node in self.local_nodes:
+            options = f"--data-directory={self.get_data_directory(node)}", "--credentials=keep"
+            self.run_command("restore", self.cluster_directory / f"node-{node}", path, *options)
+
+    def erase_disks(self, nodes: Iterable[int]) -> None:
+        for node in self.select_local_nodes(nodes):
+            shutil.rmtree(self.get_data_directory(node))
+
+    def select_local_nodes(self, nodes: Iterable[int]) -> list[int]:
+        return [node for node in nodes if node in self.local_nodes]
 
     def get_disk(self, node: int) -> Path:
-        return self.directory / f"disk-{node}"
+        return self.disk_directory / f"disk-{node}"
 
     def get_data_directory(self, node: int) -> Path:
         return self.get_disk(node) / "data"
 
     def start_nodes(self, nodes: Iterable[int]) -> None:
-        for node in nodes:
-            command = [*VANTRA, "node", f"{self.directory}/cluster/node-{node}"]
+        for node in self.select_local_nodes(nodes):
+            self.get_disk(node).mkdir(parents=True, exist_ok=True)
+            command = [*self.command, "node", f"{self.cluster_directory}/node-{node}"]
             command += [
                 f"--data-directory={self.get_data_directory(node)}",
-                f"--workers={self._worker_count}",
+                f"--workers={self.layout.worker_count}",
             ]
             self.start_process(
                 f"node-{node}", self.network.wrap_command(node, command) if self.network else command
             )
 
     def signal_nodes(self, nodes: Iterable[int], signal_number: signal.Signals) -> None:
-        self._signal_trees([f"node-{node}" for node in nodes], signal_number)
+        self._signal_trees([f"node-{node}" for node in self.select_local_nodes(nodes)], signal_number)
+
+    def stop_node(self, node: int) -> None:
+        """Stop `node` as a service manager does."""
+        process = self._processes[f"node-{node}"]
+        process.terminate()
+        process.communicate(timeout=STOP_TIMEOUT_SECONDS)
+        del self._processes[f"node-{node}"]
 
     def start_load(self, scenario_directory: Path) -> None:
-        command = [*VANTRA, "load", "start", str(scenario_directory), f"--directory={self.directory}/load"]
-        command += [f"--speed={self.speed}", f"--port={self.plant_port}", "--json"]
+        command = [
+            *self.command,
+            "load",
+            "start",
+            str(scenario_directory),
+            f"--directory={self.directory}/load",
+        ]
+        command += [f"--speed={self.speed}", f"--port={self.layout.plant_port}", "--json"]
         command += [f"--hosts-per-plant={TUNER_PROCESS_COUNT}", "--durable-markers", "--record-messages"]
         self.start_process("load", command)
 
-    def get_tuner_process(self, index: int) -> tuple[str, psutil.Process, list[str]]:
-        """Return the name, the process and the loops of a tuner host."""
-        name = f"tuners-0-{index % TUNER_PROCESS_COUNT}"
-        entry: dict[str, Any] = json.loads((self.directory / "load.output").read_text())[name]
-        pid = self._processes[name].pid if name in self._processes else entry["pid"]
-        return name, psutil.Process(pid), entry["loops"]
+    def get_process(self, name: str) -> psutil.Process:
+        """Return the process that was last started as `name`, by this object or by the load."""
+        return psutil.Process(
+            self._processes[name].pid
+            if name in self._processes
+            else json.loads((self.directory / "load.output").read_text())[name]["pid"]
+        )
 
     def start_process(self, name: str, command: list[str]) -> None:
         with (
@@ -125,6 +156,8 @@ class Deployment:
 
     def close(self) -> None:
         self._signal_trees(list(self._processes), signal.SIGKILL)
+        if self.network:
+            self.network.heal_links()
 
     def _signal_trees(self, names: list[str], signal_number: signal.Signals) -> None:
         roots = [psutil.Process(self._processes[name].pid) for name in names]

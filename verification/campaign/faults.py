@@ -1,4 +1,4 @@
-"""The faults of a campaign. Each takes the `Injector` and a node index, and returns after the repair."""
+"""The faults of nodes. Each takes the `Injector` and a node index, and returns after the repair."""
 
 import asyncio
 import errno
@@ -16,7 +16,6 @@ from verification.campaign.network import CLIENT
 from verification.report import FAILOVER_SECONDS
 
 LONG_PARTITION_SECONDS = 30  # Linux retransmits after about 26 s, and next after 53 s.
-RETEST_PAIR_COUNT = 100
 
 
 async def kill_node(injector: Injector, node: int) -> None:
@@ -39,8 +38,7 @@ async def replace_node(injector: Injector, node: int) -> None:
 async def _replace_nodes(injector: Injector, nodes: list[int]) -> None:
     deployment = injector.deployment
     async with injector.record_fault(partial(deployment.signal_nodes, nodes, signal.SIGKILL), nodes):
-        for node in nodes:
-            shutil.rmtree(deployment.get_data_directory(node))
+        deployment.erase_disks(nodes)
         deployment.start_nodes(nodes)
 
 
@@ -81,21 +79,26 @@ async def partition_successive_nodes(injector: Injector, node: int) -> None:
 async def roll_back_disk(injector: Injector, node: int, *, kills_all: bool = False) -> None:
     """Restart `node` from an earlier copy of its disk. With `kills_all`, no quorum is left to correct it."""
     deployment = injector.deployment
-    data_directory, copy = deployment.get_data_directory(node), deployment.directory / "disk-copy"
+    data_directory, copy = deployment.get_data_directory(node), deployment.disk_directory / "disk-copy"
+    kill_time = time.time() + injector.fault_seconds
     deployment.signal_nodes([node], signal.SIGSTOP)
-    await asyncio.to_thread(shutil.copytree, data_directory, copy)
+    if node in deployment.local_nodes:
+        await asyncio.to_thread(shutil.copytree, data_directory, copy)
     deployment.signal_nodes([node], signal.SIGCONT)
-    await asyncio.sleep(injector.fault_seconds)
+    await asyncio.sleep(kill_time - time.time() if injector.is_scheduled else injector.fault_seconds)
     nodes = deployment.nodes if kills_all else [node]
     async with injector.record_fault(partial(deployment.signal_nodes, nodes, signal.SIGKILL), nodes):
-        await asyncio.to_thread(shutil.rmtree, data_directory)
-        await asyncio.to_thread(shutil.move, copy, data_directory)
+        if node in deployment.local_nodes:
+            await asyncio.to_thread(shutil.rmtree, data_directory)
+            await asyncio.to_thread(shutil.move, copy, data_directory)
         deployment.start_nodes(nodes)
 
 
 async def fill_disks(injector: Injector, node: int, *, fills_all: bool = False) -> None:
     nodes = injector.deployment.nodes if fills_all else [node]
-    paths = [injector.deployment.get_disk(x) / "filler" for x in nodes]
+    paths = [
+        injector.deployment.get_disk(x) / "filler" for x in injector.deployment.select_local_nodes(nodes)
+    ]
 
     def allocate_files() -> None:
         for path in paths:
@@ -125,20 +128,16 @@ async def kill_cluster(injector: Injector, node: int) -> None:
         deployment.start_nodes(deployment.nodes)
 
 
-async def pause_tuners(injector: Injector, node: int) -> None:
-    """Pause a process of senders and receivers past their leases."""
-    _, process, loops = injector.deployment.get_tuner_process(node)
-    lease_seconds = injector.scenario.settings.lease_seconds / injector.deployment.speed
-    async with injector.record_fault(process.suspend, loops=loops, extra_seconds=lease_seconds):
-        process.resume()
-
-
-async def kill_tuners(injector: Injector, node: int) -> None:
-    name, process, loops = injector.deployment.get_tuner_process(node)
-    command = process.cmdline()
-    async with injector.record_fault(process.kill, loops=loops):
-        injector.deployment.start_process(name, command)
-        await injector.wait_for_agents()
+async def restore_backup(injector: Injector, node: int) -> None:
+    """Back up through `node`, let the sweep advance, and replace every disk by that backup."""
+    deployment, backup_start = injector.deployment, time.time()
+    path = deployment.disk_directory / f"{time.time_ns()}.backup"
+    await asyncio.gather(
+        asyncio.to_thread(deployment.save_backup, node, path), asyncio.sleep(injector.fault_seconds)
+    )
+    restore = partial(deployment.restore_backup, node, path)
+    async with injector.record_fault(restore, deployment.nodes, backup_start=backup_start):
+        deployment.start_nodes(deployment.nodes)
 
 
 async def stop_and_restart(injector: Injector, node: int, *, has_quorum: bool = True) -> None:
@@ -158,14 +157,6 @@ async def stop_and_restart(injector: Injector, node: int, *, has_quorum: bool = 
     await injector.send_command(other_nodes[0], "POST /v1/stops/release", id=stop_id)
 
 
-async def retest_pairs(injector: Injector, node: int) -> None:
-    """Not a fault: it gives pairs a second version, which a stale read could revert."""
-    await injector.wait_for_status(lambda status: status["sweep"]["progress"]["uncoupled_count"] > 0)
-    page = await injector.client.send_request(node, "GET /v1/verdicts", limit=RETEST_PAIR_COUNT)
-    pairs = [[row["sender"], row["receiver"]] for row in page.result["items"]]
-    await injector.send_command(node, "POST /v1/sweeps/retest", pairs=pairs)
-
-
 Fault = Callable[[Injector, int], Awaitable[None]]
 
 # Each of these hits every node in turn, and therefore the planner and etcd's leader at least once.
@@ -180,17 +171,15 @@ NODE_FAULTS: dict[str, Fault] = {
     "rollback": roll_back_disk,
     "full-disk": fill_disks,
 }
-FAULTS: dict[str, Fault] = {
-    "pause-tuners": pause_tuners,
-    "kill-tuners": kill_tuners,
-    "retest": retest_pairs,
+CLUSTER_FAULTS: dict[str, Fault] = {
     **NODE_FAULTS,
     "partition-successive": partition_successive_nodes,
     "replace-minority": replace_minority,
     "kill-all": kill_cluster,
     "kill-all-rollback": partial(roll_back_disk, kills_all=True),
     "full-disk-all": partial(fill_disks, fills_all=True),
+    "restore": restore_backup,
     "stop": stop_and_restart,
     "stop-without-quorum": partial(stop_and_restart, has_quorum=False),
 }
-NAMESPACE_FAULTS = frozenset(name for name in FAULTS if name.startswith(("partition", "full-disk")))
+NAMESPACE_FAULTS = frozenset(name for name in CLUSTER_FAULTS if name.startswith(("partition", "full-disk")))

@@ -1,11 +1,13 @@
-"""Gives each node a network namespace behind a router that can drop packets silently in one direction."""
+"""Drops packets between hosts silently, in one direction: in network namespaces, or on separate machines."""
 
 import itertools
 import os
+import socket
 import subprocess
 import sys
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from pathlib import Path
+from typing import Protocol
 
 CLIENT = 100  # The host index of the agents and the recorder. Those of the nodes start at 0.
 ROUTER = "router"
@@ -33,10 +35,51 @@ def _run_ip(arguments: str) -> None:
     subprocess.run(["ip", *arguments.split()], check=True)
 
 
-class Network:
+class Network(Protocol):
+    def wrap_command(self, node: int, command: list[str]) -> list[str]: ...
+
+    def drop_packets(self, sources: Iterable[int], targets: Iterable[int]) -> None: ...
+
+    def heal_links(self) -> None: ...
+
+
+class MachineNetwork:
+    """Drops what this machine, host `index`, receives from or for the TCP ports in `ports`. Needs root."""
+
+    def __init__(self, index: int, host_names: Mapping[int, str], ports: range) -> None:
+        self._index = index
+        self._addresses = {host: socket.gethostbyname(name) for host, name in host_names.items()}
+        self._ports = f"{ports[0]}-{ports[-1]}"
+        self._undo_commands: list[str] = []
+
+    def wrap_command(self, node: int, command: list[str]) -> list[str]:
+        return command
+
+    def drop_packets(self, sources: Iterable[int], targets: Iterable[int]) -> None:
+        if self._index not in targets:
+            return
+        if not self._undo_commands:  # Local delivery precedes every other rule unless it is moved.
+            self._change_rule("add", "delete", "priority 2 table local")
+            self._change_rule("delete", "add", "priority 0 table local")
+        for source, selector in itertools.product(sources, ("sport", "dport")):
+            rule = f"priority 1 from {self._addresses[source]} ipproto 6 {selector} {self._ports} blackhole"
+            self._change_rule("add", "delete", rule)
+
+    def heal_links(self) -> None:
+        while self._undo_commands:
+            _run_ip(self._undo_commands.pop())
+
+    def _change_rule(self, action: str, undo_action: str, rule: str) -> None:
+        _run_ip(f"rule {action} {rule}")
+        self._undo_commands.append(f"rule {undo_action} {rule}")
+
+
+class NamespaceNetwork:
+    """Gives each node a network namespace behind a router."""
+
     def __init__(self, node_count: int) -> None:
         if os.environ.get(_MARKER_VARIABLE) != str(os.getpid()):
-            raise RuntimeError("call enter_private_namespaces() before creating a Network")
+            raise RuntimeError("call enter_private_namespaces() before creating a NamespaceNetwork")
         self._rules: list[str] = []
         mount_memory_disk(Path("/run"), 1)  # `ip netns` keeps its names there.
         _run_ip(f"netns add {ROUTER}")

@@ -1,28 +1,32 @@
-"""Starts a cluster and its load, and records a sweep while the faults are injected one after another."""
+"""Starts a cluster and its load, and records sweeps while the faults are injected one after another."""
 
 import asyncio
 import dataclasses
-import logging
-from collections.abc import Sequence
-from contextlib import closing
+import subprocess
+from collections.abc import AsyncIterator, Awaitable, Sequence
+from contextlib import asynccontextmanager, closing, suppress
 from pathlib import Path
 
-from verification.campaign.deployment import Deployment
-from verification.campaign.faults import FAULTS, NODE_FAULTS
-from verification.campaign.injector import POLL_SECONDS, WAIT_TIMEOUT_SECONDS, Injector
-from verification.campaign.network import Network
+from verification.campaign.deployment import PORTS_PER_NODE, Deployment, Layout, find_free_ports
+from verification.campaign.faults import CLUSTER_FAULTS, NODE_FAULTS
+from verification.campaign.injector import POLL_SECONDS, WAIT_TIMEOUT_SECONDS, RecordingInjector
+from verification.campaign.load_faults import LOAD_FAULTS
+from verification.campaign.network import NamespaceNetwork, get_address, mount_memory_disk
 from verification.client import RecordingClient
 from verification.plant_clock import PlantClock, measure_plant_clock
 from verification.recorder import Recorder, Workload
 from verification.scenario import load_scenario
 
+FAULTS = LOAD_FAULTS | CLUSTER_FAULTS
 MAX_SWEEP_SECONDS = 7 * 24 * 3600  # Plant time.
 LOG_FLUSH_SECONDS = 1
+SWEEP_POLL_SECONDS = 1
+DISK_MIB = 2048
 
 
 @dataclasses.dataclass(frozen=True)
 class CampaignOptions:
-    faults: Sequence[str]
+    faults: Sequence[str] = ()
     speed: float = 60
     node_count: int = 3
     worker_count: int = 1
@@ -34,43 +38,94 @@ class CampaignOptions:
 
 
 async def run_campaign(scenario_directory: Path, output_directory: Path, options: CampaignOptions) -> None:
-    logging.basicConfig(level=logging.INFO, format="%(asctime)s %(message)s")
-    scenario = load_scenario(scenario_directory)
-    output_directory.mkdir(parents=True)
-    network = Network(options.node_count) if options.uses_namespaces else None
+    deployment = create_local_deployment(output_directory, options)
+    deployment.initialize_cluster()
+    async with open_injector(deployment, scenario_directory, options.fault_seconds) as injector:
+        await record_sweeps(injector, _inject_faults(injector, options.faults), options)
+
+
+def create_local_deployment(directory: Path, options: CampaignOptions) -> Deployment:
+    """With `uses_namespaces`, each node has its own address and a small disk in memory."""
+    directory.mkdir(parents=True)
+    network = NamespaceNetwork(options.node_count) if options.uses_namespaces else None
+    plant_port = find_free_ports(1 + PORTS_PER_NODE * options.node_count)
+    addresses = [
+        f"{get_address(node) if network else '127.0.0.1'}:{plant_port + 1 + PORTS_PER_NODE * node}"
+        for node in range(options.node_count)
+    ]
     deployment = Deployment(
-        output_directory, options.speed, options.node_count, options.worker_count, network
+        directory, Layout(addresses, plant_port, options.speed, options.worker_count), network
     )
+    for node in deployment.nodes if network else ():
+        deployment.get_disk(node).mkdir()
+        mount_memory_disk(deployment.get_disk(node), DISK_MIB)
+    return deployment
+
+
+@asynccontextmanager
+async def open_injector(
+    deployment: Deployment, scenario_directory: Path, fault_seconds: float
+) -> AsyncIterator[RecordingInjector]:
+    """Run the local nodes and the load, with every agent connected, until the block exits."""
     with closing(deployment):
-        clock = await asyncio.wait_for(_start_processes(deployment, scenario_directory), WAIT_TIMEOUT_SECONDS)
-        async with RecordingClient(deployment.environment, clock, output_directory) as client:
-            injector = Injector(deployment, client, scenario, options.fault_seconds)
+        deployment.start_nodes(deployment.nodes)
+        clock = await asyncio.wait_for(_start_load(deployment, scenario_directory), WAIT_TIMEOUT_SECONDS)
+        async with RecordingClient(deployment.environment, clock, deployment.directory) as client:
+            injector = RecordingInjector(deployment, load_scenario(scenario_directory), fault_seconds, client)
+            await injector.wait_for_nodes()
             await injector.wait_for_agents()
-            await Recorder(client, scenario, options.workload).record_until(_run_sweep(injector, options))
+            yield injector
 
 
-async def _start_processes(deployment: Deployment, scenario_directory: Path) -> PlantClock:
-    await deployment.start_cluster()
-    await deployment.wait_until_ready()
-    await deployment.run_command("fleet", "apply", scenario_directory / "fleet.json")
+async def _start_load(deployment: Deployment, scenario_directory: Path) -> PlantClock:
+    while True:
+        with suppress(subprocess.CalledProcessError):
+            await asyncio.to_thread(deployment.run_command, "status", is_silent=True)
+            break
+    await asyncio.to_thread(deployment.run_command, "fleet", "apply", scenario_directory / "fleet.json")
     deployment.start_load(scenario_directory)
     while True:
         try:
-            return measure_plant_clock(f"127.0.0.1:{deployment.plant_port}")
+            return measure_plant_clock(deployment.plant_address)
         except ConnectionRefusedError:
             await asyncio.sleep(POLL_SECONDS)
 
 
-async def _run_sweep(injector: Injector, options: CampaignOptions) -> None:
-    await injector.send_command(0, "POST /v1/sweeps")
+async def record_sweeps(
+    injector: RecordingInjector, faults: Awaitable[None], options: CampaignOptions
+) -> None:
+    """Record sweep after sweep until `faults` completes, and then the rest of the last one."""
+
+    async def run_sweeps() -> None:
+        await injector.send_command(0, "POST /v1/sweeps")
+        async with asyncio.TaskGroup() as group:
+            repetition = group.create_task(_repeat_sweeps(injector.client))
+            await faults
+            repetition.cancel()
+        if not options.is_partial:
+            await wait_for_sweep(injector)
+        await asyncio.sleep(LOG_FLUSH_SECONDS)
+
+    await Recorder(injector.client, injector.scenario, options.workload).record_until(run_sweeps())
+
+
+async def wait_for_sweep(injector: RecordingInjector) -> None:
+    timeout_seconds = MAX_SWEEP_SECONDS / injector.deployment.speed
+    await injector.wait_for_status(lambda status: status["sweep"]["finished_at"], timeout_seconds)
+
+
+async def _repeat_sweeps(client: RecordingClient) -> None:
+    while True:
+        await asyncio.sleep(SWEEP_POLL_SECONDS)
+        status = await client.send_request(0, "GET /v1/status")
+        if status.is_successful and status.result["sweep"]["finished_at"]:
+            await client.send_request(0, "POST /v1/sweeps")
+
+
+async def _inject_faults(injector: RecordingInjector, kinds: Sequence[str]) -> None:
     nodes = injector.deployment.nodes
-    for index, kind in enumerate(options.faults):
+    for index, kind in enumerate(kinds):
         injector.fault_kind = kind
         for node in nodes if kind in NODE_FAULTS else [index % len(nodes)]:
             await FAULTS[kind](injector, node)
-            await asyncio.sleep(options.fault_seconds / 2)
-    if not options.is_partial:
-        await injector.wait_for_status(
-            lambda status: status["sweep"]["finished_at"], MAX_SWEEP_SECONDS / options.speed
-        )
-    await asyncio.sleep(LOG_FLUSH_SECONDS)
+            await asyncio.sleep(injector.fault_seconds / 2)

@@ -177,10 +177,10 @@ def check_verdict_fields(history: History) -> Iterator[str]:
 
 
 def check_false_alarms(history: History) -> Iterator[str]:
-    """Counts a pair that was reported as coupled at any time, so the history must cover one sweep."""
+    """Counts a pair that was reported as coupled at any time, against the budget of all sweeps."""
     scenario = history.scenario
     false_count = len({x.pair for x in history.verdicts if x.coupled} - scenario.coupled_pairs)
     pair_count = len(scenario.candidate_pairs - scenario.coupled_pairs)
-    rate = scenario.settings.false_alarm_rate
+    rate = min(1, scenario.settings.false_alarm_rate * (history.recording.sweep or {}).get("id", 1))
     if bdtrc(false_count - 1, pair_count, rate) < SIGNIFICANCE:
         yield f"{false_count} of {pair_count} uncoupled pairs were reported as coupled; the rate is {rate}"

@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
 
+from verification.agent_log import Lease
 from verification.history import History
 from verification.plant_log import Push
 
@@ -16,12 +17,16 @@ def check_exclusive_pushes(history: History) -> Iterator[str]:
 
 
 def check_exclusive_leases(history: History) -> Iterator[str]:
-    """No lease is granted on a resource before its previous holder has sent proof of neutral.
+    """No lease is granted on a resource before there is proof that its previous holder is neutral."""
+    releases = [x for x in history.requests if x.route == "POST /v1/quarantines/release"]
 
-    The history must contain no release of a quarantine by an operator.
-    """
+    def find_proof_time(lease: Lease) -> float:
+        times = [x.start for x in releases if x.arguments["loop"] == lease.loop]
+        times += history.agents.restore_proofs[lease.loop, lease.host]
+        return min([lease.released_at, *(time for time in times if time > lease.grant_times[0])])
+
     intervals = (
-        Push(lease.grant_times[0] + history.clock_error, lease.released_at, loop, token)
+        Push(lease.grant_times[0] + history.clock_error, find_proof_time(lease), loop, token)
         for (loop, token), lease in history.agents.leases_by_token.items()
     )
     return _find_overlaps(history, sorted(x for x in intervals if x.start < x.end))

@@ -53,6 +53,7 @@ def write_generated_scenario(
     crowded_resource: Annotated[
         list[int] | None, typer.Option(metavar="MEMBERS", help="Add a resource of this size. Repeatable.")
     ] = None,
+    resource_multiplier: Annotated[float, typer.Option(help="Scales the number of resources.")] = 1.0,
     coupled_fraction: Annotated[float, typer.Option(help="Fraction of pairs that are coupled.")] = 0.03,
     max_effect: Annotated[float, typer.Option(help="Largest effect, in standard deviations.")] = 12.0,
     max_hold_seconds: Annotated[float | None, typer.Option(help="Cap on one hold.")] = None,
@@ -64,6 +65,7 @@ def write_generated_scenario(
     reactive_fraction: Annotated[float, typer.Option(help="Tuners that react to their readings.")] = 0.0,
     converged_fraction: Annotated[float, typer.Option(help="Tuners that no longer explore.")] = 0.0,
     non_reporting_fraction: Annotated[float, typer.Option(help="Agents that report no parameters.")] = 0.0,
+    readback_fraction: Annotated[float, typer.Option(help="Agents that read their actuator back.")] = 0.0,
     unavailable_fraction: Annotated[float, typer.Option(help="Loops that are offline or excluded.")] = 0.0,
     equipment_limit_fraction: Annotated[
         float, typer.Option(help="Loops with dwell, slew and daily push limits.")
@@ -85,6 +87,7 @@ def write_generated_scenario(
         faults=faults,
         mixed_trial_periods=mixed_trial_periods,
         crowded_resources=tuple(crowded_resource or ()),
+        resource_multiplier=resource_multiplier,
         coupled_fraction=coupled_fraction,
         max_effect=max_effect,
         max_hold_seconds=max_hold_seconds,
@@ -94,6 +97,7 @@ def write_generated_scenario(
         reactive_fraction=reactive_fraction,
         converged_fraction=converged_fraction,
         non_reporting_fraction=non_reporting_fraction,
+        readback_fraction=readback_fraction,
         unavailable_fraction=unavailable_fraction,
         equipment_limit_fraction=equipment_limit_fraction,
         monitor_only_fraction=monitor_only_fraction,

@@ -31,6 +31,7 @@ class GeneratorOptions:
     reactive_fraction: float = 0.0
     converged_fraction: float = 0.0
     non_reporting_fraction: float = 0.0
+    readback_fraction: float = 0.0
     unavailable_fraction: float = 0.0
     equipment_limit_fraction: float = 0.0
     monitor_only_fraction: float = 0.0

@@ -116,6 +116,7 @@ class PlantModel(_Model, frozen=True):
     reactive_tuners: dict[str, ReactiveTuner] = msgspec.field(default_factory=dict)
     converged_tuners: dict[str, ConvergedTuner] = msgspec.field(default_factory=dict)
     non_reporting_loops: tuple[str, ...] = ()  # Their agents report no parameters of trials.
+    readback_loops: tuple[str, ...] = ()  # Their agents always have `read_parameters`.
     # They explore throughout. An offline loop has no agent; the operator has excluded an excluded one.
     unavailable_loops: dict[str, Unavailability] = msgspec.field(default_factory=dict)
 
@@ -203,7 +204,7 @@ def _find_problems(fleet: Fleet, plant: PlantModel) -> Iterator[str]:
 
 
 def _find_tuner_problems(plant: PlantModel, loops: Mapping[str, Loop]) -> Iterator[str]:
-    for field in ("converged_tuners", "non_reporting_loops", "unavailable_loops"):
+    for field in ("converged_tuners", "non_reporting_loops", "readback_loops", "unavailable_loops"):
         for loop_id in sorted(set(getattr(plant, field)) - loops.keys()):
             yield f"{field} names {loop_id!r}: must be a loop of the fleet"
     for loop_id, converged in plant.converged_tuners.items():

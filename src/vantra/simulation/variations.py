@@ -80,6 +80,7 @@ def apply_variations(fleet: Document, plant: Document, options: GeneratorOptions
         ("reactive_tuners", options.reactive_fraction, _add_reactive_tuners),
         ("converged_tuners", options.converged_fraction, _add_converged_tuners),
         ("non_reporting_loops", options.non_reporting_fraction, _disable_trial_reports),
+        ("readback_loops", options.readback_fraction, _enable_readback),
         ("unavailable_loops", options.unavailable_fraction, _add_unavailable_loops),
         ("equipment_limits", options.equipment_limit_fraction, _add_equipment_limits),
         ("guardrails", options.guardrail_fraction, _add_guardrails),
@@ -159,6 +160,10 @@ def _disable_trial_reports(
     fleet: Document, plant: Document, loops: list[Document], rng: random.Random
 ) -> None:
     plant["non_reporting_loops"] = [loop["id"] for loop in loops]
+
+
+def _enable_readback(fleet: Document, plant: Document, loops: list[Document], rng: random.Random) -> None:
+    plant["readback_loops"] = [loop["id"] for loop in loops]
 
 
 def _add_unavailable_loops(

@@ -104,7 +104,7 @@ class LoadProcesses:
         self, name: str, shard_index: int, loops: Sequence[Loop], credentials: Mapping[str, str]
     ) -> None:
         options, plant = self._options, self._scenario.plant
-        non_reporting_ids = set(plant.non_reporting_loops)
+        non_reporting_ids, readback_ids = set(plant.non_reporting_loops), set(plant.readback_loops)
         settings = tuner_host.HostSettings(
             name=name,
             tuners=[
@@ -114,6 +114,7 @@ class LoadProcesses:
                     plant.reactive_tuners.get(loop.id),
                     plant.converged_tuners.get(loop.id),
                     loop.id not in non_reporting_ids,
+                    loop.id in readback_ids or loop.compute_ramp_seconds() > 0,
                 )
                 for loop in loops
             ],

@@ -47,6 +47,7 @@ class TunerSettings(msgspec.Struct, frozen=True):
     reactive: ReactiveTuner | None
     converged: ConvergedTuner | None
     reports_trials: bool
+    has_readback: bool
 
 
 class HostSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -101,7 +102,7 @@ class TunerHost:
             loop.id,
             apply=partial(plant.write_actuation, loop.id, max_apply_seconds),
             read=partial(plant.read_channels, loop.id),
-            read_parameters=partial(plant.read_parameters, loop.id) if loop.compute_ramp_seconds() else None,
+            read_parameters=partial(plant.read_parameters, loop.id) if tuner.has_readback else None,
             max_apply_seconds=max_apply_seconds,
             reports_trials=tuner.reports_trials,
             state_directory=settings.state_directory,

@@ -46,6 +46,7 @@ class LoopHost(Host):
         self.marker_storage = MemoryMarkerStorage()
         # Half of the tuners report their parameters instead of letting the agent read them back.
         self.has_readback = self.rng.random() < 0.5 or loop.compute_ramp_seconds() > 0
+        self.has_readback |= loop.id in scenario.plant.readback_loops
         self.reports_trials = loop.id not in scenario.plant.non_reporting_loops
         self._next_trial_start = math.inf  # Of the first explored trial that `_history` lacks.
         self._initial_call_count = 0  # Of `plant_client`, when the exploration started.
