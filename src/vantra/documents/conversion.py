@@ -6,12 +6,13 @@ YAML's spellings of scalars. This module traverses msgspec's description of the 
 
 import difflib
 import operator
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 from typing import Any, TypeVar
 
 from msgspec import inspect as schema
 
 from vantra.documents.errors import BLANK, MAX_REPORTED_PROBLEMS, format_value, raise_problems, redact_urls
+from vantra.documents.yaml_document import Document
 
 MIN_ABBREVIATION_LENGTH = 3
 
@@ -34,14 +35,14 @@ _BOUNDS = (
 )
 
 
-def convert_document(document: object, record_type: type[_Value], name: str, has_secrets: bool) -> _Value:
+def convert_document(document: Document, record_type: type[_Value], name: str, has_secrets: bool) -> _Value:
     """Return the record that `document` describes, or raise `DocumentError`.
 
     Fields may be scalars, numbers with bounds, literals, enums, lists, tuples, dicts with string keys,
     structs, or one of these or None. A `ValueError` from a struct's `__post_init__` is a problem too.
     """
-    converter = _Converter(name, has_secrets)
-    record: _Value = converter.convert_value(document, schema.type_info(record_type), None)
+    converter = _Converter(name, has_secrets, document.aliased_ids)
+    record: _Value = converter.convert_value(document.root, schema.type_info(record_type), None)
     raise_problems(converter.problems)
     return record
 
@@ -103,10 +104,11 @@ def _find_violated_bound(number: Any, expected: schema.FloatType | schema.IntTyp
 class _Converter:
     """Collects problems. The converted value is meaningful only if there are none."""
 
-    def __init__(self, name: str, has_secrets: bool) -> None:
+    def __init__(self, name: str, has_secrets: bool, aliased_ids: Set[int]) -> None:
         self.problems: list[str] = []
         self._name = name
         self._has_secrets = has_secrets
+        self._aliased_ids = aliased_ids
         # By the identities of a container and its type, so that a YAML alias costs no time or memory.
         self._containers: dict[tuple[int, int], object] = {}
 
@@ -129,11 +131,13 @@ class _Converter:
             if choice is None:
                 self._report_mismatch(path, value, "one of " + ", ".join(map(str, choices)), is_scalar=True)
             return choice
-        else:
+        elif id(value) in self._aliased_ids:
             key = id(value), id(expected)
-            if key not in self._containers or not isinstance(value, list | dict):
+            if key not in self._containers:
                 self._containers[key] = self._convert_container(value, expected, path)
             return self._containers[key]
+        else:
+            return self._convert_container(value, expected, path)
         return None
 
     def _convert_container(self, value: Any, expected: Any, path: _Path) -> object:

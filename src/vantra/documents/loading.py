@@ -11,7 +11,7 @@ import msgspec
 
 from vantra.documents.conversion import convert_document
 from vantra.documents.errors import DocumentError, DocumentSyntaxError, format_value
-from vantra.documents.yaml_document import parse_yaml
+from vantra.documents.yaml_document import Document, parse_yaml
 
 MAX_DOCUMENT_BYTES = 64 * 2**20
 EXCERPT_RADIUS = 40
@@ -55,12 +55,12 @@ def parse_document(
         raise DocumentError(f"the {name} exceeds the size limit of {max_bytes // 2**20} MiB")
     try:
         text = data.decode("utf-8-sig")
-        document, is_json = _parse_text(text)
-        if document is None:
+        document = _parse_text(text)
+        if document.root is None:
             raise DocumentError(f"the {name} is empty")
-        if is_json:  # The fast path. It would copy the target of each YAML alias.
+        if not document.aliased_ids:  # The fast path. It would copy the target of each YAML alias.
             with contextlib.suppress(msgspec.ValidationError):
-                return msgspec.convert(document, record_type)
+                return msgspec.convert(document.root, record_type)
         return convert_document(document, record_type, name, has_secrets)
     except UnicodeDecodeError as error:
         line_number = error.object.count(b"\n", 0, error.start) + 1
@@ -83,17 +83,16 @@ def _describe_position(text: str, index: int, has_secrets: bool) -> str:
     return f"{position}, near {format_value(excerpt)}" if excerpt else position
 
 
-def _parse_text(text: str) -> tuple[object, bool]:
-    """Return the document, and whether it is JSON."""
+def _parse_text(text: str) -> Document:
     if not text.lstrip().startswith("{"):
-        return parse_yaml(text), False
+        return parse_yaml(text)
     try:
-        return json.loads(text, object_pairs_hook=_build_unique_mapping), True
+        return Document(json.loads(text, object_pairs_hook=_build_unique_mapping))
     except DocumentError:
         raise
     except json.JSONDecodeError as error:
         with contextlib.suppress(DocumentSyntaxError):  # A YAML flow mapping starts with `{` too.
-            return parse_yaml(text), False
+            return parse_yaml(text)
         raise DocumentSyntaxError("JSON", error.pos, error.msg) from None
     except (ValueError, RecursionError) as error:
         raise DocumentError(f"invalid JSON: {error}") from None

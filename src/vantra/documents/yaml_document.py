@@ -5,7 +5,8 @@ would read `1e-3` as a string, the id `no` as False and the id `010` as 8, and i
 silently keeps the last of two equal keys.
 """
 
-from typing import Any, NoReturn
+from collections.abc import Set
+from typing import Any, NamedTuple, NoReturn
 
 import yaml
 
@@ -21,8 +22,12 @@ _STANDARD_TAGS = frozenset(
 )
 
 
-def parse_yaml(text: str) -> object:
-    """Return the only document of `text`, or None if it has none."""
+class Document(NamedTuple):
+    root: object  # None if the text has no document.
+    aliased_ids: Set[int] = frozenset()  # The `id` of each value that may occur more than once.
+
+
+def parse_yaml(text: str) -> Document:
     try:
         return _DocumentBuilder(text).build_document()
     except yaml.MarkedYAMLError as error:
@@ -45,8 +50,9 @@ class _DocumentBuilder:
         self._get_event: Any = yaml.CSafeLoader(text).get_event
         self._anchors: dict[str, tuple[object, int]] = {}  # The value and its expanded node count.
         self._node_count = 0
+        self._aliased_ids: set[int] = set()
 
-    def build_document(self) -> object:
+    def build_document(self) -> Document:
         document = None
         while not isinstance(event := self._get_event(), yaml.StreamEndEvent):
             if isinstance(event, yaml.DocumentStartEvent):
@@ -56,7 +62,7 @@ class _DocumentBuilder:
                 if document is not None:
                     _reject_event(event, "a second YAML document starts here; the file must have one")
                 document = value
-        return document
+        return Document(document, self._aliased_ids)
 
     def _build_node(self, event: Any, depth: int) -> object:
         event_type = type(event)
@@ -83,6 +89,7 @@ class _DocumentBuilder:
         if event.anchor not in self._anchors:
             _reject_event(event, f"the alias {format_value(event.anchor)} is undefined or recursive")
         value, node_count = self._anchors[event.anchor]
+        self._aliased_ids.add(id(value))
         self._node_count += node_count
         if self._node_count > MAX_EXPANDED_NODES:
             _reject_event(event, f"aliases expand past the limit of {MAX_EXPANDED_NODES:,} nodes")
@@ -108,5 +115,6 @@ class _DocumentBuilder:
             for defaults in merged if isinstance(merged, list) else [merged]:
                 if not isinstance(defaults, dict):
                     _reject_event(event, f"'<<' must merge a mapping, not {format_value(defaults)}")
+                self._aliased_ids.update(map(id, defaults.values()))
                 mapping = defaults | mapping
         return mapping
