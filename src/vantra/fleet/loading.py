@@ -2,12 +2,9 @@
 
 import os
 
-from vantra.documents.errors import DocumentError as FleetError
 from vantra.documents.loading import MAX_DOCUMENT_BYTES, load_document, parse_document
 from vantra.fleet.model import Fleet
 from vantra.fleet.validation import validate_fleet
-
-__all__ = ["MAX_FLEET_BYTES", "FleetError", "load_fleet", "parse_fleet"]
 
 MAX_FLEET_BYTES = MAX_DOCUMENT_BYTES
 
