@@ -62,3 +62,9 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The p99 of lease grants is {{ $value | humanizeDuration }}. Check the nodes' disks and CPU."
+      - alert: VantraAlertDeliveryFailing
+        expr: sum(rate(vantra_events_total{event="alert_delivery_failures"}[5m])) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: An Alertmanager does not accept the alerts about couplings. The leader's log has the cause.

@@ -26,6 +26,7 @@ from threadpoolctl import threadpool_limits
 
 from vantra.agent.endpoints import is_loopback_host
 from vantra.api.access import AccessControl
+from vantra.api.alertmanager import AlertPublisher
 from vantra.api.application import create_application
 from vantra.api.credentials import Role, issue_credential
 from vantra.api.keepalives import KeepaliveSender
@@ -36,6 +37,7 @@ from vantra.api.settings import ServerSettings, TlsFiles
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.clock import MonotonicClock
 from vantra.coordinator.analysis.process import AnalysisProcess, Priority
+from vantra.coordinator.child_process import hide_main_module
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.node import Coordinator
@@ -72,6 +74,9 @@ async def open_worker(
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
         for service in (services.coordinator, services.access, services.metrics, services.keepalives):
             cleanup.callback(group.create_task(service.run()).cancel)
+        if settings.alertmanager:
+            publisher = AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id)
+            cleanup.callback(group.create_task(publisher.run()).cancel)
         await runner.setup()
         cleanup.push_async_callback(services.stop_forwarder.close)
         cleanup.push_async_callback(runner.cleanup)
@@ -192,6 +197,7 @@ def main() -> None:
     if settings.role is not CoordinatorRole.SERVER:
         _load_kernels(compile_planner, Path(settings.state_directory))
     _tune_process()
+    hide_main_module()
     event_loop = uvloop.new_event_loop()
     exit_code = 0
     try:

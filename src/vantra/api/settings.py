@@ -1,11 +1,17 @@
 """The settings of one server worker."""
 
+import re
 import ssl
+from typing import Annotated
 
 import msgspec
 
 from vantra.agent.endpoints import is_loopback_host
 from vantra.coordinator.membership.election import CoordinatorRole
+
+_BASE_URL_PATTERN = re.compile(
+    r"https?://([^\s/?#@]+@)?([\w.-]+|\[[\da-fA-F:.]+\])(:\d+)?(/[^\s?#@]*)?", re.ASCII
+)
 
 
 class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -19,6 +25,18 @@ class TlsFiles(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         context = ssl.create_default_context(purpose, cafile=self.ca_file)
         context.load_cert_chain(self.certificate_file, self.key_file)
         return context
+
+
+class AlertmanagerSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    urls: Annotated[tuple[str, ...], msgspec.Meta(min_length=1)]  # May include a user and a password.
+    ca_file: str | None = None  # None: the system's authorities.
+    web_url: str = ""  # The base of links to the web map. A node's default is its own address.
+
+    def __post_init__(self) -> None:
+        names = {url: f"Alertmanager URL {index + 1}" for index, url in enumerate(self.urls)}
+        for url, name in (names | {self.web_url: "web_url"} if self.web_url else names).items():
+            if not _BASE_URL_PATTERN.fullmatch(url):  # The message omits `url`, which may have a password.
+                raise ValueError(f"{name} must have the form http[s]://[USER:PASSWORD@]HOST[:PORT][/PATH]")
 
 
 class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -38,6 +56,8 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     tls: TlsFiles | None = None
     # The API addresses of the other nodes, to which emergency stops are forwarded.
     peer_urls: tuple[str, ...] = ()
+    cluster_id: str = ""
+    alertmanager: AlertmanagerSettings | None = None
     speed: float = 1.0
     log_level: str = "INFO"
 

@@ -57,9 +57,15 @@ def run_init(
     etcd_ca_file: Annotated[Path | None, typer.Option(help="The existing etcd's CA certificate.")] = None,
     etcd_certificate_file: Annotated[Path | None, typer.Option(help="A client certificate for it.")] = None,
     etcd_key_file: Annotated[Path | None, typer.Option(help="The client certificate's key.")] = None,
+    alertmanager_urls: Annotated[
+        list[str] | None,
+        typer.Option("--alertmanager-url", help="An Alertmanager for harmful couplings; repeatable."),
+    ] = None,
 ) -> None:
     """Write a cluster's configuration, certificates and credentials."""
-    from vantra.api.settings import TlsFiles
+    from msgspec import UNSET
+
+    from vantra.api.settings import AlertmanagerSettings, TlsFiles
     from vantra.cluster.config import ClusterConfig, ExternalEtcd
     from vantra.cluster.initialization import initialize_cluster, parse_addresses
     from vantra.fleet.loading import load_fleet
@@ -77,6 +83,7 @@ def run_init(
             speed=speed,
             quota_bytes=quota_mib * 1024**2,
             external_etcd=ExternalEtcd(tuple(etcd_endpoints), etcd_tls) if etcd_endpoints else None,
+            alertmanager=AlertmanagerSettings(tuple(alertmanager_urls)) if alertmanager_urls else UNSET,
         )
         loop_ids = [loop.id for loop in load_fleet(fleet).loops] if fleet else []
         initialize_cluster(

@@ -7,8 +7,9 @@ from typing import Annotated, Literal
 import msgspec
 
 from vantra.agent.endpoints import is_loopback_host
-from vantra.api.settings import TlsFiles
+from vantra.api.settings import AlertmanagerSettings, TlsFiles
 from vantra.cluster.errors import ClusterError
+from vantra.documents.loading import load_document
 from vantra.store.etcd import EtcdStore
 
 CONFIG_FILE = "node.json"
@@ -63,6 +64,7 @@ class ClusterConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     speed: float = 1.0
     quota_bytes: Annotated[int, msgspec.Meta(ge=1024**2)] = DEFAULT_QUOTA_BYTES
     external_etcd: ExternalEtcd | None = None
+    alertmanager: AlertmanagerSettings | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not 0 < self.speed <= MAX_SPEED:
@@ -135,6 +137,15 @@ class NodeConfig(msgspec.Struct, frozen=True):
             return None
         return TlsFiles(*(str(self.directory / path) for path in msgspec.structs.astuple(external.tls)))
 
+    @property
+    def alertmanager(self) -> AlertmanagerSettings | None:
+        if (settings := self.cluster.alertmanager) is msgspec.UNSET:
+            return None
+        ca_file = settings.ca_file and str(self.directory / settings.ca_file)
+        return AlertmanagerSettings(
+            settings.urls, ca_file, settings.web_url or self.cluster.format_api_url(self.address)
+        )
+
     def read_signing_key(self) -> str:
         return (self.directory / SIGNING_KEY_FILE).read_text().strip()
 
@@ -147,12 +158,9 @@ class NodeConfig(msgspec.Struct, frozen=True):
 
 def load_node_config(directory: Path, data_directory: Path | None = None) -> NodeConfig:
     path = directory / CONFIG_FILE
-    try:
-        settings = msgspec.json.decode(path.read_bytes(), type=NodeSettings)
-    except (FileNotFoundError, NotADirectoryError):
-        raise ClusterError(f"{path} does not exist; expected a node directory from `vantra init`") from None
-    except msgspec.DecodeError as error:
-        raise ClusterError(f"{path} is invalid: {error}") from error
+    if not path.exists():
+        raise ClusterError(f"{path} does not exist; expected a node directory from `vantra init`")
+    settings = load_document(path, NodeSettings, "node configuration", has_secrets=True)
     return NodeConfig(directory.absolute(), (data_directory or directory / "data").absolute(), settings)
 
 

@@ -8,6 +8,7 @@ import time
 from collections.abc import Collection
 from contextlib import AsyncExitStack, suppress
 
+from vantra.agent.endpoints import create_ssl_context
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
 from vantra.cluster.cache import configure_cache_directory
 from vantra.cluster.children import create_worker_process
@@ -45,6 +46,11 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
     for name in lost_names:
         if name not in peer_names:
             raise ClusterError(f"--assume-lost must name one of the other nodes {peer_names}, got {name!r}")
+    if config.alertmanager and config.alertmanager.ca_file:
+        try:
+            create_ssl_context(config.alertmanager.ca_file)
+        except ValueError as error:
+            raise ClusterError(f"cluster.alertmanager: {error}") from error
     default_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, (os.cpu_count() or 1) // 2))
     if worker_count is None:
         worker_count = config.settings.worker_count or default_count

@@ -116,7 +116,9 @@ class MemberSupervisor:
         copy = self._disk.get_unused_copy()
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
         # The copy becomes current before the promotion, after which it acknowledges writes.
-        await promote_learner(learner_id, process, self._client, peer, lambda: self._disk.set_current_copy(copy))
+        await promote_learner(
+            learner_id, process, self._client, peer, lambda: self._disk.set_current_copy(copy)
+        )
         await self._read_log_state()
         self._report.state = MemberState.VOTING
         return process

@@ -1,0 +1,1 @@
+"""Alerts about harmful couplings, for the loops' owners."""

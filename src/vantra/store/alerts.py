@@ -1,0 +1,64 @@
+"""The alerts of each pair. They are saved before they are sent, so a new leader continues with them."""
+
+from collections.abc import Mapping
+from enum import StrEnum
+
+import msgspec
+
+from vantra.protocol.verdicts import Verdict
+from vantra.store.codec import Codec
+from vantra.store.interface import Compare, Delete, Put, Store
+from vantra.store.mirror import iterate_pages
+
+ALERT_PREFIX = "alert/"
+
+Pair = tuple[str, str]  # Sender and receiver.
+
+
+class AlertKind(StrEnum):
+    COUPLING = "coupling"
+    GROWTH = "growth"
+    DRIFT = "drift"
+
+
+class AlertIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """An alert's labels. Alertmanager notifies only of a new or resolved set of labels."""
+
+    kind: AlertKind
+    sender: str
+    receiver: str
+    sender_owner: str
+    receiver_owner: str
+    channel: str
+    moment: str
+    verdict_version: int = 0  # Tells successive growths apart.
+
+
+class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    identity: AlertIdentity
+    unit: str
+    size: float  # The effect; for a drift, the mean harm.
+    started_at: float  # Unix time.
+    resolved_at: float | None = None
+    # For a coupling, the verdict of its last significant change, with only the alert's effect.
+    reference: Verdict | None = None
+    previous_size: float = 0.0  # For a growth.
+    harmful_share: float = 0.0  # For a drift.
+
+
+_CODEC = Codec(tuple[Alert, ...])
+
+
+async def load_alerts(store: Store) -> dict[Pair, tuple[Alert, ...]]:
+    groups = [
+        _CODEC.decode(x.value) async for page in iterate_pages(store, ALERT_PREFIX) for x in page.entries
+    ]
+    return {(group[0].identity.sender, group[0].identity.receiver): group for group in groups}
+
+
+async def save_alerts(store: Store, groups: Mapping[Pair, tuple[Alert, ...]], fence: Compare) -> int | None:
+    """Replace the alerts of each pair in one transaction. Return None if `fence` is false."""
+    values = {f"{ALERT_PREFIX}{receiver}/{sender}": group for (sender, receiver), group in groups.items()}
+    return await store.commit(
+        [fence], [Put(key, _CODEC.encode(group)) if group else Delete(key) for key, group in values.items()]
+    )

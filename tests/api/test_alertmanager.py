@@ -1,0 +1,144 @@
+"""Alerts reach a real Alertmanager and its webhook."""
+
+import json
+import shutil
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+from aiohttp.test_utils import RawTestServer
+from vantra.store.diagnoses import DiagnosisRepository
+
+from tests.api.harness import serve_api, wait_until
+from tests.api.sample_map import EFFECTS, FLEET, FORMULA_CHANNEL, MARKUP_OWNER, save_verdicts
+from vantra.api import alertmanager as delivery
+from vantra.api.settings import AlertmanagerSettings
+from vantra.cluster.process import ManagedProcess, reserve_port
+from vantra.coordinator.alerts import tracker
+from vantra.protocol.diagnoses import ChannelHarm, Operation
+
+COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
+
+
+@pytest.fixture
+async def alertmanager(tmp_path, monkeypatch):
+    monkeypatch.setattr(delivery, "POLL_SECONDS", 0.05)
+    monkeypatch.setattr(tracker, "UPDATE_INTERVAL_SECONDS", 0.05)
+    notifications = {}
+
+    async def receive_notification(request):
+        for alert in (await request.json())["alerts"]:
+            labels = alert["labels"]
+            notifications[labels["alertname"], labels["sender"], labels["receiver"], alert["status"]] = alert
+        return web.Response()
+
+    async def wait_for_notification(*key):
+        return await wait_until(lambda: notifications.get(key))
+
+    with reserve_port() as reservation:
+        async with RawTestServer(receive_notification) as webhook:
+            route = {"receiver": "test", "group_by": ["..."], "group_wait": "0s", "group_interval": "100ms"}
+            receiver = {"name": "test", "webhook_configs": [{"url": str(webhook.make_url("/"))}]}
+            (tmp_path / "alertmanager.yml").write_text(json.dumps({"route": route, "receivers": [receiver]}))
+            address = f"127.0.0.1:{reservation.getsockname()[1]}"
+            command = [
+                shutil.which("alertmanager") or "prometheus-alertmanager",
+                f"--config.file={tmp_path}/alertmanager.yml",
+                f"--storage.path={tmp_path}/alertmanager",
+                f"--web.listen-address={address}",
+                "--cluster.listen-address=",
+            ]
+            process = ManagedProcess("alertmanager", command)
+            process.start()
+            settings = AlertmanagerSettings(
+                (f"http://user:hunter2@{address}",), web_url="http://localhost:7400"
+            )
+            yield SimpleNamespace(
+                process=process,
+                settings=settings,
+                notifications=notifications,
+                wait_for_notification=wait_for_notification,
+            )
+            process.kill()
+
+
+async def test_new_grown_and_resolved_couplings_are_notified(alertmanager, tmp_path):
+    async with serve_api(tmp_path, alertmanager=alertmanager.settings, cluster_id="east") as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        alert = await alertmanager.wait_for_notification(COUPLING, "a", "c", "firing")
+        assert alert["labels"] == {
+            "alertname": COUPLING,
+            "severity": "warning",
+            "vantra_cluster": "east",
+            "sender": "a",
+            "receiver": "c",
+            "sender_owner": "facilities",
+            "receiver_owner": MARKUP_OWNER,
+            "channel": FORMULA_CHANNEL,
+            "moment": "mean",
+        }
+        assert alert["annotations"]["size"] == "+1 °C"
+        assert alert["generatorURL"] == "http://localhost:7400/#/pair?sender=a&receiver=c"
+        await alertmanager.wait_for_notification(COUPLING, "a", "b", "firing")
+
+        await save_verdicts(server, {("a", "b"): 3.0})
+        alert = await alertmanager.wait_for_notification(GROWTH, "a", "b", "firing")
+        assert alert["annotations"]["summary"] == (
+            "A push of a (facilities) changes temperature of b (facilities) by +3 °C. It was +2 °C."
+        )
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
+    assert len(alertmanager.notifications) == 4  # The helpful coupling has none.
+
+
+async def test_drift_and_its_end_are_notified(alertmanager, store, tmp_path):
+    harm = ChannelHarm("a", "b", "temperature", "mean", "°C", 0.2, 0.6, 0.4, 1.0, 0.0, 1.0)
+    operation = Operation("a", 1, 1.0, 100.0, {}, (harm,))
+    async with serve_api(tmp_path, store, alertmanager=alertmanager.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await DiagnosisRepository(store).save_operation(operation, [harm], [])
+        alert = await alertmanager.wait_for_notification("VantraSenderDrifted", "a", "b", "firing")
+        assert "in 40% of its trials; mean harm +0.6 °C" in alert["annotations"]["summary"]
+        await DiagnosisRepository(store).save_operation(operation, [], [])
+        await alertmanager.wait_for_notification("VantraSenderDrifted", "a", "b", "resolved")
+
+
+async def test_failover_and_outage_lose_no_alert(alertmanager, store, tmp_path, caplog):
+    async with serve_api(tmp_path / "0", store, alertmanager=alertmanager.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        for receiver in "bc":
+            await alertmanager.wait_for_notification(COUPLING, "a", receiver, "firing")
+
+    # The second leader records a growth and a resolution, and fails before it can deliver them.
+    with reserve_port() as closed_port:
+        unreachable = AlertmanagerSettings((f"http://user:hunter2@127.0.0.1:{closed_port.getsockname()[1]}",))
+        async with serve_api(tmp_path / "1", store, node_name="1", alertmanager=unreachable) as server:
+            previous = await store.get("alert/c/a")
+            await save_verdicts(server, {("a", "b"): 3.0})
+
+            async def has_undelivered_change():
+                counters = server.coordinator.statistics.counters
+                return counters["alert_delivery_failures"] and await store.get("alert/c/a") != previous
+
+            await wait_until(has_undelivered_change)
+    await save_verdicts(server, {("a", "b"): 3.0, ("b", "a"): 1.0})  # While there is no leader.
+
+    async with serve_api(tmp_path / "2", store, node_name="2", alertmanager=alertmanager.settings):
+        await alertmanager.wait_for_notification(GROWTH, "a", "b", "firing")
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
+        await alertmanager.wait_for_notification(COUPLING, "b", "a", "firing")
+    assert len(alertmanager.notifications) == 5
+    assert "Alertmanager" in caplog.text and "hunter2" not in caplog.text
+
+
+async def test_restarted_alertmanager_gets_the_alerts_again(alertmanager, tmp_path, monkeypatch):
+    monkeypatch.setattr(delivery, "RESEND_SECONDS", 0.5)
+    async with serve_api(tmp_path, alertmanager=alertmanager.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await alertmanager.wait_for_notification(COUPLING, "a", "b", "firing")
+        alertmanager.process.kill()
+        alertmanager.notifications.clear()
+        alertmanager.process.start()
+        await alertmanager.wait_for_notification(COUPLING, "a", "b", "firing")

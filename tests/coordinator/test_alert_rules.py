@@ -1,0 +1,79 @@
+"""The transitions of a pair's alerts."""
+
+import copy
+
+import msgspec
+from msgspec.structs import replace
+
+from tests.api.sample_map import FLEET, build_verdict
+from vantra.coordinator.alerts.rules import ALERT_LIFETIME_SECONDS, compute_alerts
+from vantra.fleet.model import Fleet
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import ChannelBound, Effect
+
+
+def build_topology(**receiver_fields):
+    fleet = copy.deepcopy(FLEET)
+    fleet["loops"][1] |= receiver_fields
+    return Topology(msgspec.convert(fleet, Fleet))
+
+
+TOPOLOGY = build_topology()
+
+
+def create_verdict(effect, version=1, **fields):
+    return replace(build_verdict("a", "b", "temperature", effect, version), **fields)
+
+
+def apply_verdicts(*verdicts, topology=TOPOLOGY, alerts=(), now=1.0):
+    for verdict in verdicts:
+        alerts = compute_alerts(topology, alerts, verdict, [], now)
+        assert compute_alerts(topology, alerts, verdict, [], now + 1) == alerts
+    return alerts
+
+
+def list_firing(alerts):
+    return sorted((x.identity.kind.value, x.size) for x in alerts if x.resolved_at is None)
+
+
+def test_harms_behind_a_helpful_first_effect_fire():
+    verdict = create_verdict(-2.0)
+    harms = (
+        Effect("temperature", 1, 0.5, 0.01, 20.0),
+        Effect("temperature", 0, 0.7, 0.01, 20.0, None, "variance"),
+    )
+    alerts = apply_verdicts(replace(verdict, effects=(verdict.effects[0], *harms)))
+    assert list_firing(alerts) == [("coupling", 0.5), ("coupling", 0.7)]
+
+
+def test_verdict_of_format_1_fires():
+    assert list_firing(apply_verdicts(create_verdict(2.0, effects=()))) == [("coupling", 2.0)]
+
+
+def test_small_steps_add_up_to_a_growth_and_each_growth_is_a_new_alert():
+    alerts = apply_verdicts(create_verdict(1.0), create_verdict(1.2, 2))
+    assert list_firing(alerts) == [("coupling", 1.2)]
+    alerts = apply_verdicts(create_verdict(1.4, 3), alerts=alerts)
+    assert list_firing(alerts) == [("coupling", 1.4), ("growth", 1.4)]
+    alerts = apply_verdicts(create_verdict(3.0, 4), alerts=alerts)
+    assert list_firing(alerts) == [("coupling", 3.0), ("growth", 3.0)] and len(alerts) == 3
+    assert list_firing(apply_verdicts(create_verdict(1.0, 5), alerts=alerts)) == [("coupling", 1.0)]
+
+
+def test_only_a_bound_below_the_effect_resolves():
+    weak_bound = create_verdict(0.0, 2, bounds=(ChannelBound("temperature", 5.0, 30.0),))
+    alerts = apply_verdicts(create_verdict(2.0), weak_bound, create_verdict(0.0, 3, amplitude=0.5))
+    assert list_firing(alerts) == [("coupling", 2.0)]
+    alerts = apply_verdicts(create_verdict(0.0, 4), alerts=alerts)
+    assert alerts and not list_firing(alerts)
+    assert apply_verdicts(None, alerts=alerts, now=1 + ALERT_LIFETIME_SECONDS) == ()
+
+
+def test_fleet_changes_move_or_resolve_alerts():
+    verdict = create_verdict(2.0)
+    alerts = apply_verdicts(verdict)
+    moved = apply_verdicts(verdict, topology=build_topology(owner="power"), alerts=alerts)
+    assert {x.identity.receiver_owner: x.resolved_at for x in moved} == {"facilities": 1.0, "power": None}
+    reversed_goal = build_topology(channels=[{"id": "temperature", "goal": "maximize"}])
+    assert not list_firing(apply_verdicts(verdict, topology=reversed_goal, alerts=alerts))
+    assert not list_firing(apply_verdicts(None, alerts=alerts))
