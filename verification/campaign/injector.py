@@ -91,12 +91,12 @@ class RecordingInjector(Injector):
 
     async def wait_for_status(
         self, predicate: Callable[[dict[str, Any]], bool], timeout_seconds: float = WAIT_TIMEOUT_SECONDS
-    ) -> None:
+    ) -> Any:
         async with asyncio.timeout(timeout_seconds):
             while True:
                 request = await self.client.send_request(0, "GET /v1/status")
                 if request.is_successful and predicate(request.result):
-                    return
+                    return request.result
                 await asyncio.sleep(POLL_SECONDS)
 
     async def wait_for_agents(self) -> None:

@@ -19,6 +19,7 @@ from verification.scenario import load_scenario
 
 FAULTS = LOAD_FAULTS | CLUSTER_FAULTS
 MAX_SWEEP_SECONDS = 7 * 24 * 3600  # Plant time.
+RETEST_DELAY_SECONDS = 300  # Plant time.
 LOG_FLUSH_SECONDS = 1
 SWEEP_POLL_SECONDS = 1
 DISK_MIB = 2048
@@ -110,8 +111,16 @@ async def record_sweeps(
 
 
 async def wait_for_sweep(injector: RecordingInjector) -> None:
-    timeout_seconds = MAX_SWEEP_SECONDS / injector.deployment.speed
-    await injector.wait_for_status(lambda status: status["sweep"]["finished_at"], timeout_seconds)
+    """Also wait for the retests that follow by themselves when an absent loop has returned."""
+    speed, previous_id = injector.deployment.speed, None
+    while True:
+        status = await injector.wait_for_status(
+            lambda x: x["sweep"]["finished_at"], MAX_SWEEP_SECONDS / speed
+        )
+        if status["sweep"]["id"] == previous_id:
+            return
+        previous_id = status["sweep"]["id"]
+        await asyncio.sleep(RETEST_DELAY_SECONDS / speed)
 
 
 async def _repeat_sweeps(client: RecordingClient) -> None:

@@ -6,6 +6,7 @@ import random
 from collections.abc import Iterator
 
 from vantra.coordinator.node import Coordinator
+from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.faults.history import History, StopEpisode
 from vantra.simulation.faults.schedule import PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
 from vantra.simulation.faults.tuner_faults import TunerFaults
@@ -210,7 +211,7 @@ class ScheduleInjector:
 
         async def clear_stop(node: Coordinator) -> None:
             # A node that is down may have the only copy, and only a known stop can be cleared.
-            with contextlib.suppress(ValueError, LookupError):  # An earlier attempt has cleared it.
+            with contextlib.suppress(ConflictError, LookupError):  # An earlier attempt has cleared it.
                 await node.stops.create_stop(resources, "test", "simulation", episode.id)
                 await node.stops.clear_stop(episode.id, "simulation")
 

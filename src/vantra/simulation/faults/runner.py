@@ -57,8 +57,8 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
         for host in deployment.loops.values():
             host.kill_watchdog()
         sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_HOURS * 3600)
+        await deployment.wait_for_retests(MAX_SWEEP_HOURS * 3600)
         reader.cancel()
-    await asyncio.sleep(RECOVERY_SECONDS)
     deployment.plant.expire_pushes(deployment.event_loop.now)
     history.map_reads.append(await deployment.retry_request(export_verdicts))
     return sweep

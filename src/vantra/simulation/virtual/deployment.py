@@ -160,6 +160,19 @@ class Deployment:
                 on_progress(self.event_loop.now, sweep)
         return sweep
 
+    async def wait_for_retests(self, deadline: float) -> None:
+        """Wait for the retests of loops that returned late, and then for the loops to resume."""
+
+        async def has_pending_retest(node: Coordinator) -> bool:
+            absent_ids = (await node.sweeps.repository.load_absences()).keys()
+            sweep = (await node.sweeps.get_status()).sweep
+            is_active = sweep is not None and not sweep.state.is_finished
+            return is_active or not absent_ids <= self.scenario.plant.unavailable_loops.keys()
+
+        while self.event_loop.now < deadline and await self.retry_request(has_pending_retest):
+            await asyncio.sleep(POLL_SECONDS)
+        await asyncio.sleep(POLL_SECONDS)
+
     async def take_snapshot(self) -> StoreSnapshot:
         page = await self.store.data.get_range("")
         return StoreSnapshot(page.entries, page.revision, self._unix_offset + self.event_loop.now)
