@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 from vantra import AsyncAgent
 from vantra.agent.marker import MemoryMarkerStorage
+from vantra.agent.watchdog import Watchdog
 from vantra.fleet.model import Channel, Loop, Parameter, Settings
 from vantra.protocol import messages
 from vantra.protocol.rounds import Experiment, Hold, Pulse
@@ -225,6 +226,17 @@ async def start_harness(loop=LOOP, settings=SETTINGS, plant=None, storage=None, 
     await harness.start_agent(**options)
     await harness.apply_tuned_value()
     return harness
+
+
+def start_watchdog(harness, **options):
+    watchdog = Watchdog(
+        LOOP.id,
+        **{"apply": harness.plant.apply, **options},
+        marker_storage=harness.storage,
+        clock=harness.clock,
+        connector=harness.service,
+    )
+    harness.watchdog_task = asyncio.create_task(watchdog.run())
 
 
 async def start_push(*arguments, **options):

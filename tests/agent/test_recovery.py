@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
+    HOLD_START,
     LOOP,
     NEUTRAL,
     PULSE_END,
@@ -21,14 +22,26 @@ from tests.agent.harness import (
     sleep_until,
     start_harness,
     start_push,
+    start_watchdog,
     use_virtual_time,
 )
 from vantra import Actuation, ActuatorFence, AgentRunningError, WriteRejectedError
-from vantra.agent.watchdog import Watchdog
-from vantra.protocol.messages import Hello, HoldProgress, ReleaseLease, RevokeLease, StopState
+from vantra.agent.marker import MemoryMarkerStorage
+from vantra.protocol.messages import (
+    Hello,
+    HoldProgress,
+    NeutralProven,
+    ProveNeutral,
+    ReleaseLease,
+    RevokeLease,
+    StopConfirmed,
+    StopState,
+)
 from vantra.protocol.records import VoidReason
+from vantra.simulation.virtual.event_loop import Process
 
 FENCED_LOOP = replace(LOOP, fenced_actuator=True)
+FOREIGN_REVOCATION = RevokeLease("1-0", 9, "other-machine", VoidReason.LEASE_EXPIRED)
 
 
 class FencedPlant(Plant):
@@ -41,26 +54,17 @@ class FencedPlant(Plant):
         super().apply(actuation)
 
 
-def start_watchdog(harness):
-    watchdog = Watchdog(
-        LOOP.id,
-        apply=harness.plant.apply,
-        marker_storage=harness.storage,
-        clock=harness.clock,
-        connector=harness.service,
-    )
-    harness.watchdog_task = asyncio.create_task(watchdog.run())
-
-
 @use_virtual_time
-async def test_start_applies_neutral_unless_the_marker_proves_that_no_push_is_in_force():
+async def test_first_start_writes_nothing_and_confirms_a_stop():
     harness = Harness()
     await harness.start_agent()
-    assert harness.plant.list_values(since=0) == [NEUTRAL]
+    harness.service.send_message(StopState(("stop-1",)))
+    await asyncio.sleep(1000)
+    assert harness.service.list_messages(StopConfirmed) == [StopConfirmed(("stop-1",))]
     await harness.agent.close()
     await harness.start_agent()
-    await asyncio.sleep(10)
-    assert harness.plant.list_values(since=0) == [NEUTRAL]
+    await asyncio.sleep(1000)
+    assert harness.plant.list_values(since=0) == []
     with pytest.raises(AgentRunningError):
         await harness.start_agent()
 
@@ -106,10 +110,10 @@ async def test_crash_during_a_write_needs_max_apply_seconds_for_proof(max_apply_
 @use_virtual_time
 async def test_lease_of_an_unknown_incarnation_is_released_only_behind_a_fence(loop):
     harness = await start_harness(loop, plant=FencedPlant())
-    harness.service.send_message(RevokeLease("1-0", 9, "other-machine", VoidReason.LEASE_EXPIRED))
+    harness.service.send_message(FOREIGN_REVOCATION)
     await asyncio.sleep(100)
     assert len(harness.service.list_messages(ReleaseLease)) == loop.fenced_actuator
-    assert harness.plant.fence.state.revoked_token == (9 if loop.fenced_actuator else 0)
+    assert harness.plant.fence.state.revoked_token == 9
     assert harness.plant.get_value_at(100) == TUNED
 
 
@@ -207,34 +211,86 @@ async def test_interrupted_closing_neutral_phase_is_not_reported_as_held(is_cras
 
 
 @use_virtual_time
-async def test_start_without_a_marker_leaves_the_first_write_to_the_tuner_during_the_dwell_time():
-    harness = await start_harness(replace(LOOP, min_dwell_seconds=60))
-    assert get_time() < 1
-    await sleep_until(500)
-    assert harness.plant.list_values(since=0) == [TUNED]
+async def test_push_that_only_the_service_knows_is_ended_once_after_the_dwell_time():
+    harness = Harness(replace(LOOP, min_dwell_seconds=60))
+    await harness.start_agent()
+    for _ in range(20):
+        harness.service.send_message(FOREIGN_REVOCATION)
+        await asyncio.sleep(10)
+    assert harness.plant.writes[1:] == [(pytest.approx(60, abs=0.1), NEUTRAL, None)]
 
 
 @use_virtual_time
-async def test_dwell_time_separates_the_neutral_write_at_start_from_the_trials_around_it():
+async def test_emergency_stop_overrides_the_dwell_time_of_a_push_that_only_the_service_knows():
     harness = Harness(replace(LOOP, min_dwell_seconds=60))
     await harness.start_agent()
-    for _ in range(3):
-        async with harness.agent.trial():  # This tuner does not record its writes.
-            harness.plant.apply(Actuation({"setpoint": TUNED}))
-            await asyncio.sleep(70)
-            harness.plant.apply(Actuation({"setpoint": TUNED}))
-    before, neutral, after = harness.plant.writes[2:5]
-    assert neutral.value == NEUTRAL
-    assert (neutral.time - before.time, after.time - neutral.time) == pytest.approx((60, 60), abs=0.01)
-
-
-@use_virtual_time
-async def test_emergency_stop_overrides_the_dwell_time_after_a_start_without_a_marker():
-    harness = Harness(replace(LOOP, min_dwell_seconds=60))
-    await harness.start_agent()
+    harness.service.send_message(FOREIGN_REVOCATION)
     harness.service.send_message(StopState(("stop-1",)))
     await sleep_until(1)
     assert harness.plant.list_values(since=0) == [NEUTRAL]
+
+
+@use_virtual_time
+async def test_proof_after_a_restore_needs_a_write_since_the_marker_was_lost():
+    harness = Harness()
+    await harness.start_agent()
+    await harness.agent.close()
+    await harness.start_agent()
+    await asyncio.sleep(1)
+    for epoch in (100, 200):
+        harness.service.send_message(ProveNeutral(epoch))
+        await asyncio.sleep(10)
+        assert harness.plant.list_values(since=0) == [NEUTRAL]
+        assert harness.service.list_messages(NeutralProven)[-1].epoch == epoch
+
+
+@pytest.mark.parametrize(("closed_seconds", "proof_count"), [(1, 0), (500, 1)])
+@use_virtual_time
+async def test_restore_does_not_lower_the_proof_that_another_process_needs(closed_seconds, proof_count):
+    harness = await start_harness()
+    harness.service.send_message(FOREIGN_REVOCATION)
+    await asyncio.sleep(closed_seconds)
+    harness.service.disconnect_agent()
+    await asyncio.sleep(500)
+    harness.service.is_reachable, harness.service.welcome = True, replace(harness.service.welcome, epoch=100)
+    await asyncio.sleep(10)
+    harness.service.send_message(ProveNeutral(100))
+    await asyncio.sleep(10)
+    assert len(harness.service.list_messages(NeutralProven)) == proof_count
+
+
+@use_virtual_time
+async def test_watchdog_overwrites_no_undisturbed_trial_of_an_agent_that_resumes():
+    class SlowStorage(MemoryMarkerStorage):
+        async def save_marker(self, marker):
+            await asyncio.sleep(4)
+            super().save_marker(marker)
+
+    async def apply_slowly(actuation):
+        await asyncio.sleep(2)
+        plant.apply(actuation)
+        await asyncio.sleep(1)
+
+    async def run_tuner():
+        await harness.start_agent(read_parameters=plant.read_parameters)
+        harness.service.assign_round()
+        await sleep_until(HOLD_START)
+        while True:
+            async with harness.agent.trial() as trial:
+                plant.apply(Actuation({"setpoint": 20.0}))
+                await asyncio.sleep(1)
+                results.append((plant.writes[-1].value, trial.is_disturbed))
+
+    harness, results = Harness(replace(LOOP, max_apply_seconds=5), storage=SlowStorage()), []
+    plant, process = harness.plant, Process(asyncio.get_running_loop(), "tuner")
+    process.start_service(run_tuner())
+    start_watchdog(harness, apply=apply_slowly, read_parameters=plant.read_parameters)
+    await sleep_until(HOLD_START + 100)
+    process.pause()
+    await sleep_until(harness.storage.load_marker().hold.deadline - harness.clock.origin - 3.5)
+    process.resume()
+    await asyncio.sleep(100)
+    assert {value for value, is_disturbed in results if not is_disturbed} == {20.0}
 
 
 @use_virtual_time

@@ -5,6 +5,7 @@ Invariants:
 - `push_token` is set from before the first write under a token until a write without a token is
   confirmed. It is set again if an earlier write under that token may have taken effect since.
 - A write that failed or timed out is unresolved until it returns or `max_apply_seconds` elapses.
+- While a push may be in force, a reading confirms a move only if it tells the push from neutral.
 """
 
 import math
@@ -13,6 +14,8 @@ from dataclasses import dataclass
 from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
+from vantra.agent.marker import Marker
+from vantra.agent.readback import compute_tolerance, is_plausible_rounding
 
 RAMP_STEPS_PER_TRIAL = 5
 MAX_BACKOFF_EXPONENT = 4
@@ -31,6 +34,11 @@ class Move:
     finished_at: float | None = None
     failure_count: int = 0  # Calls that raised or timed out.
     mismatch_count: int = 0  # Read-backs that differed from `target`.
+    last_reading: Values | None = None  # Of the last such read-back.
+    may_round_to_neutral: bool = False  # For a push that measures a level, and clears no amplitude.
+    follows_tuner: bool = False  # `target` is from a trial after the hold, and was never read back.
+    verified_at: float = -math.inf  # Of the last read-back that matched.
+    planned_end: float = math.inf  # When the next move is due.
 
 
 @dataclass(slots=True)
@@ -56,6 +64,8 @@ class Actuator:
         self.changed_at = -math.inf
         self.push_token: int | None = None
         self.push_deadline = 0.0
+        self.push_levels: tuple[Values, ...] = ()  # The latest experiment's neutral, and then its targets.
+        self.rounded_readings: dict[tuple[str, float], float] = {}  # By parameter and target.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
         self._call: Call | None = None
         self._call_move: Move | None = None
@@ -105,12 +115,34 @@ class Actuator:
         self._next_call_time = -math.inf
         return self.move
 
+    def list_mismatches(self, reading: Values, target: Values, tolerance_factor: float = 1) -> list[str]:
+        """Return the parameters whose `reading` does not confirm `target`."""
+        names = []
+        for name, parameter in (
+            self._context.configuration.loop.parameters.items() if reading != target else ()
+        ):
+            if name in target:
+                value = reading.get(name, math.nan)
+                error = abs(value - self._get_expected_reading(name, target[name]))
+                is_close = error <= tolerance_factor * compute_tolerance(parameter, target[name])
+                if not is_close or self._is_ambiguous(name, value, target[name]):
+                    names.append(name)
+        return names
+
     def release_control(self) -> None:
         """Return the actuator to the tuner."""
         self.move = self.position = None
+        self.rounded_readings.clear()
 
     def revoke_token(self, token: int) -> None:
         self.revoked_token = max(token, self.revoked_token or 0)
+
+    def adopt_levels(self, marker: Marker) -> None:
+        """Judge read-backs as the incarnation that saved `marker` did."""
+        self.push_levels = marker.push.levels if marker.push else ()
+        if marker.hold:
+            for name, reading in (marker.hold.neutral_readings or {}).items():
+                self.rounded_readings[name, marker.hold.neutral_values[name]] = reading
 
     def adopt_push(self, token: int, is_write_pending: bool) -> None:
         """Take responsibility for a push of an earlier incarnation."""
@@ -253,7 +285,7 @@ class Actuator:
             return
         if self.position is None:
             move.failure_count += 1
-        elif self._context.configuration.is_at_target(self.position, move.target):
+        elif self._accept_reading(self.position, move):
             self._confirm_move(move)
             return
         else:
@@ -264,12 +296,50 @@ class Actuator:
                 )
         self._delay_retry(move)
 
+    def _accept_reading(self, reading: Values, move: Move) -> bool:
+        """A reading that is off target is accepted as rounding if a second write reproduces it."""
+        names = self.list_mismatches(reading, move.target)
+        previous, move.last_reading = move.last_reading or {}, reading
+        parameters = self._context.configuration.loop.parameters
+        for name in names:
+            value, target = reading.get(name, math.nan), move.target[name]
+            if (
+                value != previous.get(name)
+                or not is_plausible_rounding(parameters[name], target, value)
+                or (self._is_ambiguous(name, value, target) and not move.may_round_to_neutral)
+                # The readings at neutral and at the pre-hold parameters are known from before the push.
+                or (
+                    move.token is None
+                    and self.push_token is not None
+                    and self.push_levels
+                    and not move.follows_tuner
+                )
+            ):
+                return False
+        self.rounded_readings.update({(name, move.target[name]): reading[name] for name in names})
+        return True
+
+    def _get_expected_reading(self, name: str, target: float) -> float:
+        return self.rounded_readings.get((name, target), target)
+
+    def _is_ambiguous(self, name: str, value: float, target: float) -> bool:
+        """Return whether `value` is at least as near to the level that the move leaves as to `target`."""
+        if self.push_token is None:
+            return False
+        expected = self._get_expected_reading(name, target)
+        p = self._context.configuration.loop.parameters[name]
+        neutral, *targets = self.push_levels or ({name: level} for level in (p.neutral, p.low, p.high))
+        is_rise = self.move is not None and self.move.token is not None
+        levels = [neutral] if is_rise else [x for x in targets if x.get(name) != neutral.get(name)]
+        others = {self._get_expected_reading(name, x[name]) for x in levels if name in x} - {expected}
+        return any(abs(value - other) <= abs(value - expected) for other in others)
+
     def _confirm_move(self, move: Move) -> None:
         if move.token is None:
             if self._has_missed_deadline:
                 self._assume_watchdog_ramp()
             self._is_displaced = self._has_missed_deadline = False
-        move.finished_at = self._context.now
+        move.finished_at = move.verified_at = self._context.now
         self.position = move.target
         self.push_token = move.token
         self._has_read_position = False
@@ -278,8 +348,7 @@ class Actuator:
         """Past the deadline a watchdog may have been ramping too, and its last step may still land."""
         configuration, now = self._context.configuration, self._context.now
         if configuration.ramp_seconds and not configuration.loop.fenced_actuator:
-            seconds = configuration.max_apply_seconds
-            seconds = configuration.settings.lease_seconds if seconds == math.inf else seconds
+            seconds = configuration.assumed_apply_seconds
             self._unresolved_writes.append(_UnresolvedWrite(None, self.push_token, now, now + seconds))
 
     def _delay_retry(self, move: Move) -> None:
@@ -290,10 +359,8 @@ class Actuator:
 
     def _add_unresolved_write(self, call: Call | None, token: int | None) -> None:
         configuration, now = self._context.configuration, self._context.now
-        seconds = configuration.max_apply_seconds
-        if seconds == math.inf and (token is None or configuration.loop.fenced_actuator):
-            # This write cannot start a push, so an assumed bound puts no other sender at risk.
-            seconds = configuration.settings.lease_seconds
+        can_start_push = token is not None and not configuration.loop.fenced_actuator
+        seconds = configuration.max_apply_seconds if can_start_push else configuration.assumed_apply_seconds
         self._unresolved_writes.append(_UnresolvedWrite(call, token, now, now + seconds))
 
     def _resolve_write(self, write: _UnresolvedWrite) -> bool:

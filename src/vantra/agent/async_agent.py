@@ -5,10 +5,12 @@ import contextlib
 import os
 import random
 from collections.abc import Mapping, Sequence
+from concurrent.futures import Future
 from typing import Self
 
 from vantra.agent.callbacks import (
     ApplyCallback,
+    ControllerCallback,
     ReadCallback,
     VetoCallback,
     collect_callbacks,
@@ -23,6 +25,7 @@ from vantra.agent.limits import OwnerLimits, Values
 from vantra.agent.machine import AgentMachine
 from vantra.agent.marker import MarkerStorage
 from vantra.agent.session import SessionRunner
+from vantra.agent.signals import register_agent, unregister_agent
 from vantra.agent.transport import Connector
 from vantra.agent.trial import Trial
 from vantra.agent.watchdog import Watchdog
@@ -56,6 +59,9 @@ class AsyncAgent:
         read: Returns each channel's current value by id; None or NaN if it is missing or stale.
         read_parameters: Returns the values in force at the actuator. Required for slew limits.
         can_participate: Called before a hold and once a trial during it. False refuses or ends it.
+        pause_controller, resume_controller: Stop and restart another writer of the parameters around
+            each hold. Both must be idempotent.
+        steps: The resolution of each parameter that has one; 1 for an integer.
         limits: `(minimum, maximum)` by parameter. If set, the agent applies nothing outside them.
         max_hold_seconds: A local cap on one hold. The lower of this and the fleet's applies.
         max_apply_seconds: The time after which a write that failed can no longer take effect.
@@ -76,6 +82,9 @@ class AsyncAgent:
         read: ReadCallback,
         read_parameters: ReadCallback | None = None,
         can_participate: VetoCallback | None = None,
+        pause_controller: ControllerCallback | None = None,
+        resume_controller: ControllerCallback | None = None,
+        steps: Mapping[str, float] | None = None,
         limits: Mapping[str, tuple[float, float]] | None = None,
         max_hold_seconds: float | None = None,
         max_apply_seconds: float | None = None,
@@ -92,6 +101,8 @@ class AsyncAgent:
             raise ValueError(f"loop_id must be a non-empty string, got {loop_id!r}")
         if not callable(read):
             raise TypeError(f"read must be callable, got {read!r}")
+        if (pause_controller is None) != (resume_controller is None):
+            raise ValueError("pause_controller and resume_controller must be set together")
         self.loop_id = loop_id
         self._clock = clock or MonotonicClock()
         self._rng = rng or random.SystemRandom()
@@ -101,17 +112,19 @@ class AsyncAgent:
             read=read,
             read_parameters=read_parameters,
             can_participate=can_participate,
+            pause_controller=pause_controller,
+            resume_controller=resume_controller,
             save_marker=self._storage.save_marker,
         )
-        self._limits = OwnerLimits(
-            None if limits is None else dict(limits), max_hold_seconds, max_apply_seconds
+        self.owner_limits = OwnerLimits(
+            None if limits is None else dict(limits), max_hold_seconds, max_apply_seconds, dict(steps or {})
         )
         self._connector = connector or WebSocketConnector(
             parse_endpoints(endpoints), load_credential(credential), create_ssl_context(ca_file)
         )
         incarnation = f"{self._rng.getrandbits(64):016x}"
         self._machine = AgentMachine(
-            loop_id, incarnation, self._limits, frozenset(self._callbacks), self._clock.speed
+            loop_id, incarnation, self.owner_limits, frozenset(self._callbacks), self._clock.speed
         )
         self._machine.reports_trials = reports_trials
         self._driver: Driver | None = None
@@ -161,13 +174,15 @@ class AsyncAgent:
         driver = self._driver = self._create_driver()
         try:
             machine.context.now = self._clock.get_time()
+            if isinstance(self._storage, FileMarkerStorage):  # A simulated agent leaves signals alone.
+                register_agent(self._start_close)
             machine.start(self._storage.load_marker())
             sessions = SessionRunner(machine, driver, self._connector, self._clock, self._rng)
             self._session_task = asyncio.create_task(sessions.run_sessions())
             # An unexpected error goes to the event loop's exception handler.
             self._session_task.add_done_callback(lambda task: task.cancelled() or task.result())
             driver.advance_machine()
-            # Without a marker, only the service knows the neutral values to write at start-up.
+            # Without a marker, another process may hold the loop. The service voids that before a trial.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FIRST_CONFIGURATION_TIMEOUT_SECONDS):
                     await driver.wait_until(lambda: machine.is_configured)
@@ -183,7 +198,9 @@ class AsyncAgent:
                 machine.context.now = self._clock.get_time()
                 machine.close()
                 driver.advance_machine()
-                await driver.wait_until(lambda: not machine.blocks_trials)
+                await driver.wait_until(
+                    lambda: not machine.blocks_trials and not machine.controller.is_calling
+                )
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(FLUSH_TIMEOUT_SECONDS):
                         await driver.wait_until(lambda: machine.is_flushed)
@@ -199,6 +216,7 @@ class AsyncAgent:
             self._driver.stop()
             self._machine.handle_disconnect()
             self._storage.release_lock()
+            unregister_agent(self._start_close)
             if self._session_task:
                 self._session_task.cancel()
 
@@ -224,23 +242,31 @@ class AsyncAgent:
         trial.freeze_result()
         machine = self._machine
         machine.tuner.running_trial_count -= 1
-        if machine.blocks_trials or machine.recovery.is_state_unknown:
+        if machine.blocks_trials or (machine.recovery.is_state_unknown and machine.tuner.values):
             self._advance_machine()
 
-    def record_parameters(self, values: Mapping[str, float], *, restores: bool = True) -> None:
+    def record_parameters(self, values: Mapping[str, float]) -> None:
         """Report values that the tuner has just applied. Optional with `read_parameters`.
 
-        The service subtracts their effect on the neighbors, which spares this loop holds. With
-        `restores`, the agent also returns to them after a hold.
+        The agent restores them after a hold, and the service subtracts their effect on the neighbors.
         """
-        tuner, history = self._machine.tuner, self._machine.trial_reporter.history
-        if self._machine.actuator.move and not tuner.running_trial_count:
+        machine, tuner = self._machine, self._machine.tuner
+        if machine.actuator.move and not tuner.running_trial_count:
             return  # A call from within `apply`: a push must never become the values to restore.
         converted, now = convert_parameters(values), self._clock.get_time()
-        history.is_reported_by_tuner = True
-        history.append_entry(now, converted)
-        if restores:
-            tuner.values, tuner.values_changed_at = (tuner.values or {}) | converted, now
+        tuner.values, tuner.values_changed_at = (tuner.values or {}) | converted, now
+        machine.context.resolution.observe_values(values)
+        machine.trial_reporter.history.append_trial(now, converted)
+
+    def announce_parameters(self, values: Mapping[str, float]) -> None:
+        """Report values that the tuner has chosen, for a wrapper that cannot see what it applies.
+
+        The agent never writes them, and prefers `read_parameters` and `record_parameters`.
+        """
+        machine, converted = self._machine, convert_parameters(values)
+        machine.context.resolution.observe_values({n: v for n, v in values.items() if isinstance(v, int)})
+        if not machine.context.has_readback and machine.tuner.values is None:
+            machine.trial_reporter.history.append_trial(self._clock.get_time(), converted)
 
     def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
         """Use `values`, such as the best known parameters, as neutral in later holds. None resets them."""
@@ -251,7 +277,7 @@ class AsyncAgent:
                 raise ValueError(
                     f"values has {name!r}, but the loop's parameters are {list(loop.parameters)}"
                 )
-        if violation := self._limits.find_violation(converted or {}):
+        if violation := self.owner_limits.find_violation(converted or {}):
             raise ValueError(violation)
         self._machine.tuner.hold_values = converted
 
@@ -263,7 +289,9 @@ class AsyncAgent:
 
     async def check_wiring(self) -> list[CheckResult]:
         """Test the connection, the configuration and each callback except `apply`. Needs no `start`."""
-        return await check_wiring(self.loop_id, self._callbacks, self._limits, self._storage, self._connector)
+        return await check_wiring(
+            self.loop_id, self._callbacks, self.owner_limits, self._storage, self._connector
+        )
 
     def create_watchdog(self) -> Watchdog:
         """Return a watchdog with this agent's arguments, for a process that does not start the agent."""
@@ -273,11 +301,18 @@ class AsyncAgent:
             self.loop_id,
             apply=self._callbacks[CallKind.APPLY],
             read_parameters=self._callbacks.get(CallKind.READ_PARAMETERS),
+            resume_controller=self._callbacks.get(CallKind.RESUME_CONTROLLER),
             marker_storage=self._storage,
             clock=self._clock,
-            owner_limits=self._limits,
+            owner_limits=self.owner_limits,
             connector=self._connector,
         )
+
+    def _start_close(self) -> tuple[Future[None], float]:
+        assert self._driver is not None
+        hold_seconds = self._machine.context.configuration.max_hold_seconds / self._clock.speed
+        timeout = 2 * FLUSH_TIMEOUT_SECONDS + (0 if self._machine.is_idle else hold_seconds)
+        return asyncio.run_coroutine_threadsafe(self.close(), self._driver.event_loop), timeout
 
     def _create_driver(self) -> Driver:
         return Driver(self._machine, self._callbacks, self._clock)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import copy
 import inspect
 import math
 import threading
@@ -12,12 +11,14 @@ from typing import Any, ParamSpec, TypeVar
 
 from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.reading import DatedReading
 from vantra.clock import Clock
 
 Readings = Mapping[str, float | None]
 ApplyCallback = Callable[[Actuation], object]
 ReadCallback = Callable[[], Readings | Awaitable[Readings]]
 VetoCallback = Callable[[], bool | Awaitable[bool]]
+ControllerCallback = Callable[[], object]
 
 MAX_THREADS_PER_CALLBACK = 8
 
@@ -25,10 +26,14 @@ _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 
 
-def convert_readings(readings: Readings) -> dict[str, float]:
+def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str, float]:
     """Return the finite readings as floats."""
     try:
-        return {name: float(v) for name, v in readings.items() if v is not None and math.isfinite(v)}
+        return {
+            name: value if keeps_dates and type(value) is DatedReading else float(value)
+            for name, value in readings.items()
+            if value is not None and math.isfinite(value)
+        }
     except (AttributeError, TypeError, OverflowError):
         raise TypeError(f"expected a mapping from names to numbers or None, got {readings!r}") from None
 
@@ -103,8 +108,7 @@ class CallExecutor:
 
     def _execute_call(self, call: Call) -> None:
         try:
-            # `apply` may mutate its argument.
-            arguments = map(copy.copy, call.arguments) if call.kind is CallKind.APPLY else call.arguments
+            arguments = [self._build_actuation(call)] if call.kind is CallKind.APPLY else call.arguments
             result = self._callbacks[call.kind](*arguments)
         except Exception as error:
             self._finish_call(call, None, error)
@@ -114,6 +118,10 @@ class CallExecutor:
             return
         future = self._futures[call] = asyncio.ensure_future(result)
         future.add_done_callback(lambda _: self._finish_future(call, future))
+
+    def _build_actuation(self, call: Call) -> Actuation:
+        configuration = self._context.configuration
+        return self._context.resolution.build_argument(configuration.loop, call.arguments[0])
 
     def _finish_future(self, call: Call, future: asyncio.Future[Any]) -> None:
         error: BaseException | None = asyncio.CancelledError()
@@ -126,13 +134,19 @@ class CallExecutor:
         if error is None:
             try:
                 if call.kind is CallKind.READ or call.kind is CallKind.READ_PARAMETERS:
-                    call.result = convert_readings(result)
+                    call.result = convert_readings(result, keeps_dates=call.kind is CallKind.READ)
+                    if call.kind is CallKind.READ_PARAMETERS:
+                        self._context.resolution.observe_values(result)
+                elif call.kind is CallKind.APPLY and not self._context.has_readback:
+                    self._context.resolution.observe_values(self._build_actuation(call))
                 elif call.kind is CallKind.CAN_PARTICIPATE:
                     call.result = bool(result)
             except Exception as conversion_error:
                 error = conversion_error
         if error is not None:
             call.error = error
+            if call.kind is CallKind.APPLY:
+                self._context.resolution.observe_failure(self._context.configuration.loop, call.arguments[0])
             self._context.warnings.append(f"{call.kind} raised {type(error).__name__}: {error}")
         call.finished_at = self._clock.get_time()
         self._on_finished(call)

@@ -6,6 +6,7 @@ from typing import Any
 
 from vantra.agent.clock_offset import ClockOffset
 from vantra.agent.limits import LoopConfiguration
+from vantra.agent.resolution import Resolution
 from vantra.protocol.messages import AgentMessage
 
 _TIME_RESOLUTION_SECONDS = 1e-6
@@ -16,13 +17,15 @@ class CallKind(StrEnum):
     READ = "read"
     READ_PARAMETERS = "read_parameters"
     CAN_PARTICIPATE = "can_participate"
+    PAUSE_CONTROLLER = "pause_controller"
+    RESUME_CONTROLLER = "resume_controller"
     SAVE_MARKER = "save_marker"
 
 
 class Call:
     """A request to the runtime to invoke a callback, and later its outcome. It may never finish."""
 
-    __slots__ = ("arguments", "error", "finished_at", "kind", "result", "started_at")
+    __slots__ = ("arguments", "error", "finished_at", "is_periodic", "kind", "result", "started_at")
 
     def __init__(self, kind: CallKind, arguments: tuple[Any, ...], started_at: float) -> None:
         self.kind = kind
@@ -31,6 +34,11 @@ class Call:
         self.finished_at: float | None = None
         self.result: Any = None
         self.error: BaseException | None = None
+        self.is_periodic = kind is CallKind.READ  # Its result alone causes no control transition.
+
+    @property
+    def has_succeeded(self) -> bool:
+        return self.finished_at is not None and self.error is None
 
 
 class Context:
@@ -47,11 +55,15 @@ class Context:
         self.can_apply = CallKind.APPLY in callbacks
         self.has_readback = CallKind.READ_PARAMETERS in callbacks
         self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
+        self.has_controller = CallKind.RESUME_CONTROLLER in callbacks
+        self.resolution = Resolution(configuration.owner_limits.steps)
         self.speed = speed  # Plant seconds per event-loop second, for network timeouts.
         self.clock = ClockOffset()
         self.needs_clock_sync = False
         # The local clock had not stepped or stopped against service time by this time.
         self.clock_verified_at = -math.inf
+        # The agent missed a deadline of its marker, so a watchdog's write may take effect until this time.
+        self.watchdog_active_until = -math.inf
         self.now = -math.inf
         self.wakeup_time = math.inf
         self.messages: list[AgentMessage] = []

@@ -20,7 +20,7 @@ WARNING_INTERVAL_SECONDS = 60.0
 
 class StateMachine(Protocol):
     context: Context
-    has_changed: bool  # An event other than a channel read occurred since the last `advance`.
+    has_changed: bool  # An event other than a periodic read occurred since the last `advance`.
 
     def advance(self) -> None: ...
 
@@ -35,7 +35,7 @@ class Driver:
         self._machine = machine
         self._clock = clock
         self._executor = CallExecutor(machine.context, callbacks, clock, self._handle_finished_call)
-        self._event_loop = asyncio.get_running_loop()
+        self.event_loop = asyncio.get_running_loop()
         self.connection: Connection | None = None
         self.is_stopped = False
         self._timer: asyncio.TimerHandle | None = None
@@ -79,7 +79,7 @@ class Driver:
     async def wait_until(self, predicate: Callable[[], bool]) -> None:
         """Wait until `predicate`, a condition on the machine, holds or the driver is stopped."""
         while not self.is_stopped and not predicate():
-            future = self._event_loop.create_future()
+            future = self.event_loop.create_future()
             self._waiters[future] = predicate
             try:
                 await future
@@ -96,7 +96,7 @@ class Driver:
 
     def log_warning(self, text: str) -> None:
         """Log `text`, unless it was logged in the last `WARNING_INTERVAL_SECONDS`."""
-        now = self._event_loop.time()
+        now = self.event_loop.time()
         self._warning_times = {
             t: at for t, at in self._warning_times.items() if at > now - WARNING_INTERVAL_SECONDS
         }
@@ -105,7 +105,7 @@ class Driver:
             logger.warning("loop %s: %s", self._machine.context.configuration.loop.id, text)
 
     def _handle_finished_call(self, call: Call) -> None:
-        if call.kind is not CallKind.READ:
+        if not call.is_periodic:
             self._machine.has_changed = True
         self.advance_machine()
 
@@ -118,7 +118,7 @@ class Driver:
             self._timer = self._schedule_timer(delay + TIMER_MARGIN_SECONDS)
 
     def _schedule_timer(self, delay: float) -> asyncio.TimerHandle:
-        return self._event_loop.call_later(delay, self._handle_timer)
+        return self.event_loop.call_later(delay, self._handle_timer)
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time = None, math.inf

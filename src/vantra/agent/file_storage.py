@@ -25,7 +25,12 @@ def get_default_state_directory() -> Path:
     """Return a per-user directory that survives a reboot and is independent of the working directory."""
     if directory := os.environ.get("VANTRA_STATE_DIRECTORY"):
         return Path(directory)
-    return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local" / "state") / "vantra" / "agents"
+    try:
+        return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "vantra/agents"
+    except RuntimeError:
+        raise ValueError(
+            "state_directory is not set, nor is VANTRA_STATE_DIRECTORY, and the user has no home directory"
+        ) from None
 
 
 class FileMarkerStorage:

@@ -5,7 +5,7 @@
 Invariants:
 - New trials wait from DRAINING until FINISHED. That interval ends by `deadline`, which is set on
   the local clock when DRAINING starts and which no message changes.
-- The agent writes nothing while a trial is running.
+- The agent writes nothing while a trial or another controller is running.
 - Exactly one observation is submitted, also for a hold that is refused.
 """
 
@@ -13,11 +13,15 @@ import math
 from dataclasses import dataclass
 from enum import IntEnum, auto
 
+from msgspec.structs import replace
+
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.controller import Controller
 from vantra.agent.limits import Values
-from vantra.agent.marker import HoldMarker
+from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker
 from vantra.agent.outbox import Outbox
+from vantra.agent.position_monitor import PositionMonitor
 from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sender import Sender
 from vantra.protocol.records import Observation, VoidReason
@@ -70,6 +74,7 @@ class LocalHold:
         self,
         context: Context,
         actuator: Actuator,
+        controller: Controller,
         sender: Sender,
         outbox: Outbox,
         tuner: TunerState,
@@ -79,6 +84,7 @@ class LocalHold:
     ) -> None:
         self._context = context
         self._actuator = actuator
+        self._controller = controller
         self._sender = sender
         self._outbox = outbox
         self._tuner = tuner
@@ -92,9 +98,11 @@ class LocalHold:
         self._verified_sample_count = 0
         self._loop = context.configuration.loop
         self._call: Call | None = None
+        self._monitor: PositionMonitor | None = None
         self._restore: Move | None = None
         self._held_at = math.inf
         self._observation_start = math.inf  # Service time.
+        self._valid_until = math.inf  # Another writer may have moved the actuator since.
         self._exit_started_at = math.inf
         self._has_emergency_stop = False
 
@@ -139,6 +147,20 @@ class LocalHold:
         self._exit_started_at = self._context.now
         self.phase = HoldPhase.EXITING if self.phase >= HoldPhase.ENTERING else HoldPhase.FINISHED
 
+    def monitor_position(self) -> bool:
+        """End the hold if the parameters are no longer the agent's, and return whether it did."""
+        if (
+            self._monitor is None
+            or self.phase is not HoldPhase.HELD
+            or not (problem := self._monitor.advance())
+        ):
+            return False
+        self._context.warnings.append(f"ended a hold: {problem}")
+        self._valid_until = self._monitor.verified_at
+        self._actuator.position = None
+        self.end_hold(VoidReason.ACTUATOR_ERROR)
+        return True
+
     def add_sample(self, sample: Sample) -> None:
         if sample.origin == self.plan.start < sample.time:
             self.samples.append_sample(sample)
@@ -180,6 +202,7 @@ class LocalHold:
                 return
         # A response curve is measured from the configured neutral.
         hold_values = None if any(x.push_values for x in self.experiments) else self._tuner.hold_values
+        hold_values = context.resolution.round_values(configuration.loop, hold_values or {}, {})
         self._loop = configuration.center_loop(hold_values, is_sender=bool(self.experiments))
         if reason := self._find_refusal():
             self.end_hold(reason)
@@ -196,7 +219,7 @@ class LocalHold:
         context = self._context
         if self._call and not self._call.result:
             return VoidReason.OWNER_VETO
-        if self._actuator.move is not None:
+        if self._actuator.move is not None or self._controller.needs_resume:
             return VoidReason.ACTUATOR_ERROR
         if problem := find_hold_problem(context, self._loop.get_neutral_values()):
             context.warnings.append(f"refused the hold of round {self.round_id}: {problem}")
@@ -225,6 +248,12 @@ class LocalHold:
         if self._loop.parameters:
             if tuner.running_trial_count:
                 return
+            if context.has_controller and not self._controller.is_paused:
+                self._controller.request_pause(self.deadline)
+                if self._controller.has_pause_failed:
+                    context.warnings.append("refused a hold: pause_controller failed or timed out")
+                    self.end_hold(VoidReason.ACTUATOR_ERROR)
+                return
             if context.has_readback:
                 self._call = self._call or context.start_call(CallKind.READ_PARAMETERS)
                 if context.is_call_pending(self._call):
@@ -249,6 +278,10 @@ class LocalHold:
                 return  # A delayed step of the ramp would move the loop off neutral.
             self.phase = HoldPhase.HELD
             self._held_at = context.now
+            if self.marker and context.has_readback:
+                self._monitor = PositionMonitor(context, self._actuator)
+                readings = {name: value for (name, _), value in self._actuator.rounded_readings.items()}
+                self.marker = replace(self.marker, neutral_readings=readings or None)
             self._observation_start = context.service_time + context.clock.compute_error(context.now)
             self._sender.schedule_experiments(self._loop, self.experiments)
         elif move.failure_count + move.mismatch_count >= MAX_ENTRY_FAILURE_COUNT:
@@ -269,7 +302,7 @@ class LocalHold:
             deadline, self._exit_started_at + configuration.trial_seconds / 2 + configuration.ramp_seconds
         )
         if self.marker and actuator.move and not context.is_due(deadline):
-            is_at_cap = context.is_due(self.deadline - configuration.trial_seconds / 4)
+            is_at_cap = context.is_due(self.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds)
             if is_at_cap and self._restore is None and self.marker.restore_values is not None:
                 # A watchdog may have restored the loop already, so it must not return to neutral.
                 self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
@@ -296,7 +329,7 @@ class LocalHold:
     def _build_observation(self, reason: VoidReason | None) -> Observation:
         clock = self._context.clock
         # Past its latest exit time, a watchdog may have restored a paused loop.
-        local_end = min(self._context.now, self._get_latest_exit_time())
+        local_end = min(self._context.now, self._get_latest_exit_time(), self._valid_until)
         end = min(self.plan.end, local_end + clock.offset - clock.compute_error(local_end))
         if reason is None and end > self.plan.end - 1e-3:
             end = self.plan.end

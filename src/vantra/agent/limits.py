@@ -2,7 +2,7 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -13,8 +13,6 @@ Values = dict[str, float]
 SECONDS_PER_DAY = 86_400.0
 # A first-order lag reaches 95% of a step in three time constants.
 SETTLING_TIME_CONSTANTS = 3
-# A read-back confirms a write if it is within this fraction of the parameter's range.
-READBACK_TOLERANCE = 0.02
 
 
 @dataclass(frozen=True)
@@ -24,11 +22,15 @@ class OwnerLimits:
     ranges: Mapping[str, tuple[float, float]] | None = None
     max_hold_seconds: float | None = None
     max_apply_seconds: float | None = None
+    steps: Mapping[str, float] = field(default_factory=dict)
 
     def __post_init__(self) -> None:
         for name, bounds in (self.ranges or {}).items():
             if not (isinstance(bounds, tuple | list) and len(bounds) == 2 and bounds[0] <= bounds[1]):
                 raise ValueError(f"limits[{name!r}] must be (minimum, maximum), got {bounds!r}")
+        for name, step in self.steps.items():
+            if not (isinstance(step, int | float) and 0 < step < math.inf):
+                raise ValueError(f"steps[{name!r}] must be a positive number, got {step!r}")
         if self.max_hold_seconds is not None and not self.max_hold_seconds > 0:
             raise ValueError(f"max_hold_seconds must be positive, got {self.max_hold_seconds!r}")
         if self.max_apply_seconds is not None and not 0 <= self.max_apply_seconds < math.inf:
@@ -68,6 +70,9 @@ class LoopConfiguration:
         )
         declared = (loop.max_apply_seconds, owner_limits.max_apply_seconds)
         self.max_apply_seconds = max((s for s in declared if s is not None), default=math.inf)
+        # For a write that cannot start a push, where an assumed bound puts no other sender at risk.
+        is_bounded = self.max_apply_seconds < math.inf
+        self.assumed_apply_seconds = self.max_apply_seconds if is_bounded else settings.lease_seconds
         self.settling_seconds = SETTLING_TIME_CONSTANTS * max(
             (channel.lag_seconds for channel in loop.channels), default=0.0
         )
@@ -94,10 +99,3 @@ class LoopConfiguration:
                 step = parameter.max_slew_rate * seconds
                 values[name] = min(max(values[name], position[name] - step), position[name] + step)
         return values
-
-    def is_at_target(self, position: Values, target: Values) -> bool:
-        return all(
-            abs(position.get(name, math.nan) - target[name]) <= READBACK_TOLERANCE * abs(p.high - p.low)
-            for name, p in self.loop.parameters.items()
-            if name in target
-        )

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 from vantra.agent.actuator import Actuator
 from vantra.agent.clock_sync import ClockSync
 from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.controller import Controller
 from vantra.agent.hold import HoldPhase, LocalHold, TunerState
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.marker import Marker
@@ -30,6 +31,8 @@ MAX_INCARNATION_COUNT = 64
 MAX_KNOWN_ROUND_COUNT = 64
 # A hold ends if a guardrail stays violated for this many trials beyond the settling time.
 MAX_VIOLATION_TRIALS = 4
+# A node repeats `RevokeLease` until the lease is closed, at shorter intervals than these event-loop seconds.
+REVOCATION_TIMEOUT_SECONDS = 60.0
 
 
 def is_valid_assignment(assignment: messages.Assignment) -> bool:
@@ -58,6 +61,7 @@ class AgentMachine:
         self.incarnation = incarnation
         self.tuner = TunerState()
         self.actuator = Actuator(context)
+        self.controller = Controller(context)
         self.outbox = Outbox(context)
         self.sender = Sender(context, self.actuator, self.outbox)
         self.recovery = Recovery(context, self.actuator, self.tuner)
@@ -72,8 +76,8 @@ class AgentMachine:
         self.is_connected = False
         self.stop_ids: tuple[str, ...] = ()
         self.blocks_trials = False
-        self.settled_at = -math.inf  # When the effect of the agent's last write has decayed.
-        self.has_changed = False  # An event other than a channel read occurred since `advance`.
+        self.written_at = -math.inf  # When the agent last controlled the actuator.
+        self.has_changed = False  # An event other than a periodic read occurred since `advance`.
         self._sampler = Sampler(context)
         self._incarnations: tuple[str, ...] = (incarnation,)
         self._known_rounds: dict[int, None] = {}
@@ -91,11 +95,16 @@ class AgentMachine:
         self._must_report_availability = False
         self._proof_epoch = 0
         self._must_prove_neutral = False
+        # When the service last asked for a proof that a live process without this agent's lock could break.
+        self._unprovable_at: float | None = None
+        self._unprovable_epoch = 0
+        self._foreign_revocations: set[tuple[int, VoidReason]] = set()
 
     @property
     def is_idle(self) -> bool:
         """Whether the tuner controls the actuator."""
-        return not self.blocks_trials and self.actuator.move is None
+        is_resuming = self.controller.needs_resume or self.controller.is_calling
+        return not self.blocks_trials and self.actuator.move is None and not is_resuming
 
     @property
     def reacts_to_samples(self) -> bool:
@@ -110,13 +119,16 @@ class AgentMachine:
     def start(self, marker: Marker | None) -> None:
         self.has_changed = True
         if marker is None:
-            self.recovery.is_state_unknown = True
+            self.controller.needs_resume = self.context.has_controller  # A marker may have been lost (P7).
             return
         self._configure_loop(marker.loop, marker.settings)
         self._incarnations = (*marker.incarnations, self.incarnation)[-MAX_INCARNATION_COUNT:]
         self._epoch, self.stop_ids = marker.epoch, marker.stop_ids
         self.sender.pulse_times, self.sender.highest_token = marker.pulse_times, marker.highest_token
         self.recovery.adopt_marker(marker)
+        self.marker_writer.adopt_marker(marker)
+        if marker.resume_deadline is not None:
+            self.controller.adopt_pause(marker.resume_deadline)
         if push := marker.push:
             self.sender.release_lease(
                 messages.ReleaseLease(
@@ -142,6 +154,9 @@ class AgentMachine:
         )
 
     def handle_disconnect(self) -> None:
+        timeout = REVOCATION_TIMEOUT_SECONDS * self.context.speed
+        if self.is_connected and self._unprovable_at and self.context.now > self._unprovable_at + timeout:
+            self._unprovable_at = None
         self.is_connected = False
         self._welcome_version = -1
         self._stop_version = 0
@@ -190,12 +205,10 @@ class AgentMachine:
             case messages.RevokeLease():
                 self._handle_revocation(message)
             case messages.ProveNeutral():
-                if message.epoch != self._proof_epoch:
-                    self.end_current_hold(VoidReason.RESTORED)
-                self._proof_epoch, self._must_prove_neutral = message.epoch, True
+                self._handle_proof_request(message.epoch)
 
     def advance(self) -> None:
-        """Run every transition that is due. A trial with only a channel read skips most of them."""
+        """Run every transition that is due. A trial with only periodic reads skips most of them."""
         context = self.context
         if (sample := self._sampler.collect_sample()) is not None:
             self._handle_sample(sample)
@@ -204,6 +217,10 @@ class AgentMachine:
             self._advance_control()
             self._controlled_at, self.control_time = context.now, context.wakeup_time
             self.has_changed = False
+        if context.has_readback and self.holds and self.holds[0].monitor_position():
+            self.has_changed = True
+            self.advance()
+            return
         self._sampler.start_due_read()
         if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():
             context.messages += list_violations(guardrails, Sample(context.service_time, 0.0, {}))
@@ -285,6 +302,7 @@ class AgentMachine:
         hold = LocalHold(
             context,
             self.actuator,
+            self.controller,
             self.sender,
             self.outbox,
             self.tuner,
@@ -306,19 +324,35 @@ class AgentMachine:
             if hold.round_id == round_id:
                 hold.end_hold(VoidReason.CANCELLED)
 
+    def _handle_proof_request(self, epoch: int) -> None:
+        if epoch != self._proof_epoch:
+            self.end_current_hold(VoidReason.RESTORED)
+            if self.recovery.is_state_unknown:
+                self.recovery.adopt_foreign_push(epoch)
+        is_quarantine_lost = self._unprovable_at is not None and self._unprovable_epoch != self._epoch
+        self._proof_epoch, self._must_prove_neutral = epoch, not is_quarantine_lost
+        if is_quarantine_lost:
+            self.context.warnings.append("another process held a lease before the restore; no proof is sent")
+            self._unprovable_at = self.context.now
+
     def _handle_revocation(self, revocation: messages.RevokeLease) -> None:
-        holder = revocation.incarnation
+        holder, key = revocation.incarnation, (revocation.token, revocation.reason)
         if holder not in self._incarnations:
+            if revocation.token < self.sender.highest_token:
+                return  # It was delayed: the later grant shows that the lease is closed.
+            # A holder that is alive may push again, so the write is repeated when its lease has expired.
+            if key not in self._foreign_revocations:
+                self._foreign_revocations.add(key)
+                self.end_current_hold(VoidReason.AGENT_RESTARTED)
+                self.recovery.adopt_foreign_push(revocation.token)
             # The holder never had this agent's lock, so only a fence stops it from writing again.
             if not self.context.configuration.loop.fenced_actuator:
+                self._unprovable_at, self._unprovable_epoch = self.context.now, self._epoch
                 self.context.warnings.append(
                     f"cannot prove that incarnation {holder!r}, which holds token {revocation.token}, has "
-                    "stopped; an operator must release the quarantine"
+                    "stopped; unless it releases its lease, an operator must release the quarantine"
                 )
                 return
-            self.actuator.revoke_token(revocation.token)
-            if self.actuator.move and self.actuator.move.token is None and not self.sender.push:
-                self.actuator.move.finished_at = None
         other_holder = None if holder == self.incarnation else holder
         self.sender.release_lease(
             messages.ReleaseLease(
@@ -358,6 +392,8 @@ class AgentMachine:
         actuator.collect_results()
         self.trial_reporter.record_agent_write()
         writer.collect_result()
+        if context.has_controller:
+            self.controller.collect_results()
         if self._veto_call and not context.is_call_pending(self._veto_call):
             if not self._veto_call.result:
                 self.end_current_hold(VoidReason.OWNER_VETO)
@@ -371,12 +407,19 @@ class AgentMachine:
         elif hold and hold.phase is HoldPhase.HELD:
             self.recovery.is_state_unknown = False
         if had_control:
-            self.settled_at = context.now + context.configuration.settling_seconds
+            self.written_at = context.now
+        was_blocking = self.blocks_trials
         self.blocks_trials = actuator.is_exclusive = hold is not None or self.recovery.blocks_trials
         self.sender.send_proven_releases()
         self._update_sampler(hold)
-        if self.is_configured and not self.recovery.is_state_unknown:
+        if self.is_configured:
             writer.save_marker(self._build_marker(hold))
+        # A watchdog repeats its write until the marker changes, and would overwrite the next trial.
+        self.blocks_trials |= (
+            was_blocking and writer.is_overdue and not (writer.is_current or writer.is_failing)
+        )
+        if context.has_controller:
+            self.controller.start_next_call(self.blocks_trials, writer.is_current)
         # A failing disk stops new pushes, but never a ramp back to neutral.
         is_returning = actuator.move is not None and actuator.move.token is None
         actuator.start_next_call(writer.is_current or (writer.is_failing and is_returning))
@@ -426,6 +469,8 @@ class AgentMachine:
             tuner_values=self.tuner.compute_values(self.context) if push_marker and not hold_marker else None,
             pulse_times=self.sender.list_reserved_pulse_times(),
             highest_token=self.sender.highest_token,
+            is_state_unknown=self.recovery.is_state_unknown,
+            resume_deadline=self.controller.resume_deadline,
             epoch=self._epoch,
             stop_ids=self.stop_ids,
         )
@@ -433,7 +478,7 @@ class AgentMachine:
     def _send_reports(self) -> None:
         context = self.context
         if self._must_confirm_stop or self._must_prove_neutral:
-            is_neutral = self.actuator.has_neutral_proof and not self.recovery.is_state_unknown
+            is_neutral = self.actuator.has_neutral_proof
             if self._must_confirm_stop and (not self.stop_ids or (is_neutral and self.is_idle)):
                 self._must_confirm_stop = False
                 context.messages.append(messages.StopConfirmed(self.stop_ids, self._stop_version))

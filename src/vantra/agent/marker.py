@@ -1,11 +1,15 @@
 """The agent's durable local state, from which a replacement or a watchdog ends a push."""
 
+import math
 from collections.abc import Awaitable
 from typing import Literal, Protocol
 
 import msgspec
 
 from vantra.fleet.model import Loop, Settings
+
+# This long before a hold's cap, the restore starts whatever else is unfinished.
+RESTORE_LEAD_TRIALS = 0.25
 
 
 class PushMarker(msgspec.Struct, frozen=True):
@@ -17,6 +21,7 @@ class PushMarker(msgspec.Struct, frozen=True):
     # Local time by which the current pulse must have ended; None if only the proof is outstanding.
     deadline: float | None
     is_write_pending: bool  # A write under `token` may still take effect.
+    levels: tuple[dict[str, float], ...] = ()  # As in `Actuator.push_levels`.
 
 
 class HoldMarker(msgspec.Struct, frozen=True):
@@ -26,6 +31,7 @@ class HoldMarker(msgspec.Struct, frozen=True):
     restore_values: dict[str, float] | None  # The pre-hold parameters, if known.
     deadline: float  # Local time at which the hold reaches its cap.
     is_restoring: bool = False  # The push ends with a move to `restore_values`, which must not be reversed.
+    neutral_readings: dict[str, float] | None = None  # Where the actuator rounds `neutral_values`.
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -40,7 +46,18 @@ class Marker(msgspec.Struct, frozen=True):
     highest_token: int = 0
     epoch: int = 0
     stop_ids: tuple[str, ...] = ()
+    is_state_unknown: bool = False  # As in `Recovery`.
+    # Set while another controller may be paused: the local time by which it must run again.
+    resume_deadline: float | None = None
     format_version: Literal[1] = 1
+
+    def compute_watchdog_time(self) -> float:
+        """Return the local time from which a watchdog writes although the agent holds the lock."""
+        push_deadline = self.push.deadline if self.push and self.push.deadline is not None else math.inf
+        hold_deadline = self.hold.deadline if self.hold else math.inf
+        return min(
+            push_deadline, hold_deadline - RESTORE_LEAD_TRIALS * self.loop.get_trial_seconds(self.settings)
+        )
 
 
 class AgentRunningError(RuntimeError):

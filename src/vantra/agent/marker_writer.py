@@ -12,11 +12,21 @@ class MarkerWriter:
         self.saved_marker: Marker | None = None
         self.is_current = True
         self.is_failing = False  # The last save raised, or the current one has timed out.
+        self.is_overdue = False  # The marker on disk makes a watchdog write.
         self._call: Call | None = None
         self._retry_time = -math.inf
 
+    def adopt_marker(self, marker: Marker) -> None:
+        """A watchdog may be ending the push or hold of the incarnation that saved `marker`."""
+        if marker.push or marker.compute_watchdog_time() <= self._context.now:
+            self.is_overdue = True
+            self._expect_watchdog_write()
+
     def collect_result(self) -> None:
-        context, call = self._context, self._call
+        context, call, saved_marker = self._context, self._call, self.saved_marker
+        if not self.is_overdue and saved_marker and context.is_due(saved_marker.compute_watchdog_time()):
+            self.is_overdue = True
+            self._expect_watchdog_write()
         if call is None:
             return
         if call.finished_at is None:
@@ -28,9 +38,17 @@ class MarkerWriter:
             self._retry_time = context.now + context.call_timeout_seconds
         else:
             self.saved_marker = call.arguments[0]
+            if self.is_overdue:
+                self._expect_watchdog_write()
+                self.is_overdue = call.arguments[0].compute_watchdog_time() <= context.now
 
     def save_marker(self, marker: Marker) -> None:
         self.is_current = self._call is None and not self.is_failing and marker == self.saved_marker
         if not self.is_current and self._call is None and self._context.is_due(self._retry_time):
             self._call = self._context.start_call(CallKind.SAVE_MARKER, marker)
             self.collect_result()
+
+    def _expect_watchdog_write(self) -> None:
+        context = self._context
+        seconds = context.call_timeout_seconds + context.configuration.assumed_apply_seconds
+        context.watchdog_active_until = context.now + seconds

@@ -21,6 +21,7 @@ ACQUIRE_LEAD_TRIALS = 0.7
 DENIED_RETRY_TRIALS = 0.15
 UNANSWERED_RETRY_TRIALS = 0.25
 MAX_EDGE_DELAY_TRIALS = 0.5
+MAX_UNVERIFIED_TRIALS = 1.5  # From the last read-back of a pulse to its end.
 RENEWALS_PER_LEASE = 2.5
 MIN_RETRY_SECONDS = 0.25  # Event-loop seconds.
 
@@ -40,6 +41,8 @@ class Push:
         self.experiment = experiment
         self._neutral = neutral
         self._targets = targets
+        distinct_targets = {tuple(target.items()): target for target in targets}
+        actuator.push_levels = (neutral, *distinct_targets.values())
         self._trial_seconds = context.configuration.settings.trial_seconds
         self._tolerance = MAX_EDGE_DELAY_TRIALS * self._trial_seconds
         self.token: int | None = None
@@ -139,9 +142,16 @@ class Push:
             if not self._can_start_edge(start):
                 return
             self._rise = self._actuator.start_move(self._targets[index], self.token)
+            self._rise.may_round_to_neutral = bool(self.experiment.push_values)
             self.started_pulse_count += 1
         if self._fall is None:
             if not self._is_edge_finished(self._rise, start) or not self._can_start_edge(end):
+                return
+            if (
+                context.has_readback
+                and self._rise.verified_at < end - MAX_UNVERIFIED_TRIALS * self._trial_seconds
+            ):
+                self.abort(VoidReason.ACTUATOR_ERROR)
                 return
             if is_last and self.token is not None:
                 self._actuator.revoke_token(self.token)
@@ -159,7 +169,9 @@ class Push:
             self._advance_pulse()
 
     def _can_start_edge(self, planned_time: float) -> bool:
-        if self._context.now > planned_time + self._tolerance:
+        if self._actuator.move:
+            self._actuator.move.planned_end = planned_time
+        if max(self._context.now - self._tolerance, self._context.watchdog_active_until) > planned_time:
             self.abort(VoidReason.LATE_PUSH)
         elif self._actuator.resolution_time > -math.inf:
             self.abort(VoidReason.ACTUATOR_ERROR)

@@ -75,8 +75,8 @@ class Sender:
         if isinstance(reply, LeaseDenied):
             push.handle_denial(reply)
             return
-        if push.token is None and self._unproven_releases:
-            # The locks were free although this agent sent no proof, so an operator released them.
+        if push.token is None:
+            # The locks were free, so an operator has released any lease for which this agent sent no proof.
             self._actuator.forget_unbounded_writes()
         push.handle_grant(reply)
 
@@ -101,7 +101,7 @@ class Sender:
             if not context.is_due(self._experiments[0].lease_start - context.clock.offset - lead_seconds):
                 return
             experiment = self._experiments.popleft()
-            targets = experiment.compute_pulse_values(self._loop)
+            targets = self._compute_targets(experiment)
             if reason := self._find_refusal(experiment, targets, held_at):
                 self.skip_experiment(experiment, reason)
             else:
@@ -148,14 +148,28 @@ class Sender:
         # Where a replacement can resolve a pending write by itself, the flag stays set, so that no
         # edge waits for a disk write.
         is_resolvable = configuration.loop.fenced_actuator or configuration.max_apply_seconds < math.inf
-        may_push = (self.push and self.push.finished_at is None) or self._actuator.push_token is not None
+        has_pulses_left = self.push and self.push.token is not None and self.push.finished_at is None
+        may_push = has_pulses_left or self._actuator.push_token is not None
         return PushMarker(
             release.experiment_id,
             release.token or 0,
             release.incarnation or incarnation,
             self._actuator.push_deadline if may_push else None,
             is_resolvable or self._actuator.is_push_write_pending,
+            self._actuator.push_levels,
         )
+
+    def _compute_targets(self, experiment: Experiment) -> list[Values]:
+        """Return each pulse's values, or nothing if the loop cannot apply `experiment`."""
+        context, neutral = self._context, self._loop.get_neutral_values()
+        exact_targets = experiment.compute_pulse_values(self._loop)
+        targets = [
+            context.resolution.round_values(context.configuration.loop, x, neutral) for x in exact_targets
+        ]
+        if not experiment.push_values and targets.count(neutral) > exact_targets.count(neutral):
+            context.warnings.append(f"refused a push: amplitude={experiment.amplitude:g} is below one step")
+            return []
+        return targets
 
     def _find_refusal(
         self, experiment: Experiment, targets: list[Values], held_at: float

@@ -125,6 +125,7 @@ class SessionRunner:
             self._cancel_hello_timer()
             self._driver.connection = None
             connection.close()
+            machine.context.now = self._clock.get_time()
             machine.handle_disconnect()
 
     def _handle_message(self, message: CoordinatorMessage) -> None:

@@ -5,7 +5,6 @@ import atexit
 import contextlib
 import inspect
 import os
-import signal
 import threading
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
 from concurrent.futures import Future
@@ -13,34 +12,12 @@ from typing import Any, Self, TypeVar
 
 from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.callbacks import ApplyCallback, Readings, wrap_blocking_callback
+from vantra.agent.signals import install_signal_handlers
 from vantra.agent.trial import Trial
 from vantra.clock import Clock
 from vantra.fleet.model import Loop
 
 _Result = TypeVar("_Result")
-
-
-_running_agents: list["Agent"] = []
-
-
-def _install_sigterm_handler() -> None:
-    """Unless the application handles SIGTERM, end every push before the signal ends the process."""
-
-    def close_agents() -> None:
-        try:
-            for agent in list(_running_agents):
-                agent.close()
-        finally:
-            os.kill(os.getpid(), signal.SIGTERM)
-
-    def handle_sigterm(*_: object) -> None:
-        signal.signal(signal.SIGTERM, signal.SIG_DFL)
-        # The interrupted main thread may hold a lock that `apply` needs, so it must continue.
-        threading.Thread(target=close_agents, name="vantra-shutdown", daemon=False).start()
-
-    if signal.getsignal(signal.SIGTERM) == signal.SIG_DFL:
-        signal.signal(signal.SIGTERM, handle_sigterm)
-        os.register_at_fork(after_in_child=_running_agents.clear)
 
 
 def _wrap_callback(name: str, callback: Any) -> Any:
@@ -65,6 +42,9 @@ class Agent:
         read: Callable[[], Readings],
         read_parameters: Callable[[], Readings] | None = None,
         can_participate: Callable[[], bool] | None = None,
+        pause_controller: Callable[[], object] | None = None,
+        resume_controller: Callable[[], object] | None = None,
+        steps: Mapping[str, float] | None = None,
         limits: Mapping[str, tuple[float, float]] | None = None,
         max_hold_seconds: float | None = None,
         max_apply_seconds: float | None = None,
@@ -82,6 +62,9 @@ class Agent:
             read=_wrap_callback("read", read),
             read_parameters=_wrap_callback("read_parameters", read_parameters),
             can_participate=_wrap_callback("can_participate", can_participate),
+            pause_controller=_wrap_callback("pause_controller", pause_controller),
+            resume_controller=_wrap_callback("resume_controller", resume_controller),
+            steps=steps,
             limits=limits,
             max_hold_seconds=max_hold_seconds,
             max_apply_seconds=max_apply_seconds,
@@ -94,6 +77,7 @@ class Agent:
         self._event_loop: asyncio.AbstractEventLoop | None = None
         self._thread: threading.Thread | None = None
         self._lock = threading.RLock()  # Orders submissions to the event loop against its shutdown.
+        install_signal_handlers()  # `start` may be called in another thread, where that is impossible.
 
     @property
     def is_held(self) -> bool:
@@ -135,9 +119,7 @@ class Agent:
         )
         self._thread.start()
         atexit.register(self.close)
-        if threading.current_thread() is threading.main_thread():
-            _install_sigterm_handler()
-        _running_agents.append(self)
+        install_signal_handlers()
         try:
             self._submit_coroutine(self.async_agent.start()).result()
         except BaseException:
@@ -153,8 +135,6 @@ class Agent:
             self._event_loop = None
         if self._thread:
             self._thread.join()
-        with contextlib.suppress(ValueError):
-            _running_agents.remove(self)
 
     @contextlib.contextmanager
     def trial(self) -> Iterator[Trial]:
@@ -174,9 +154,13 @@ class Agent:
             with contextlib.suppress(RuntimeError):  # Another thread has closed the agent.
                 self._call_agent(lambda: self.async_agent.end_trial(trial))
 
-    def record_parameters(self, values: Mapping[str, float], *, restores: bool = True) -> None:
+    def record_parameters(self, values: Mapping[str, float]) -> None:
         """See `AsyncAgent.record_parameters`."""
-        self._call_agent(lambda: self.async_agent.record_parameters(values, restores=restores))
+        self._call_agent(lambda: self.async_agent.record_parameters(values))
+
+    def announce_parameters(self, values: Mapping[str, float]) -> None:
+        """See `AsyncAgent.announce_parameters`."""
+        self._call_agent(lambda: self.async_agent.announce_parameters(values))
 
     def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
         """See `AsyncAgent.set_hold_parameters`."""

@@ -32,10 +32,12 @@ class Trial:
 
     @property
     def is_disturbed_by_settling(self) -> bool:
-        """Whether the trial started before the loop had settled from the agent's last write."""
+        """Whether the trial started before the loop had settled from an agent's or watchdog's write."""
         if self._settling_result is not None:
             return self._settling_result
-        return self._started_at < self._machine.settled_at
+        context = self._machine.context
+        written_at = max(self._machine.written_at, context.watchdog_active_until)
+        return self._started_at < written_at + context.configuration.settling_seconds
 
     def freeze_result(self) -> None:
         """Called by the agent when the trial ends."""

@@ -26,7 +26,7 @@ def compute_position(parameter: Parameter, value: float) -> float:
 class TrialHistory:
     def __init__(self, context: Context) -> None:
         self._context = context
-        self.is_reported_by_tuner = False
+        self.reported_names: set[str] = set()  # The parameters whose changes the tuner reports.
         self.needed_since = math.inf  # The start of the earliest window that is still to be reported.
         self._times = array("d")
         self._columns: dict[str, array[float]] = {}
@@ -46,6 +46,10 @@ class TrialHistory:
         for name, value in values.items():
             columns[name][-1] = value
 
+    def append_trial(self, time: float, values: Mapping[str, float]) -> None:
+        self.reported_names.update(values)
+        self.append_entry(time, values)
+
     def append_unknown_entry(self, time: float) -> None:
         self.append_entry(time, dict.fromkeys(self._columns, math.nan))
 
@@ -59,12 +63,13 @@ class TrialHistory:
         loop, offset = context.configuration.loop, context.clock.offset
         first = bisect.bisect(self._times, start - offset)
         last = bisect.bisect_left(self._times, end - offset, first)
-        if not (self.is_reported_by_tuner or context.has_readback) or not last:
+        names = self._columns.keys() if context.has_readback else self._columns.keys() & self.reported_names
+        if not names or not last:
             return TrialLog(loop.id, end, [], {})
         times = [start, *(time + offset for time in self._times[first:last])]
         positions = {}
         for name, parameter in loop.parameters.items():
-            values = self._columns.get(name, ())[max(first - 1, 0) : last]
+            values = self._columns[name][max(first - 1, 0) : last] if name in names else ()
             padding = [math.nan] * (len(times) - len(values))
             positions[name] = padding + [compute_position(parameter, value) for value in values]
         return TrialLog(loop.id, end, times, positions)

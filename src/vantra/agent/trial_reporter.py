@@ -71,7 +71,10 @@ class TrialReporter:
             self._poll_parameters()
 
     def _needs_readback(self) -> bool:
-        return self._context.has_readback and not self.history.is_reported_by_tuner
+        context = self._context
+        return context.has_readback and not self.history.reported_names.issuperset(
+            context.configuration.loop.parameters
+        )
 
     def _poll_parameters(self) -> None:
         context, call = self._context, self._call

@@ -9,11 +9,12 @@ import logging
 import math
 
 from vantra.agent.actuator import Actuator
-from vantra.agent.callbacks import ApplyCallback, ReadCallback, collect_callbacks
+from vantra.agent.callbacks import ApplyCallback, ControllerCallback, ReadCallback, collect_callbacks
 from vantra.agent.context import Context
+from vantra.agent.controller import Controller
 from vantra.agent.driver import Driver
 from vantra.agent.limits import LoopConfiguration, OwnerLimits, Values
-from vantra.agent.marker import Marker, MarkerStorage
+from vantra.agent.marker import RESTORE_LEAD_TRIALS, Marker, MarkerStorage
 from vantra.agent.session import open_passive_session, send_request
 from vantra.agent.transport import Connector
 from vantra.clock import Clock, sleep_for
@@ -36,6 +37,8 @@ class WatchdogMachine:
         self.has_changed = False
         self.release: ReleaseLease | None = None  # Set once neutral is proven.
         self._actuator = Actuator(context)
+        self._controller = Controller(context)
+        self._has_adopted_pause = False
         self._marker: Marker | None = None
         self._is_locked = False
         self._target: Values | None = None
@@ -48,22 +51,45 @@ class WatchdogMachine:
         context = self.context
         self._marker, self._is_locked, self.has_changed = marker, is_locked, True
         self._actuator = Actuator(context)
+        self._controller = Controller(context)
         self.release = self._target = None
-        self._has_adopted_push = False
+        self._has_adopted_push = self._has_adopted_pause = False
         if marker:
             context.configuration = LoopConfiguration(
                 marker.loop, marker.settings, context.configuration.owner_limits
             )
-        if marker and marker.hold:
+            self._actuator.adopt_levels(marker)
+            deadline = marker.hold.deadline if marker.hold else marker.resume_deadline or math.inf
             # After a reboot, the marker's times refer to another origin of the clock.
-            deadline = min(marker.hold.deadline, context.now + context.configuration.max_hold_seconds)
-            self._restore_time = deadline - context.configuration.trial_seconds / 4
+            deadline = min(deadline, context.now + context.configuration.max_hold_seconds)
+            self._restore_time = deadline - RESTORE_LEAD_TRIALS * context.configuration.trial_seconds
+            if marker.resume_deadline is not None and not is_locked:
+                self._restore_time = context.now  # The controller can run without the dead agent.
 
     def advance(self) -> None:
-        context, actuator, marker = self.context, self._actuator, self._marker
-        context.wakeup_time, self.has_changed = math.inf, False
-        if marker is None:
-            return
+        self.context.wakeup_time, self.has_changed = math.inf, False
+        if self._marker:
+            self._advance_actuator(self._marker)
+            if self._marker.resume_deadline is not None:
+                self._advance_controller()
+
+    def _advance_controller(self) -> None:
+        """Resume after the restore, but by the cap even if the restore fails."""
+        context, move = self.context, self._actuator.move
+        if not self._has_adopted_pause and context.is_due(self._restore_time):
+            configuration = context.configuration
+            deadline = self._restore_time + RESTORE_LEAD_TRIALS * configuration.trial_seconds / 2
+            deadline += (
+                0 if self._is_locked else context.call_timeout_seconds + 2 * configuration.ramp_seconds
+            )
+            if move is None or move.finished_at is not None or context.is_due(deadline):
+                self._has_adopted_pause = True
+                self._controller.adopt_pause(deadline)
+        self._controller.collect_results()
+        self._controller.start_next_call(is_held=False, is_marker_saved=True)
+
+    def _advance_actuator(self, marker: Marker) -> None:
+        context, actuator = self.context, self._actuator
         hold, push = marker.hold, marker.push
         actuator.collect_results()
         target = None
@@ -130,11 +156,14 @@ class Watchdog:
         marker_storage: MarkerStorage,
         clock: Clock,
         read_parameters: ReadCallback | None = None,
+        resume_controller: ControllerCallback | None = None,
         owner_limits: OwnerLimits | None = None,
         connector: Connector | None = None,
     ) -> None:
         self._loop_id = loop_id
-        self._callbacks = collect_callbacks(apply=apply, read_parameters=read_parameters)
+        self._callbacks = collect_callbacks(
+            apply=apply, read_parameters=read_parameters, resume_controller=resume_controller
+        )
         self._clock = clock
         self._connector = connector
         placeholder = LoopConfiguration(Loop(loop_id, ()), Settings(), owner_limits or OwnerLimits())

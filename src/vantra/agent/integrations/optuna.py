@@ -1,9 +1,17 @@
 """Joins an Optuna study, so that holds, pushes and disturbed measurements never enter it."""
 
-from collections.abc import Callable
+import bisect
+import contextlib
+import copy
+import math
+from collections.abc import Callable, Iterator, Mapping
+from numbers import Real
 from typing import Any, TypeVar, cast
 
 import optuna
+from optuna.distributions import BaseDistribution
+from optuna.storages import BaseStorage
+from optuna.trial import FrozenTrial, TrialState
 
 from vantra.agent.sync_agent import Agent
 from vantra.agent.trial import Trial
@@ -11,22 +19,101 @@ from vantra.agent.trial import Trial
 _Value = TypeVar("_Value")
 
 
-class _FilteredTrial:
-    """An Optuna trial that accepts each intermediate value once, and only if it is undisturbed."""
+def _select_loop_values(agent: Agent, params: Mapping[str, Any]) -> dict[str, float]:
+    """Return the finite numbers in `params` that have the name of one of the loop's parameters."""
+    names = agent.loop_configuration.parameters if agent.loop_configuration else ()
+    return {
+        n: params[n] for n, v in params.items() if n in names and isinstance(v, Real) and math.isfinite(v)
+    }
 
-    agent_trial: Trial
 
-    def __init__(self, trial: optuna.Trial) -> None:
+class _AttemptStorage:
+    """A trial's storage during one attempt. It buffers the results, because Optuna cannot delete any."""
+
+    def __init__(self, agent: Agent, agent_trial: Trial, trial: optuna.Trial) -> None:
+        self._agent = agent
+        self._agent_trial = agent_trial
         self._trial = trial
-        self._reported_steps: set[int] = set()
+        self._storage = trial.storage
+        self._user_attrs: dict[str, Any] = {}
+        self._system_attrs: dict[str, Any] = {}  # Constraints are among them.
 
     def __getattr__(self, name: str) -> Any:
-        return getattr(self._trial, name)
+        return getattr(self._storage, name)
 
-    def report(self, value: float, step: int) -> None:
-        if not self.agent_trial.is_disturbed and step not in self._reported_steps:
-            self._reported_steps.add(step)
-            self._trial.report(value, step)
+    def __reduce_ex__(self, protocol: object) -> tuple[Any, ...]:
+        """A deep copy or a pickle of the trial gets the study's storage, and no agent."""
+        return getattr, (self._trial.study, "_storage")
+
+    def set_trial_param(self, trial_id: int, name: str, value: float, distribution: BaseDistribution) -> None:
+        self._storage.set_trial_param(trial_id, name, value, distribution)
+        self.report_params({name: distribution.to_external_repr(value)})
+
+    def set_trial_intermediate_value(self, trial_id: int, step: int, value: float) -> None:
+        if not self._agent_trial.is_disturbed:
+            self._storage.set_trial_intermediate_value(trial_id, step, value)
+
+    def set_trial_user_attr(self, trial_id: int, key: str, value: Any) -> None:
+        self._user_attrs[key] = value
+
+    def set_trial_system_attr(self, trial_id: int, key: str, value: Any) -> None:
+        self._system_attrs[key] = value
+
+    def get_trial_system_attrs(self, trial_id: int) -> dict[str, Any]:
+        return self._storage.get_trial_system_attrs(trial_id) | self._system_attrs
+
+    def report_params(self, params: Mapping[str, Any]) -> None:
+        if values := _select_loop_values(self._agent, params):
+            self._agent.announce_parameters(values)
+
+    def commit_results(self, trial_id: int) -> None:
+        for key, value in self._user_attrs.items():
+            self._storage.set_trial_user_attr(trial_id, key, value)
+        for key, value in self._system_attrs.items():
+            self._storage.set_trial_system_attr(trial_id, key, value)
+
+
+class _PruningCheck:
+    """`Trial.should_prune` during one attempt. A pruner stores values, so it must see no disturbed one."""
+
+    def __init__(self, agent_trial: Trial | None, trial: optuna.Trial) -> None:
+        self._agent_trial = agent_trial
+        self._trial = trial
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_agent_trial": None}
+
+    def __call__(self) -> bool:
+        return not (self._agent_trial and self._agent_trial.is_disturbed) and optuna.Trial.should_prune(
+            self._trial
+        )
+
+
+@contextlib.contextmanager
+def _isolate_attempt(agent: Agent, agent_trial: Trial, trial: optuna.trial.BaseTrial) -> Iterator[None]:
+    """Discard what a disturbed attempt reports. The objective gets Optuna's own `trial`, not a proxy."""
+    if not isinstance(trial, optuna.Trial):  # A `FixedTrial` or `FrozenTrial` writes to no study.
+        yield
+        return
+    storage, attempt = trial.storage, _AttemptStorage(agent, agent_trial, trial)
+    cache = trial._cached_frozen_trial
+    initial_results = [copy.copy(x) for x in (cache.user_attrs, cache.system_attrs)]
+    trial.storage = cast(BaseStorage, attempt)
+    # The in-memory storage may share these dictionaries with the cache.
+    cache = trial._cached_frozen_trial = copy.deepcopy(cache)
+    vars(trial)["should_prune"] = _PruningCheck(agent_trial, trial)
+    attempt.report_params(trial.params)
+    try:
+        yield
+    finally:
+        trial.storage = storage
+        vars(trial).pop("should_prune", None)
+        agent_trial.freeze_result()
+        if agent_trial.is_disturbed:
+            cache.user_attrs, cache.system_attrs = initial_results
+            cache.intermediate_values = {}
+        else:
+            attempt.commit_results(trial._trial_id)
 
 
 def wrap_objective(
@@ -35,15 +122,12 @@ def wrap_objective(
     """Return an objective that waits out holds, and repeats a disturbed trial with the same parameters."""
 
     def run_objective(trial: optuna.Trial) -> _Value:
-        filtered_trial = _FilteredTrial(trial)
         while True:
-            with agent.trial() as agent_trial:
-                filtered_trial.agent_trial = agent_trial
-                try:
-                    value = objective(cast(optuna.Trial, filtered_trial))
-                except optuna.TrialPruned:
-                    if agent_trial.is_disturbed:
-                        continue
+            try:
+                with agent.trial() as agent_trial, _isolate_attempt(agent, agent_trial, trial):
+                    value = objective(trial)
+            except optuna.TrialPruned:
+                if not agent_trial.is_disturbed:
                     raise
             if not agent_trial.is_disturbed:
                 return value
@@ -51,18 +135,36 @@ def wrap_objective(
     return run_objective
 
 
-class HoldAtBestCallback:
-    """A callback for `Study.optimize` that makes a single-objective study's best parameters neutral.
+def _is_feasible(trial: FrozenTrial) -> bool:
+    if hasattr(trial, "constraints"):  # Since Optuna 5.
+        return all(value <= 0 for value in trial.constraints.values())
+    return all(value <= 0 for value in trial.system_attrs.get("constraints") or ())
 
-    It uses the Optuna parameters that have the name of one of the loop's parameters.
+
+def _rank_trials(study: optuna.Study) -> list[FrozenTrial]:
+    """Return the complete trials by the sum of their ranks. None dominates an earlier one."""
+    trials = study.get_trials(deepcopy=False, states=[TrialState.COMPLETE])
+    rank_sums = [0] * len(trials)
+    for index, direction in enumerate(study.directions):
+        sign = -1 if direction == optuna.study.StudyDirection.MAXIMIZE else 1
+        losses = [sign * trial.values[index] for trial in trials]
+        ordered = sorted(losses)
+        rank_sums = [rank + bisect.bisect_left(ordered, x) for rank, x in zip(rank_sums, losses, strict=True)]
+    return [trials[index] for index in sorted(range(len(trials)), key=rank_sums.__getitem__)]
+
+
+class HoldAtBestCallback:
+    """A callback for `Study.optimize` that holds the loop at the best feasible trial within `limits`.
+
+    With several objectives, that is the Pareto-optimal trial with the lowest sum of ranks. It uses the
+    numeric Optuna parameters that have the name of one of the loop's parameters.
     """
 
     def __init__(self, agent: Agent) -> None:
         self._agent = agent
 
-    def __call__(self, study: optuna.Study, trial: optuna.trial.FrozenTrial) -> None:
-        loop = self._agent.loop_configuration
-        if loop and trial.state is optuna.trial.TrialState.COMPLETE:
-            self._agent.set_hold_parameters(
-                {n: v for n, v in study.best_params.items() if n in loop.parameters}
-            )
+    def __call__(self, study: optuna.Study, trial: FrozenTrial) -> None:
+        agent = self._agent
+        candidates = (_select_loop_values(agent, x.params) for x in _rank_trials(study) if _is_feasible(x))
+        limits = agent.async_agent.owner_limits
+        agent.set_hold_parameters(next((x for x in candidates if not limits.find_violation(x)), None))

@@ -1,0 +1,72 @@
+"""Which values an actuator accepts: as its owner declares in `steps`, or as its behavior shows."""
+
+import math
+from collections import Counter
+from collections.abc import Mapping
+
+from vantra.agent.actuation import Actuation
+from vantra.agent.limits import Values
+from vantra.fleet.model import Loop
+
+# One failure may be an outage. A parameter is taken for an integer once fractions have failed this often.
+MIN_FRACTION_FAILURE_COUNT = 2
+_SIGNIFICANT_DIGITS = 15  # Removes the floating-point error of 3 * 0.1.
+
+
+class Resolution:
+    """A parameter with a step takes the values `neutral + k * step`, with the fleet's `neutral`."""
+
+    def __init__(self, steps: Mapping[str, float]) -> None:
+        self._declared_steps = steps
+        self._int_names: set[str] = set()  # The tuner or `read_parameters` has used the type `int`.
+        self._fractional_names: set[str] = set()  # A fraction has been in force.
+        self._failure_counts: Counter[str] = Counter()
+
+    def observe_values(self, values: Mapping[str, float | None]) -> None:
+        """Learn from values that are in force, before their conversion to `float`."""
+        if self._fractional_names.issuperset(values):
+            return
+        for name, value in values.items():
+            if isinstance(value, int):
+                self._int_names.add(name)
+            elif value is not None and value % 1 > 0:
+                self._fractional_names.add(name)
+
+    def observe_failure(self, loop: Loop, values: Values) -> None:
+        """Learn from the argument of an `apply` that raised."""
+        for name, p in loop.parameters.items():
+            if values.get(name, 0) % 1 and not (p.low % 1 or p.neutral % 1 or p.high % 1):
+                self._failure_counts[name] += 1
+
+    def get_step(self, name: str) -> float | None:
+        if name in self._declared_steps:
+            return self._declared_steps[name]
+        is_integer = (
+            name not in self._fractional_names and self._failure_counts[name] >= MIN_FRACTION_FAILURE_COUNT
+        )
+        return 1 if is_integer else None
+
+    def round_values(self, loop: Loop, values: Mapping[str, float], toward: Mapping[str, float]) -> Values:
+        """Round each of `values` to its step, in the direction of `toward`.
+
+        A push is thus never larger than its amplitude, and still covers every value within that amplitude.
+        """
+        rounded = dict(values)
+        for name, parameter in loop.parameters.items():
+            if name in values and (step := self.get_step(name)):
+                count = round((values[name] - parameter.neutral) / step, 9)
+                if count % 1 and values[name] not in (parameter.low, parameter.high):
+                    is_above = values[name] > toward.get(name, parameter.neutral)
+                    value = parameter.neutral + step * (math.floor(count) if is_above else math.ceil(count))
+                    rounded[name] = float(f"{value:.{_SIGNIFICANT_DIGITS}g}")
+        return rounded
+
+    def build_argument(self, loop: Loop, actuation: Actuation) -> Actuation:
+        """Return a copy of `actuation` for `apply`: a ramp's steps are rounded, and integers are `int`."""
+        values = self.round_values(loop, actuation, {})
+        for name, value in values.items():
+            step = self.get_step(name)
+            is_int = step % 1 == 0 if step else name in self._int_names and name not in self._fractional_names
+            if is_int and value % 1 == 0:
+                values[name] = int(value)
+        return Actuation(values, actuation.token, actuation.deadline_seconds, actuation.revoked_token)

@@ -1,0 +1,82 @@
+"""Closes every agent of the process before a signal that the application does not handle ends it."""
+
+import concurrent.futures
+import ctypes
+import os
+import signal
+import threading
+import time
+from collections.abc import Callable
+
+# The signals that another process or a resource limit sends, and whose default action ends the process.
+TERMINATING_SIGNALS = (
+    signal.SIGHUP,
+    signal.SIGINT,
+    signal.SIGQUIT,
+    signal.SIGTERM,
+    signal.SIGUSR1,
+    signal.SIGUSR2,
+    signal.SIGALRM,
+    signal.SIGPIPE,
+    signal.SIGXCPU,
+)
+
+# Starts to close an agent, from any thread. Returns the result and the seconds for which to await it.
+StartClose = Callable[[], tuple[concurrent.futures.Future[None], float]]
+
+_close_functions: list[StartClose] = []
+_shutdown_threads: list[threading.Thread] = []
+os.register_at_fork(after_in_child=_close_functions.clear)
+os.register_at_fork(after_in_child=_shutdown_threads.clear)
+
+# Unlike the `signal` module, these see a handler that C code has installed, and work in any thread.
+_get_handler = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int)(("PyOS_getsig", ctypes.pythonapi))
+_set_handler = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int, ctypes.c_size_t)(
+    ("PyOS_setsig", ctypes.pythonapi)
+)
+
+
+def install_signal_handlers() -> None:
+    """Handle each terminating signal that has its default action. Only the main thread can."""
+    if threading.current_thread() is threading.main_thread():
+        for signal_number in TERMINATING_SIGNALS:
+            if _get_handler(signal_number) == signal.SIG_DFL:
+                signal.signal(signal_number, _handle_signal)
+
+
+def register_agent(start_close: StartClose) -> None:
+    install_signal_handlers()
+    _close_functions.append(start_close)
+
+
+def unregister_agent(start_close: StartClose) -> None:
+    if start_close in _close_functions:
+        _close_functions.remove(start_close)
+
+
+def _handle_signal(signal_number: int, _frame: object) -> None:
+    if _shutdown_threads:
+        return  # A closing terminal sends SIGHUP twice, and systemd can send it right after SIGTERM.
+    if not _close_functions:
+        _raise_with_default_action(signal_number)
+    # The interrupted main thread may hold a lock that `apply` needs, or run the agent, so it must continue.
+    thread = threading.Thread(
+        target=_close_agents, args=(signal_number,), name="vantra-shutdown", daemon=False
+    )
+    _shutdown_threads.append(thread)
+    thread.start()
+
+
+def _close_agents(signal_number: int) -> None:
+    try:
+        started_at = time.monotonic()
+        for future, timeout in [start_close() for start_close in list(_close_functions)]:
+            concurrent.futures.wait([future], started_at + timeout - time.monotonic())
+    finally:
+        _raise_with_default_action(signal_number)
+
+
+def _raise_with_default_action(signal_number: int) -> None:
+    _set_handler(signal_number, signal.SIG_DFL)
+    signal.raise_signal(signal_number)
+    os._exit(128 + signal_number)  # The kernel discards the signal if this is a container's first process.

@@ -1,0 +1,199 @@
+"""Actuators that round, stick or take only integers, and other writers of the parameters."""
+
+import asyncio
+import math
+import random
+
+import pytest
+from msgspec.structs import replace
+
+from tests.agent.harness import (
+    HIGH,
+    HOLD_END,
+    HOLD_START,
+    LOOP,
+    LOW,
+    NEUTRAL,
+    PULSE_END,
+    PULSE_START,
+    SERVICE_OFFSET,
+    TUNED,
+    Harness,
+    Plant,
+    get_time,
+    sleep_until,
+    start_watchdog,
+    use_virtual_time,
+)
+from vantra import Actuation, WriteRejectedError
+from vantra.fleet.model import Parameter
+from vantra.protocol.records import VoidReason
+
+PULSES = [(PULSE_START, PULSE_END), (1400.0, 1500.0)]
+
+
+class ConvertingPlant(Plant):
+    def __init__(self, convert):
+        super().__init__()
+        self.convert = convert
+
+    def apply(self, actuation):
+        super().apply(Actuation({"setpoint": self.convert(actuation["setpoint"])}, actuation.token))
+
+
+async def start_round(plant=None, parameter=None, amplitude=1.0, **options):
+    harness = Harness(replace(LOOP, parameters={"setpoint": parameter}) if parameter else LOOP, plant=plant)
+    await harness.start_agent(**{"read_parameters": harness.plant.read_parameters, **options})
+    harness.service.assign_round(PULSES, amplitude=amplitude)
+    return harness
+
+
+@pytest.mark.parametrize(
+    "time", [HOLD_START + 20, PULSE_START - 2, PULSE_START + 0.1, PULSE_END - 2, PULSE_END + 1]
+)
+@use_virtual_time
+async def test_second_writer_voids_the_push_and_truncates_the_hold(time):
+    harness = await start_round()
+    await sleep_until(time)
+    harness.plant.apply(Actuation({"setpoint": 19.0}))
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+    [observation] = harness.service.list_observations()
+    assert time - 17 <= observation.end - SERVICE_OFFSET <= time
+    assert observation.abort_reason == VoidReason.ACTUATOR_ERROR
+
+
+@use_virtual_time
+async def test_rolling_deploy_voids_the_push_of_the_old_process():
+    old = await start_round()
+    await sleep_until(PULSE_START + 50)
+    new = Harness(plant=old.plant)
+    await new.start_agent()
+    assert old.plant.get_value_at(get_time()) == HIGH
+    await new.apply_tuned_value()
+    await sleep_until(HOLD_END + 100)
+    assert old.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@use_virtual_time
+async def test_push_that_cannot_be_read_back_is_void():
+    plant = Plant()
+    harness = await start_round(
+        plant,
+        read_parameters=lambda: {} if PULSE_END - 30 < get_time() < PULSE_END else plant.read_parameters(),
+    )
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@use_virtual_time
+async def test_slow_and_noisy_readback_voids_nothing():
+    plant, rng = Plant(), random.Random(1)
+
+    async def read_parameters():
+        await asyncio.sleep(5)
+        return {"setpoint": plant.writes[-1].value + rng.uniform(-0.1, 0.1)}
+
+    harness = await start_round(plant, read_parameters=read_parameters)
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+    assert harness.service.list_observations()[0].abort_reason is None
+
+
+@pytest.mark.parametrize("has_crashed", [False, True])
+@pytest.mark.parametrize(
+    ("parameter", "amplitude"),
+    [(Parameter(4096, 87380, 6291456), 1.0), (Parameter(LOW, NEUTRAL, HIGH), 1 / 32)],
+)
+@use_virtual_time
+async def test_reading_of_the_push_never_proves_neutral(parameter, amplitude, has_crashed):
+    plant = ConvertingPlant(lambda value: value if get_time() < 1450 else plant.writes[-1].value)
+    plant.apply(Actuation({"setpoint": parameter.neutral}))
+    harness = await start_round(plant, parameter, amplitude)
+    await sleep_until(1460)
+    assert plant.writes[-1].value < parameter.neutral
+    if has_crashed:
+        harness.agent.terminate()
+        start_watchdog(harness, read_parameters=plant.read_parameters)
+    await sleep_until(5000)
+    assert harness.service.list_void_reasons() == []
+
+
+@pytest.mark.parametrize("amplitude", [1.0, 0.6])
+@pytest.mark.parametrize("hold_value", [NEUTRAL, 19.3, 17.9])
+@pytest.mark.parametrize(
+    "convert", [round, math.floor, lambda x: round(x * 2) / 2, lambda x: round(x / 0.7) * 0.7]
+)
+@use_virtual_time
+async def test_rounding_actuator_completes_holds_and_reduced_pushes(convert, hold_value, amplitude):
+    plant = ConvertingPlant(convert)
+    plant.apply(Actuation({"setpoint": TUNED}))
+    harness = await start_round(plant, amplitude=amplitude)
+    harness.agent.set_hold_parameters({"setpoint": hold_value})
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+    assert harness.service.list_observations()[0].abort_reason is None
+    assert plant.writes[-1].value == convert(TUNED)
+
+
+@use_virtual_time
+async def test_watchdog_proves_a_rounded_neutral():
+    harness = await start_round(ConvertingPlant(round))
+    harness.agent.set_hold_parameters({"setpoint": 19.3})
+    await sleep_until(PULSE_START + 50)
+    harness.agent.terminate()
+    start_watchdog(harness, read_parameters=harness.plant.read_parameters)
+    await asyncio.sleep(10)
+    assert harness.service.list_void_reasons() == [VoidReason.LEASE_EXPIRED]
+
+
+@pytest.mark.parametrize(("convert", "amplitude"), [(round, 1 / 64), (lambda value: min(value, 20.4), 1.0)])
+@use_virtual_time
+async def test_push_that_vanishes_or_is_clamped_is_no_evidence(convert, amplitude):
+    harness = await start_round(ConvertingPlant(convert), amplitude=amplitude)
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@pytest.mark.parametrize(
+    ("step", "amplitude", "expected"),
+    [
+        (1, 0.6, "[18, 20, 18, 17, 18, 17]"),
+        (0.1, 0.33, "[18.0, 19.3, 18.0, 17.4, 18.0, 17.0]"),
+        (1, 0.1, "[18, 17]"),
+    ],
+)
+@use_virtual_time
+async def test_declared_step_rounds_pushes_toward_neutral(step, amplitude, expected):
+    harness = await start_round(amplitude=amplitude, steps={"setpoint": step})
+    await sleep_until(HOLD_END + 100)
+    assert repr(harness.plant.list_values()) == expected
+
+
+@use_virtual_time
+async def test_ramp_of_an_integer_parameter_writes_integers():
+    harness = await start_round(
+        parameter=Parameter(LOW, NEUTRAL, HIGH, max_slew_rate=0.1), steps={"setpoint": 1}
+    )
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+    assert set(map(repr, harness.plant.list_values())) == set(map(repr, range(16, 23)))
+
+
+@use_virtual_time
+async def test_undeclared_integer_parameter_is_learned():
+    def parse_integer(value):
+        if not str(value).isdigit():
+            raise WriteRejectedError(f"{value} is not an integer")
+        return value
+
+    plant = ConvertingPlant(parse_integer)
+    plant.apply(Actuation({"setpoint": 17}))
+    harness = await start_round(plant)
+    for round_id in (2, 3, 4):
+        start = 2000.0 * round_id
+        harness.service.assign_round(
+            [(start + 100, start + 200)], round_id=round_id, hold=(start, start + 300), amplitude=0.6
+        )
+    await sleep_until(9000)
+    assert harness.service.list_void_reasons() == [None, *[VoidReason.ACTUATOR_ERROR] * 2, None]

@@ -1,0 +1,56 @@
+"""A signal that ends the process ends its push first."""
+
+import asyncio
+import signal
+import sys
+
+import pytest
+
+from tests.agent.harness import HIGH, wait_until
+from vantra.protocol.messages import Availability, ReleaseLease
+
+SYNCHRONOUS_TUNER = """
+import time, optuna_tuner
+with optuna_tuner.create_agent():
+    time.sleep(1000)
+"""
+ASYNCHRONOUS_TUNER = """
+import asyncio, vantra
+from optuna_tuner import request_plant
+
+async def run_agent():
+    async with vantra.AsyncAgent(
+        "cooling-7", apply=lambda x: request_plant("parameters", x), read=lambda: request_plant("channels")
+    ):
+        await asyncio.sleep(1000)
+
+asyncio.run(run_agent())
+"""
+
+
+@pytest.mark.parametrize(
+    ("script", "signal_number"),
+    [(SYNCHRONOUS_TUNER, signal.SIGHUP), (ASYNCHRONOUS_TUNER, signal.SIGUSR1)],
+    ids=["sync", "async"],
+)
+async def test_repeated_signal_ends_the_push_and_then_the_process(live, script, signal_number):
+    # The tests may run under nohup, which ignores SIGHUP.
+    prelude = f"import signal; signal.signal({signal_number:d}, signal.SIG_DFL)"
+    tuner = await live.start_process(sys.executable, "-c", prelude + script)
+    await live.start_push(HIGH)
+    tuner.send_signal(signal_number)
+    tuner.send_signal(signal_number)
+    assert await tuner.wait() == -signal_number
+    assert live.get_value() != HIGH
+    assert live.service.list_messages(ReleaseLease)[-1].token == len(live.service.tokens)
+
+
+async def test_signals_that_the_application_handles_are_left_alone(live):
+    prelude = "import faulthandler, signal; faulthandler.register(signal.SIGUSR1)\n"
+    prelude += "signal.signal(signal.SIGHUP, lambda *_: print('reloaded', flush=True))"
+    tuner = await live.start_process(sys.executable, "-c", prelude + SYNCHRONOUS_TUNER)
+    await wait_until(lambda: live.service.list_messages(Availability))
+    tuner.send_signal(signal.SIGUSR1)
+    await asyncio.sleep(0.5)
+    tuner.send_signal(signal.SIGHUP)
+    assert await tuner.stdout.readline() == b"reloaded\n"
