@@ -44,6 +44,10 @@ async def test_all_effects_and_the_possible_relay_appear_on_every_page(empty_ser
             ]
         )
         await expect(page.locator(".effects li.info")).to_contain_text("temp of b falls by 2 °C")
+    await open_route(page, empty_server, "resource?id=feed-1")
+    await expect(page.get_by_label("a → b: Harmful, directly or through c")).to_be_visible()
+    await open_route(page, empty_server, "loop?id=a")
+    await expect(page.get_by_role("region", name="Pairs as sender")).to_contain_text("directly or through c")
 
 
 async def test_pair_opened_from_a_matrix_gives_the_bounds_of_that_resource(empty_server, page):

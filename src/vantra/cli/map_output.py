@@ -128,6 +128,8 @@ def print_matrix(matrix: Document) -> None:
     ]
     print_table((), rows, "It has no members.")
     print(_MATRIX_LEGEND)
+    for pair in matrix["possibly_indirect_pairs"]:
+        print(f"{pair['sender']} affects {pair['receiver']} {_format_path(pair)}.")
     if stale_count := sum(notes.count("X") for notes in matrix["notes"]):
         print(f"A later sweep could not renew {stale_count} of these verdicts; see `vantra pairs`.")
 
@@ -270,6 +272,8 @@ def _format_levels(values: list[float | None], low: float, high: float) -> str:
 
 def _format_status(pair: Document) -> str:
     status: str = pair["status"]
+    if pair.get("unheld_loops"):
+        status += f" {_format_path(pair)}"
     return f"undecided (earlier: {status})" if pair["reason"] and status != "undecided" else status
 
 

@@ -148,6 +148,7 @@ class PairSummary(msgspec.Struct, frozen=True, gc=False):
     status: PairStatus
     is_open: bool = False
     reason: UndecidedReason | None = None
+    unheld_loops: tuple[str, ...] = ()  # If coupled: the sender acts directly or through one of them.
 
 
 class PairView(msgspec.Struct, frozen=True):
@@ -242,6 +243,7 @@ class ResourceMatrix(msgspec.Struct, frozen=True):
     rows: list[str]
     revision: int
     notes: list[str]
+    possibly_indirect_pairs: list[PairSummary]
 
 
 class SearchResults(msgspec.Struct, frozen=True):

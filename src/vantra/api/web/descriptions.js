@@ -44,15 +44,14 @@ export function describePush(pushValues, neutralValues) {
   return LIST_FORMAT.format(changes) || "pushes (with an earlier configuration)";
 }
 
+export const describePath = ({ unheld_loops: loops }) =>
+  loops.length > 0 ? `, directly or through ${ALTERNATIVES_FORMAT.format(loops)}` : "";
+
 export function describeEffect(verdict, effect) {
   const subject = `${effect.moment === "variance" ? "the standard deviation of " : ""}${effect.channel} of ${verdict.receiver}`;
   const percent = effect.percent === null ? "" : ` (${formatPercentChange(effect.percent)})`;
   const change = `${effect.effect > 0 ? "rises" : "falls"} by ${formatQuantity(Math.abs(effect.effect), effect.unit)}${percent}`;
-  const path =
-    verdict.unheld_loops.length > 0
-      ? `, directly or through ${ALTERNATIVES_FORMAT.format(verdict.unheld_loops)}`
-      : "";
-  return `When ${verdict.sender} ${describePush(effect.push_values, verdict.neutral_values)}, ${subject} ${change}${path}.`;
+  return `When ${verdict.sender} ${describePush(effect.push_values, verdict.neutral_values)}, ${subject} ${change}${describePath(verdict)}.`;
 }
 
 export const describeCoupling = (verdict) =>

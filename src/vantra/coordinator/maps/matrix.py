@@ -3,7 +3,7 @@
 from vantra.coordinator.maps.directory import summarize_resource
 from vantra.coordinator.maps.effects import assess_harm, select_effects
 from vantra.coordinator.maps.snapshots import MapSnapshot
-from vantra.protocol.views import PairStatus, ResourceMatrix
+from vantra.protocol.views import PairStatus, PairSummary, ResourceMatrix
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 
 _STATUS_CHARACTERS = {
@@ -27,20 +27,24 @@ async def build_resource_matrix(snapshot: MapSnapshot, resource_id: str) -> Reso
     receivers = topology.receivers_by_resource[resource_id]
     columns, view = {sender: index for index, sender in enumerate(senders)}, snapshot.view_couplings()
     couplings = {receiver: view.get_row(receiver) for receiver in receivers}
-    rows, note_rows = [], []
+    rows, note_rows, indirect_pairs = [], [], []
     async for receiver, codes in snapshot.iterate_pair_codes(receivers):
         code_row = bytearray([codes.get(sender, NOT_MEASURED_CODE) for sender in senders])
         row, notes = code_row.translate(_STATUS_TABLE), code_row.translate(_NOTE_TABLE)
-        for sender in couplings[receiver].keys() & columns.keys():
+        for sender in sorted(couplings[receiver].keys() & columns.keys()):
             effects = select_effects(topology, couplings[receiver][sender], resource=resource_id)
             is_harmed = assess_harm(topology.loops[receiver], effects)
             row[columns[sender]] = ord("H" if is_harmed else "C" if effects else "E")
             if is_harmed is None:
                 notes[columns[sender]] = ord("G")
+            if loops := couplings[receiver][sender].unheld_loops:
+                indirect_pairs.append(
+                    PairSummary(sender, receiver, *DECODED_PAIR_CODES[codes[sender]], loops)
+                )
         if receiver in columns:
             row[columns[receiver]] = ord("-")
         rows.append(row.decode())
         note_rows.append(notes.decode())
     resource = next(resource for resource in topology.fleet.resources if resource.id == resource_id)
     summary = summarize_resource(topology, resource)
-    return ResourceMatrix(summary, senders, receivers, rows, snapshot.revision, note_rows)
+    return ResourceMatrix(summary, senders, receivers, rows, snapshot.revision, note_rows, indirect_pairs)

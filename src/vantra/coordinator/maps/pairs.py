@@ -3,8 +3,10 @@
 import asyncio
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import AsyncIterator, Hashable
+from collections.abc import AsyncIterator, Hashable, Iterable
 from itertools import repeat
+
+from msgspec.structs import replace
 
 from vantra.coordinator.maps.cursors import Position
 from vantra.coordinator.maps.snapshots import RECEIVERS_PER_READ, MapSnapshot
@@ -49,7 +51,17 @@ async def find_pairs(
             )
         if len(pairs) >= min_count:
             break
-    return pairs
+    return add_unheld_loops(snapshot, pairs)
+
+
+def add_unheld_loops(snapshot: MapSnapshot, pairs: Iterable[PairSummary]) -> list[PairSummary]:
+    view = snapshot.view_couplings()
+    return [
+        replace(pair, unheld_loops=view.get_row(pair.receiver)[pair.sender].unheld_loops)
+        if pair.status is PairStatus.COUPLED
+        else pair
+        for pair in pairs
+    ]
 
 
 async def count_pairs(snapshot: MapSnapshot, selection: PairFilter) -> MapCoverage:

@@ -15,7 +15,13 @@ from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, re
 from vantra.coordinator.maps.effects import RankKey
 from vantra.coordinator.maps.export import MapExporter
 from vantra.coordinator.maps.matrix import build_resource_matrix
-from vantra.coordinator.maps.pairs import CoverageCache, count_pairs, find_pairs, is_count_cheap
+from vantra.coordinator.maps.pairs import (
+    CoverageCache,
+    add_unheld_loops,
+    count_pairs,
+    find_pairs,
+    is_count_cheap,
+)
 from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
 from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweeps.scope import is_candidate_pair
@@ -84,10 +90,14 @@ class MapReader:
         loop_id = resolve_name("loop", loop_id, topology.loops)
         loop, receivers = topology.loops[loop_id], topology.list_receivers(loop_id)
         codes = {receiver: row async for receiver, row in snapshot.iterate_pair_codes([loop_id, *receivers])}
+        incoming = [
+            map_views.summarize_pair(x, loop_id, codes[loop_id]) for x in topology.list_senders(loop_id)
+        ]
+        outgoing = [map_views.summarize_pair(loop_id, x, codes[x]) for x in receivers]
         return views.LoopPairs(
             loop,
-            [map_views.summarize_pair(x, loop_id, codes[loop_id]) for x in topology.list_senders(loop_id)],
-            [map_views.summarize_pair(loop_id, x, codes[x]) for x in receivers],
+            add_unheld_loops(snapshot, incoming),
+            add_unheld_loops(snapshot, outgoing),
             snapshot.revision,
         )
 

@@ -1,6 +1,7 @@
 // The status of every pair on a resource. A large matrix has a canvas overview of all pairs, and
 // a labelled grid of one window into it.
 
+import { describePath } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatCount } from "../format.js";
 import { shortenIds } from "../labels.js";
@@ -83,6 +84,9 @@ function createHeaderCell(id, label, scope) {
 class MatrixView {
   constructor(matrix) {
     this.matrix = matrix;
+    this.paths = new Map(
+      matrix.indirectPairs.map((pair) => [`${pair.sender} ${pair.receiver}`, describePath(pair)]),
+    );
     this.labels = shortenIds([...matrix.senders, ...matrix.receivers], MAX_LABEL_LENGTH);
     this.origin = this.clampOrigin(getIntegerParameter("row"), getIntegerParameter("column"));
     this.windowOutline = createElement("div.window-outline");
@@ -167,7 +171,7 @@ class MatrixView {
       const cells = senders.map((sender, columnIndex) => {
         const { className, symbol, label } =
           CELL_TYPES[matrix.rows[origin.row + rowIndex][origin.column + columnIndex]];
-        const title = `${sender} → ${receiver}: ${label}`;
+        const title = `${sender} → ${receiver}: ${label}${this.paths.get(`${sender} ${receiver}`) ?? ""}`;
         const tabindex = rowIndex === 0 && columnIndex === 0 ? 0 : null;
         return createElement(`td.cell.${className}`, { title, "aria-label": title, tabindex }, symbol);
       });

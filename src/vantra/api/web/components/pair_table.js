@@ -1,5 +1,6 @@
 // Pairs with their status, and the reason where a sweep reached no verdict.
 
+import { describePath } from "../descriptions.js";
 import { formatEnumValue } from "../format.js";
 import { session } from "../session.js";
 import { createBadge, createPairLink, createTable } from "./elements.js";
@@ -22,7 +23,10 @@ export function createPairTable(pairs) {
   const rows = pairs.map((pair) => [
     createPairLink(pair),
     createStatusBadge(pair),
-    pair.reason ? session.reasons[pair.reason].cause : pair.is_open && "Being measured.",
+    [
+      pair.unheld_loops.length > 0 && `Coupled${describePath(pair)}. `,
+      pair.reason ? session.reasons[pair.reason].cause : pair.is_open && "Being measured.",
+    ],
   ]);
   return createTable(["Pair", "Status", "Note"], rows);
 }

@@ -32,7 +32,7 @@ const KIND_OPTIONS = [
   ...["new", "resolved", "changed", "unconfirmed"].map((kind) => [kind, formatEnumValue(kind)]),
 ];
 
-const createVerdictSummary = (verdict) => [createEffectList(verdict), createVerdictBadges(verdict)];
+const createVerdictSummary = (verdict) => [createVerdictBadges(verdict), createEffectList(verdict)];
 
 const createClearanceSummary = (verdict) => [
   createElement("p", {}, `Uncoupled. ${describeBounds(verdict)}`),

@@ -30,6 +30,7 @@ function createResultCard(pair, resource) {
     createElement(
       "div.summary",
       {},
+      verdict && (reason || pair.is_open) && `In sweep ${verdict.sweep_id}: `,
       verdict?.coupled ? createEffectList(verdict) : describePair(pair, resource),
     ),
     verdict && pair.is_open && createNotice("info", "The current sweep is measuring this pair again."),

@@ -45,7 +45,7 @@ export async function renderResourcesPage() {
 }
 
 function createFilteredMatrix(
-  { resource, senders, receivers, rows, notes },
+  { resource, senders, receivers, rows, notes, possibly_indirect_pairs: indirectPairs },
   { senders: senderText = "", receivers: receiverText = "" },
 ) {
   const findIndexes = (ids, text) =>
@@ -59,6 +59,7 @@ function createFilteredMatrix(
   if (columnIndexes.length === 0 || rowIndexes.length === 0) return createEmptyMessage("No pairs.");
   return createMatrix({
     resource: resource.id,
+    indirectPairs,
     senders: columnIndexes.map((index) => senders[index]),
     receivers: rowIndexes.map((index) => receivers[index]),
     rows: rowIndexes.map((row) =>
