@@ -7,9 +7,11 @@ from tests.coordinator.map_harness import FLEET, archive_map, list_names, open_n
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from tests.coordinator.sweep_records import build_verdict
 from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
+from vantra.coordinator.maps.changes import select_previous_sweep
 from vantra.coordinator.maps.index import MAX_UPDATED_ROWS
 from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology
+from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import ChannelBound, Effect, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
 
@@ -105,6 +107,23 @@ async def test_archives_keep_the_bound_of_a_formerly_coupled_pair(node, bound, e
         assert (page.kind_counts, page.total_count) == ({expected_kind: 1}, int(expected_kind == "resolved"))
     assert (await node.maps.list_changes(sweep_id=3)).since == 2
     assert (await node.maps.get_pair("A", "B", sweep_id=3)).verdict.bounds[0].ruled_out_effect == bound
+
+
+@pytest.mark.parametrize(
+    ("kinds", "expected_id"),
+    [
+        ("full full", 1),
+        ("full retest retest", 1),
+        ("full full retest", 1),
+        ("retest retest", 1),
+        ("full full full", 2),
+    ],
+)
+def test_changes_are_since_the_previous_full_sweep_by_default(kinds, expected_id):
+    sweeps = [
+        Sweep(index, kind, SweepState.COMPLETED, 0.0, "", 1) for index, kind in enumerate(kinds.split(), 1)
+    ]
+    assert select_previous_sweep(sweeps, None) == expected_id
 
 
 async def test_coverage_counts_an_undecided_pair_despite_its_older_verdict(node):

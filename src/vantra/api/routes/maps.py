@@ -171,7 +171,7 @@ async def get_pair_history(context: RequestContext, query: HistoryQuery) -> List
 async def list_changes(context: RequestContext, query: ChangesQuery) -> ChangePage:
     """List the couplings that are new, resolved or changed since the sweep `since`.
 
-    The default is the last completed full sweep before the map's own. `kind=unconfirmed` lists the pairs
+    The default is the previous completed full sweep. `kind=unconfirmed` lists the pairs
     that are no longer coupled, but have no bound below their earlier effect.
     """
     return await context.coordinator.maps.list_changes(

@@ -20,12 +20,18 @@ Rows = Mapping[str, Mapping[str, Verdict]]  # By receiver and sender.
 Difference = tuple[RankKey, Verdict | None, Verdict | None]  # With the couplings before and after.
 
 
-def select_previous_sweep(finished_sweeps: Sequence[Sweep], sweep_id: int) -> int:
-    """Return the last completed full sweep before `sweep_id`, or else the last sweep before it."""
-    earlier = [sweep for sweep in finished_sweeps if sweep.id < sweep_id]
-    if not earlier:
+def select_previous_sweep(sweeps: Sequence[Sweep], sweep_id: int | None) -> int:
+    """Return the default sweep to compare the map of `sweep_id` (default: the newest) with.
+
+    That is the completed full sweep before the map's last full sweep, so that a retest does not hide a week's
+    changes. Without one, it is any earlier sweep: preferably a completed full one, and the newest.
+    """
+    sweep_id = sweep_id or max((sweep.id for sweep in sweeps), default=0)
+    if not (earlier := [sweep for sweep in sweeps if sweep.id < sweep_id]):
         raise LookupError("there is no earlier sweep to compare this map with")
-    return max(earlier, key=lambda x: (x.kind == "full" and x.state is SweepState.COMPLETED, x.id)).id
+    last_full_id = max((x.id for x in sweeps if x.kind == "full" and x.id <= sweep_id), default=0)
+    complete_ids = [x.id for x in earlier if x.kind == "full" and x.state is SweepState.COMPLETED]
+    return max([x for x in complete_ids if x < last_full_id] or complete_ids or [x.id for x in earlier])
 
 
 async def compare_maps(

@@ -116,16 +116,14 @@ class MapReader:
         if pair.status is PairStatus.COUPLED:
             verdict = snapshot.view_couplings().get_row(receiver)[sender]
             trace = await snapshot.receivers.load_trace(verdict, revision=revision if snapshot.is_live else 0)
-        needs_state = (
+        if (
             snapshot.is_live
             and (pair.reason or not verdict)
             and is_candidate_pair(topology, sender, receiver)
-        )
-        if needs_state and (
-            state := (await snapshot.receivers.load_receiver(receiver, revision=revision)).state
         ):
-            verdict = next((x for x in state.verdicts if x.sender == sender), None)
-            bounds = state.undecided_bounds.get(sender, ()) if pair.reason else ()
+            for state in await snapshot.receivers.load_map_states([receiver], revision=revision):
+                verdict = next((x for x in state.verdicts if x.sender == sender), None)
+                bounds = state.undecided_bounds.get(sender, ()) if pair.reason else ()
         return views.PairView(
             sender,
             receiver,
@@ -187,8 +185,8 @@ class MapReader:
         after, receivers = start.after or (0.0, "", ""), list(snapshot.fleet.topology.loops)
         index, batch_size, items = bisect_left(receivers, after[1]), 4, list[views.VerdictRow]()
         while len(items) <= limit and (batch := receivers[index : index + batch_size]):
-            for stored in await snapshot.receivers.load_receivers(batch, revision=snapshot.revision):
-                verdicts = sorted(stored.state.verdicts if stored.state else (), key=_get_pair_position)
+            for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.revision):
+                verdicts = sorted(state.verdicts, key=_get_pair_position)
                 items += (views.build_verdict_row(x) for x in verdicts if _get_pair_position(x) > after)
             index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ)
         return build_page(items, limit, None, snapshot.revision, _get_pair_position)
@@ -217,9 +215,7 @@ class MapReader:
         """
         start = parse_cursor(cursor, limit)
         if since is None:
-            last_sweep = await self._snapshots.load_last_sweep()
-            finished_sweeps = await self._snapshots.list_finished_sweeps()
-            since = select_previous_sweep(finished_sweeps, sweep_id or (last_sweep.id if last_sweep else 0))
+            since = select_previous_sweep(await self._snapshots.list_sweeps(), sweep_id)
         if sweep_id is not None and sweep_id < since:
             raise ValueError(f"since is {since}: must not be after sweep {sweep_id}")
         before = await self._snapshots.open_map(since)

@@ -75,8 +75,8 @@ class MapSnapshot:
         selected_pairs, receivers, clearances = set(pairs), sorted({receiver for _, receiver in pairs}), {}
         for start in range(0, len(receivers), STATES_PER_READ):
             batch = receivers[start : start + STATES_PER_READ]
-            for stored in await self.receivers.load_receivers(batch, revision=self.revision):
-                for verdict in stored.state.verdicts if stored.state else ():
+            for state in await self.receivers.load_map_states(batch, revision=self.revision):
+                for verdict in state.verdicts:
                     if not verdict.coupled and (verdict.sender, verdict.receiver) in selected_pairs:
                         clearances[verdict.sender, verdict.receiver] = verdict
         return clearances
@@ -148,8 +148,10 @@ class MapSnapshots:
         """Return the active sweep, or else the last."""
         return (await SweepRepository(self._store).load_control())[0].sweep
 
-    async def list_finished_sweeps(self) -> list[Sweep]:
-        return [record.sweep for record in await self._history.list_records()]
+    async def list_sweeps(self) -> list[Sweep]:
+        last_sweep = await self.load_last_sweep()
+        sweeps = [record.sweep for record in await self._history.list_records()]
+        return [*sweeps, last_sweep] if last_sweep and not last_sweep.state.is_finished else sweeps
 
     async def find_current_archive(self) -> int | None:
         """Return the id of the finished sweep whose archive equals the live map, if there is one."""
