@@ -14,6 +14,12 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.review import build_sweep_plan
 from vantra.protocol.sweeps import ConflictError, SweepPlan
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.simulation.dry_run import estimate_sweep
+from vantra.simulation.virtual.snapshot import save_snapshot
+
+
+def build_plan(fleet):
+    return build_sweep_plan(Topology(fleet), estimate_sweep(Topology(fleet)))
 
 
 def run_plan(directory, fleet, *arguments):
@@ -56,7 +62,7 @@ def test_hold_cap_that_cannot_work_is_named(tmp_path):
 
 def test_sweep_stays_within_bounds_that_a_reviewer_lowered():
     harness = SweepHarness()
-    plan = build_sweep_plan(Topology(harness.scenario.fleet))
+    plan = build_plan(harness.scenario.fleet)
     a, b, c = plan.loops
     plan = replace(plan, loops=(replace(a, max_pulse_count=3), b, replace(c, max_hold_seconds=200.0)))
 
@@ -70,7 +76,7 @@ def test_sweep_stays_within_bounds_that_a_reviewer_lowered():
 
 def test_values_that_were_not_reviewed_are_never_pushed():
     harness = SweepHarness()
-    plan = build_sweep_plan(Topology(harness.scenario.fleet))
+    plan = build_plan(harness.scenario.fleet)
 
     @harness.run_script
     async def run_test():
@@ -83,3 +89,19 @@ def test_values_that_were_not_reviewed_are_never_pushed():
         assert harness.list_intervals("a") == []
         with pytest.raises(ConflictError, match="fleet_digest"):
             await harness.call_service("sweeps.start_sweep", plan=plan)
+
+
+def test_plan_builds_on_the_measured_cost_of_the_last_sweep(tmp_path):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        save_snapshot(await harness.take_snapshot(), tmp_path)
+        assert (
+            "no completed full sweep" in run_plan(tmp_path, harness.scenario.fleet, "--previous", ".").stderr
+        )
+        progress = (await harness.finish_sweep()).progress
+        save_snapshot(await harness.take_snapshot(), tmp_path)
+        result = run_plan(tmp_path, harness.scenario.fleet, "--previous", ".", "--json")
+        plan = msgspec.json.decode(result.stdout, type=SweepPlan)
+        assert plan.held_loop_hours == pytest.approx(progress.held_loop_hours, rel=0.01)

@@ -36,10 +36,6 @@ def test_pauses_and_blackouts_do_not_count_toward_the_deadline():
         policy = SweepPolicy(blackouts=(Blackout("00:00", "10:00"),), deadline_seconds=8 * HOUR)
         await harness.call_service("sweeps.set_policy", policy)
         sweep = await harness.start_sweep()
-        await asyncio.sleep(HOUR)
-        progress = (await harness.read_last_sweep()).progress
-        assert 9.9 * HOUR < progress.expected_end_at - sweep.started_at <= 18 * HOUR
-        assert progress.remaining_held_loop_hours > 0
         await harness.wait_for_push("a")
         await harness.call_service("sweeps.pause_sweep")
         await asyncio.sleep(9 * HOUR)
@@ -49,6 +45,22 @@ def test_pauses_and_blackouts_do_not_count_toward_the_deadline():
         expected_seconds = sweep.finished_at - sweep.started_at - 19 * HOUR
         assert sweep.progress.active_seconds == pytest.approx(expected_seconds, abs=60)
         assert sweep.deadline_seconds == 8 * HOUR
+
+
+def test_forecast_starts_from_the_last_sweep_and_skips_blackouts():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        first = (await harness.finish_sweep()).progress
+        await harness.call_service("sweeps.set_policy", SweepPolicy(blackouts=(Blackout("00:00", "10:00"),)))
+        await asyncio.sleep(DAY - harness.event_loop.now)
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(HOUR)
+        progress = (await harness.read_last_sweep()).progress
+        expected_seconds = 10 * HOUR + first.active_seconds
+        assert progress.expected_end_at - sweep.started_at == pytest.approx(expected_seconds, abs=60)
+        assert progress.remaining_held_loop_hours == pytest.approx(first.held_loop_hours)
 
 
 def test_channel_that_cannot_fit_is_given_up_before_it_is_measured():

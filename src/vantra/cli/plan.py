@@ -9,7 +9,7 @@ from vantra.cli.errors import CommandError
 
 if TYPE_CHECKING:
     from vantra.fleet.topology import Topology
-    from vantra.protocol.sweeps import SweepPlan
+    from vantra.protocol.sweeps import MeasuredSweep, SweepPlan
 
 _MAX_LISTED_ITEMS = 10
 
@@ -28,38 +28,84 @@ def plan_sweep(
     ] = None,
     as_json: Annotated[bool, typer.Option("--json", help="Print the whole plan as JSON.")] = False,
     force: Annotated[bool, typer.Option("--force", help="Replace an existing output file.")] = False,
+    from_cluster: Annotated[
+        bool,
+        typer.Option(
+            "--from-cluster", help="Build on the last sweep of the cluster that operator.env names."
+        ),
+    ] = False,
+    previous_directory: Annotated[
+        Path | None,
+        typer.Option("--previous", metavar="RUN_DIR", help="Build on this output of `vantra simulate`."),
+    ] = None,
 ) -> None:
-    """Estimate a sweep's cost without a cluster. Exit with status 1 if a setting cannot work."""
+    """Estimate a sweep's cost. Exit with status 1 if a setting cannot work."""
+    import asyncio
+
     import msgspec
 
     from vantra.fleet.loading import load_fleet
     from vantra.fleet.topology import Topology
     from vantra.planning.sweeps.review import build_sweep_plan
+    from vantra.simulation.dry_run import estimate_sweep
 
+    if from_cluster and previous_directory:
+        raise CommandError("pass only one of --from-cluster and --previous", 2)
     topology = Topology(load_fleet(fleet_path))
     if output_path and output_path.is_file():
         if output_path.samefile(fleet_path):
             raise CommandError(f"--output is {output_path}: must not be the fleet file")
         if not force:
             raise CommandError(f"{output_path} exists; choose another --output or pass --force")
-    plan = build_sweep_plan(topology)
+    previous = None
+    if from_cluster or previous_directory:
+        previous = asyncio.run(_load_measured_sweep(previous_directory))
+    plan = build_sweep_plan(topology, estimate_sweep(topology, previous))
     document = msgspec.json.format(msgspec.json.encode(plan))
     if output_path:
         output_path.write_bytes(document + b"\n")
-    print(document.decode() if as_json else "\n".join(_format_summary(plan, topology)))
+    print(document.decode() if as_json else "\n".join(_format_summary(plan, topology, previous)))
     if plan.problems:
         problems = "".join(f"\n  {problem}" for problem in _shorten_list(plan.problems))
         raise CommandError(f"these settings cannot work:{problems}")
 
 
-def _format_summary(plan: "SweepPlan", topology: "Topology") -> list[str]:
+async def _load_measured_sweep(run_directory: Path | None) -> "MeasuredSweep":
+    """Read the simulation in `run_directory`, or else the cluster that the environment names."""
+    import msgspec
+
+    from vantra.api.client import ApiClient
+    from vantra.api.errors import ApiError
+    from vantra.protocol.sweeps import MeasuredSweep
+    from vantra.simulation.virtual.snapshot import load_snapshot, restore_snapshot
+    from vantra.store.memory import MemoryStore
+    from vantra.store.sweeps import SweepRepository
+
+    try:
+        if run_directory:
+            await restore_snapshot(load_snapshot(run_directory), store := MemoryStore())
+            return await SweepRepository(store).load_measured_sweep()
+        async with ApiClient() as client:
+            return msgspec.convert(await client.get("/v1/sweeps/cost"), MeasuredSweep)
+    except (ApiError, LookupError, ValueError) as error:
+        raise CommandError(f"{'--previous' if run_directory else '--from-cluster'}: {error}") from None
+
+
+def _format_summary(plan: "SweepPlan", topology: "Topology", previous: "MeasuredSweep | None") -> list[str]:
+    from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
+
     rows = {
+        "Based on": f"sweep {previous.sweep_id}"
+        if previous
+        else "an assumed plant; after a sweep, pass --from-cluster",
         "Loops": f"{len(plan.loops):,}",
         "Pairs": f"{plan.pair_count:,}",
         "Held loop-hours": f"about {_format_hours(plan.held_loop_hours)}",
         "Sweep hours": f"about {_format_hours(plan.sweep_hours)}, without blackouts",
         "Held at once": f"at most {plan.peak_held_fraction:.0%} of the loops",
     }
+    if plan.sweep_hours * 3600 > DEFAULT_DEADLINE_SECONDS:
+        rows["Sweep hours"] += "; the default deadline of a week would leave pairs undecided"
     if plan.loops:
         loop = max(plan.loops, key=lambda entry: entry.expected_hold_seconds)
         expected_hours = _format_hours(loop.expected_hold_seconds / 3600)

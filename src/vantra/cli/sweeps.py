@@ -41,6 +41,9 @@ def _print_status(status: dict[str, Any]) -> None:
     )
     if sweep:
         _print_blocking_loops(sweep["progress"])
+    if faults := status.get("misbehaving_loops"):
+        print()
+        print_table(("misbehaving loop", "detail"), faults.items())
 
 
 def _print_blocking_loops(progress: dict[str, Any]) -> None:

@@ -5,6 +5,7 @@ from typing import Literal
 
 import msgspec
 
+from vantra.fleet.model import Fleet
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -82,6 +83,24 @@ class SweepPlan(_Input, frozen=True):
     problems: tuple[str, ...]
     resources_without_guardrail: tuple[str, ...]
     loops: tuple[LoopPlan, ...]
+
+
+class LoopCost(msgspec.Struct, frozen=True, gc=False):
+    held_seconds: float = 0.0
+    pulse_count: float = 0.0
+
+
+class SweepCost(msgspec.Struct, frozen=True):
+    """What a full sweep took, or is expected to take."""
+
+    active_seconds: float
+    loops: dict[str, LoopCost]
+
+
+class MeasuredSweep(msgspec.Struct, frozen=True):
+    sweep_id: int
+    fleet: Fleet
+    cost: SweepCost
 
 
 class SweepState(StrEnum):

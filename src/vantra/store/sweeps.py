@@ -7,9 +7,10 @@ import msgspec
 
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.rules import LoopLimit
-from vantra.protocol.sweeps import PairScope, Sweep, SweepPolicy, SweepProgress
+from vantra.protocol.sweeps import MeasuredSweep, PairScope, Sweep, SweepCost, SweepPolicy, SweepProgress
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
+from vantra.store.fleets import FleetRepository
 from vantra.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
     CompactedError,
@@ -26,6 +27,7 @@ CONTROL_KEY = "sweep/control"
 
 _PROGRESS_KEY = "sweep/progress"
 _LIMITS_KEY = "sweep/limits"
+_COST_KEY = "sweep/cost"
 _CLAIM_PREFIX = "sweep/claim/"
 _EFFORT_PREFIX = "sweep/effort/"
 _ABSENCE_PREFIX = "sweep/absence/"
@@ -65,10 +67,19 @@ class Absence(msgspec.Struct, frozen=True):
     has_returned: bool = False
 
 
+class CostRecord(msgspec.Struct, frozen=True):
+    """Of the last completed full sweep, whose archive keeps `fleet_version` from being deleted."""
+
+    sweep_id: int
+    fleet_version: int
+    cost: SweepCost
+
+
 CONTROL_CODEC = Codec(SweepControl)
 _PROGRESS_CODEC = Codec(SweepProgress)
 _LIMITS_CODEC = Codec(dict[str, LoopLimit])
 _EFFORT_CODEC = Codec(ComponentEffort)
+_COST_CODEC = Codec(CostRecord)
 _ABSENCE_CODEC = Codec(Absence)
 
 
@@ -129,6 +140,19 @@ class SweepRepository:
     ) -> int | None:
         put = Put(_EFFORT_PREFIX + component_id, _EFFORT_CODEC.encode(effort))
         return await self._store.commit(compares, [put])
+
+    async def save_cost(self, record: CostRecord, compares: Sequence[Compare]) -> int | None:
+        return await save_chunked(self._store, _COST_KEY, _COST_CODEC.encode(record), compares)
+
+    async def load_cost(self) -> CostRecord | None:
+        entry = await load_chunked(self._store, _COST_KEY)
+        return _COST_CODEC.decode(entry.value) if entry else None
+
+    async def load_measured_sweep(self) -> MeasuredSweep:
+        if (record := await self.load_cost()) is None:
+            raise LookupError("no completed full sweep has recorded its cost")
+        fleet_record = await FleetRepository(self._store).load_version(record.fleet_version)
+        return MeasuredSweep(record.sweep_id, fleet_record.fleet, record.cost)
 
     async def load_absences(self) -> dict[str, Absence]:
         page = await load_prefix(self._store, _ABSENCE_PREFIX)

@@ -3,7 +3,7 @@
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
 from vantra.fleet.loading import MAX_FLEET_BYTES
-from vantra.protocol.sweeps import PairScope, Sweep, SweepPlan, SweepPolicy
+from vantra.protocol.sweeps import MeasuredSweep, PairScope, Sweep, SweepPlan, SweepPolicy
 
 routes = RouteTable()
 
@@ -38,6 +38,12 @@ async def list_sweeps(context: RequestContext) -> list[Sweep]:
 async def get_sweep(context: RequestContext, query: SweepQuery) -> Sweep:
     """Get one sweep."""
     return await context.coordinator.sweeps.get_sweep(query.id)
+
+
+@routes.register_route("GET", "/v1/sweeps/cost", READERS)
+async def get_sweep_cost(context: RequestContext) -> MeasuredSweep:
+    """Get the fleet of the last completed full sweep and each loop's cost, on which `vantra plan` builds."""
+    return await context.coordinator.sweeps.repository.load_measured_sweep()
 
 
 @routes.register_route("POST", "/v1/sweeps", OPERATORS, max_body_bytes=MAX_FLEET_BYTES)

@@ -27,8 +27,9 @@ from vantra.planning.sweeps.blocking import (
     compute_stall_timeout,
     select_final_conditions,
 )
-from vantra.planning.sweeps.deadline import add_active_seconds, forecast_completion
+from vantra.planning.sweeps.deadline import add_active_seconds
 from vantra.planning.sweeps.effort import ComponentEffort, compute_round_limit
+from vantra.planning.sweeps.forecast import forecast_completion
 from vantra.planning.sweeps.ledger import RoundUsage, compute_takeover_seconds
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
@@ -158,10 +159,11 @@ class ComponentRunner:
         workload = await self.cluster.run_blocking(self.component.workloads.measure_workload, demands)
         self.effort = self.effort.add_workload(workload)
         active_seconds = self.publisher.compute_active_seconds()
-        forecast = forecast_completion(workload, self.effort, active_seconds)
-        remaining_seconds = min(forecast.active_seconds, self.publisher.compute_remaining_seconds())
-        self._progress.end_seconds = active_seconds + remaining_seconds
-        self._progress.remaining_held_seconds = forecast.held_seconds
+        previous = self.publisher.sum_previous_cost(self.component.topology.loops)
+        if forecast := forecast_completion(workload, self.effort, active_seconds, previous):
+            remaining_seconds = min(forecast.active_seconds, self.publisher.compute_remaining_seconds())
+            self._progress.end_seconds = active_seconds + remaining_seconds
+        self._progress.remaining_held_seconds = forecast.held_seconds if forecast else workload.hold_seconds
         self.receivers.has_progress.set()
         return workload
 
@@ -261,6 +263,7 @@ class ComponentRunner:
                 for loop in self.component.guardrail_loops
                 if any(x.channel_index is not None or x.is_silence for x in presence.list_alarms(loop.id))
             },
+            frozenset(presence.duplicated_loops),
         )
 
     def _compute_lead_seconds(self) -> float:

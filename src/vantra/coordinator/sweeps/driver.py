@@ -32,12 +32,12 @@ from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.rules import SweepRules, select_valid_limits
 from vantra.planning.sweeps.scope import count_pairs, expand_scope, split_components
-from vantra.protocol.sweeps import Sweep, SweepProgress, SweepState
+from vantra.protocol.sweeps import Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import Compare, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
-from vantra.store.sweeps import require_commit
+from vantra.store.sweeps import CostRecord, require_commit
 
 logger = logging.getLogger(__name__)
 
@@ -199,6 +199,8 @@ class SweepDriver:
             senders = await self._cluster.run_blocking(expand_scope, topology, control.pending_scope)
             await self._receivers.reopen_pairs(topology, sweep.id, senders)
         else:
+            revision = await self._cluster.amplitudes.restore_amplitudes(topology, context.compares)
+            await self._rounds.amplitudes.wait_for_revision(revision)
             await self._receivers.open_all_pairs(topology, sweep.id)
         control = replace(control, is_opened=True, pending_scope=None)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
@@ -226,6 +228,7 @@ class SweepDriver:
         await self._receivers.synchronize_demands()
         active_rounds = await self._rounds.load_ledger(sweep.id)
         stored = require_commit((await self._cluster.sweeps.repository.load_control_with_progress()).sweep)
+        previous = await self._cluster.sweeps.repository.load_cost() if sweep.kind == "full" else None
         publisher = ProgressPublisher(
             self._cluster,
             context,
@@ -233,6 +236,7 @@ class SweepDriver:
             self._receivers,
             self._rounds.ledger,
             await self._count_scope(context, sweep),
+            previous.cost if previous else None,
         )
         await run_until_first_returns(
             self._run_components(context, publisher, active_rounds), publisher.run()
@@ -324,6 +328,15 @@ class SweepDriver:
         control = replace(context.control, sweep=sweep, is_opened=True, pending_scope=None)
         if sweep.kind == "full":  # It replaces a scheduled sweep that became due in the meantime.
             control = replace(control, scheduled_after=now)
+        # A sweep that decided few of its pairs says little about the cost of the next.
+        if (
+            sweep.kind == "full"
+            and state is SweepState.COMPLETED
+            and 2 * progress.undecided_count < progress.pair_count
+        ):
+            cost = SweepCost(progress.active_seconds, self._rounds.ledger.list_loop_costs())
+            record = CostRecord(sweep.id, sweep.fleet_version, cost)
+            require_commit(await cluster.sweeps.repository.save_cost(record, context.compares))
         put = build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))
         require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, [put]))
         logger.info("Sweep %d is %s: %r", sweep.id, state, progress)

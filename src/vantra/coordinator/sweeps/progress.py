@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -10,8 +11,9 @@ from msgspec.structs import replace
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.planning.sweeps.deadline import add_active_seconds, count_active_seconds
+from vantra.planning.sweeps.forecast import Forecast
 from vantra.planning.sweeps.ledger import SweepLedger
-from vantra.protocol.sweeps import BlockingLoop, Sweep, SweepProgress, SweepState
+from vantra.protocol.sweeps import BlockingLoop, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import StoreError
 from vantra.store.sweeps import require_commit
@@ -42,6 +44,7 @@ class ProgressPublisher:
         receivers: SweepReceivers,
         ledger: SweepLedger,
         scope_size: int | None,
+        previous_cost: SweepCost | None,
     ) -> None:
         """`sweep` has the stored progress. `scope_size` is a retest's pair count."""
         self.sweep = sweep
@@ -51,6 +54,7 @@ class ProgressPublisher:
         self._receivers = receivers
         self._ledger = ledger
         self._scope_size = scope_size
+        self._previous_cost = previous_cost
         self._active_seconds = sweep.progress.active_seconds
         self._counted_at = sweep.progress.counted_at
         self._not_measured_count = sweep.progress.not_measured_count
@@ -64,6 +68,14 @@ class ProgressPublisher:
     def compute_remaining_seconds(self) -> float:
         """Return the active time until the deadline."""
         return (self.sweep.deadline_seconds or math.inf) - self.compute_active_seconds()
+
+    def sum_previous_cost(self, loop_ids: Iterable[str]) -> Forecast | None:
+        """Return the duration of the last full sweep and its held time on `loop_ids`, if they apply."""
+        if not (cost := self._previous_cost):
+            return None
+        return Forecast(
+            cost.active_seconds, sum(cost.loops[x].held_seconds for x in loop_ids if x in cost.loops)
+        )
 
     async def run(self) -> None:
         has_progress = self._receivers.has_progress

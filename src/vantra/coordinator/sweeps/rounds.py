@@ -125,7 +125,8 @@ class SweepRounds:
         for loop_id, loop_usage in loops.items():
             if amplitude := loop_usage.violating_amplitude:
                 sender = active_round.index.topology.loops[loop_id]
-                await self._cluster.amplitudes.reduce_amplitude(sender, amplitude / 2)
+                revision = await self._cluster.amplitudes.record_violation(sender, amplitude)
+                await self.amplitudes.wait_for_revision(revision)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._cluster.service_clock.get_time()
         usage = RoundUsage(
             plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids

@@ -1,22 +1,12 @@
-"""A sweep's active time, which excludes pauses, stops and blackouts, and the forecast of its end."""
+"""A sweep's active time, which excludes pauses, stops and blackouts."""
 
 import itertools
 import math
 from collections.abc import Iterator
-from typing import NamedTuple
 
 from vantra.planning.sweeps.calendar import SweepCalendar
-from vantra.planning.sweeps.effort import ComponentEffort
-from vantra.planning.sweeps.workload import Workload
 
 MAX_SEARCHED_WINDOW_COUNT = 400
-
-
-class Forecast(NamedTuple):
-    """What a component still needs."""
-
-    active_seconds: float
-    held_seconds: float
 
 
 def count_active_seconds(calendar: SweepCalendar, start: float, end: float) -> float:
@@ -39,15 +29,3 @@ def _iterate_windows(calendar: SweepCalendar, start: float) -> Iterator[tuple[fl
     while start < math.inf and (window := calendar.find_window(start)):
         yield window
         start = window[1]
-
-
-def forecast_completion(workload: Workload, effort: ComponentEffort, active_seconds: float) -> Forecast:
-    """Scale the lower bounds of `workload` by what the work done in `active_seconds` has cost."""
-    return Forecast(
-        _extrapolate_cost(active_seconds, workload.duration_seconds, effort.peak_duration_seconds),
-        _extrapolate_cost(effort.held_seconds, workload.hold_seconds, effort.peak_hold_seconds),
-    )
-
-
-def _extrapolate_cost(spent: float, remaining_bound: float, peak_bound: float) -> float:
-    return remaining_bound * (spent + remaining_bound) / peak_bound if peak_bound else 0.0

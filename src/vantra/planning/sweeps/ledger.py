@@ -9,7 +9,7 @@ import msgspec
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Loop, Settings
 from vantra.protocol.records import VoidReason
-from vantra.protocol.sweeps import SweepProgress
+from vantra.protocol.sweeps import LoopCost, SweepProgress
 
 DAY_SECONDS = 24 * 3600.0
 WEEK_SECONDS = 7 * DAY_SECONDS
@@ -126,15 +126,12 @@ class SweepAccount(msgspec.Struct, gc=False):
 
     held_seconds: float = 0.0
     pulse_count: int = 0
-    amplitude: float = 1.0
     hold_failures: Failures = _NO_FAILURES
     send_failures: Failures = _NO_FAILURES
 
     def add_usage(self, usage: LoopUsage) -> None:
         self.held_seconds += usage.held_seconds
         self.pulse_count += usage.pulse_count
-        if usage.violating_amplitude is not None:
-            self.amplitude = min(self.amplitude, usage.violating_amplitude / 2)
         if usage.hold_failure is None:
             self.hold_failures = _NO_FAILURES
         elif usage.hold_failure not in _EXTERNAL_REASONS and usage.hold_failure is not VoidReason.GUARDRAIL:
@@ -178,6 +175,13 @@ class SweepLedger:
             voids=dict(Counter(totals.voids) + Counter(usage.voids)),
             receiver_voids=dict(Counter(totals.receiver_voids) + Counter(usage.receiver_voids)),
         )
+
+    def list_loop_costs(self) -> dict[str, LoopCost]:
+        return {
+            loop_id: LoopCost(account.held_seconds, account.pulse_count)
+            for loop_id, account in self.accounts.items()
+            if account.held_seconds
+        }
 
     def get_last_hold_end(self, loop_id: str) -> float | None:
         holds = self._holds.get(loop_id)

@@ -47,6 +47,7 @@ class FleetStatus(msgspec.Struct, frozen=True):
     unavailable_loops: Mapping[str, UndecidedReason] = {}  # The sweep goes on without these.
     # By loop id: the resources of a guardrail whose last reading was stale or beyond its limits.
     alarms: Mapping[str, tuple[str, ...]] = {}
+    duplicated_loops: frozenset[str] = frozenset()  # Several processes are connected for each.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -93,6 +94,8 @@ class SweepRules:
             conditions = self._list_final_conditions(loop, account, status)
             if is_awaited := not any(condition.affects_holds for condition in conditions):
                 conditions += _list_backoffs(account, not alarmed_resources.isdisjoint(loop.resources), now)
+                if loop.id in status.duplicated_loops:
+                    conditions.append(BlockingCondition(UndecidedReason.REPEATED_VOIDS))
                 if available_at > awaited_until:
                     conditions.append(_describe_unavailability(UndecidedReason.OWNER_VETO))
                 is_awaited = not any(condition.affects_holds for condition in conditions)
@@ -114,7 +117,7 @@ class SweepRules:
             result.loops[loop.id] = LoopConstraint(
                 available_at,
                 can_send=can_send,
-                amplitude=_get_amplitude(loop, account, status),
+                amplitude=status.amplitudes.get(loop.id, 1.0),
                 remaining_hold_seconds=self._limit_hold_seconds(loop, account, hold_cap, now, conditions),
                 remaining_pulses=self._limit_pulses(loop, account, now, conditions),
             )
@@ -152,7 +155,7 @@ class SweepRules:
         if self._limits is not None and loop.id not in self._limits:
             detail = "the plan omits it, or it has changed since"
             return [BlockingCondition(UndecidedReason.PLAN_LIMIT, is_final=True, detail=detail)]
-        if _get_amplitude(loop, account, status) < MIN_AMPLITUDE:
+        if status.amplitudes.get(loop.id, 1.0) < MIN_AMPLITUDE:
             detail = f"its push violates a guardrail even at an amplitude of {MIN_AMPLITUDE}"
             return [
                 BlockingCondition(
@@ -214,11 +217,6 @@ class SweepRules:
         remaining, condition = min(candidates, key=lambda candidate: candidate[0])
         conditions.append(condition)
         return max(remaining, 0)
-
-
-def _get_amplitude(loop: Loop, account: SweepAccount, status: FleetStatus) -> float:
-    """`status` may lag behind the round that `account` has just counted."""
-    return min(account.amplitude, status.amplitudes.get(loop.id, 1.0))
 
 
 def _list_resource_conditions(topology: Topology, status: FleetStatus) -> dict[str, BlockingCondition]:

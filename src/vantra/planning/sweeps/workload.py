@@ -14,6 +14,7 @@ from vantra.experiment.demand import (
     compute_layout_checksum,
     decode_payload,
 )
+from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 
@@ -46,10 +47,7 @@ class WorkloadModel:
             loop.id: compute_layout_checksum(topology.list_senders(loop.id), (x.id for x in loop.channels))
             for loop in topology.loops.values()
         }
-        self._duty_cycles = {
-            loop.id: 1 / (1 + settings.min_rest_seconds / loop.get_max_hold_seconds(settings))
-            for loop in topology.loops.values()
-        }
+        self._duty_cycles = {loop.id: compute_duty_cycle(loop, settings) for loop in topology.loops.values()}
 
     def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
         seconds, outdated_receivers = {}, []
@@ -100,6 +98,11 @@ class WorkloadModel:
         byte_count = len(self._topology.loops[demand.receiver].channels) * CHANNEL_DTYPE.itemsize
         expected = self._checksums[demand.receiver], byte_count
         return payload if (payload.layout_checksum, len(payload.channels)) == expected else None
+
+
+def compute_duty_cycle(loop: Loop, settings: Settings) -> float:
+    """Return the largest fraction of the time for which `loop` may hold."""
+    return 1 / (1 + settings.min_rest_seconds / loop.get_max_hold_seconds(settings))
 
 
 def list_channel_seconds(payload: DemandPayload) -> list[float]:
