@@ -7,7 +7,6 @@ from types import SimpleNamespace
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
-from vantra.store.diagnoses import DiagnosisRepository
 
 from tests.api.harness import serve_api, wait_until
 from tests.api.sample_map import EFFECTS, FLEET, FORMULA_CHANNEL, MARKUP_OWNER, save_verdicts
@@ -15,7 +14,6 @@ from vantra.api import alertmanager as delivery
 from vantra.api.settings import AlertmanagerSettings
 from vantra.cluster.process import ManagedProcess, reserve_port
 from vantra.coordinator.alerts import tracker
-from vantra.protocol.diagnoses import ChannelHarm, Operation
 
 COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
 
@@ -70,7 +68,7 @@ async def test_new_grown_and_resolved_couplings_are_notified(alertmanager, tmp_p
         assert alert["labels"] == {
             "alertname": COUPLING,
             "severity": "warning",
-            "vantra_cluster": "east",
+            "cluster_id": "east",
             "sender": "a",
             "receiver": "c",
             "sender_owner": "facilities",

@@ -80,7 +80,7 @@ async def test_errors_name_their_cause(run_command):
     assert "VANTRA_CREDENTIAL" in await run_command("map", expected_code=1, VANTRA_CREDENTIAL="")
     assert "absent" in await run_command("loop", "absent", expected_code=1)
     assert "plan.json" in await run_command("sweep", "start", "--plan", "plan.json", expected_code=1)
-    assert "saturday" in await run_command("schedule", "set", "--weekday", "sat", expected_code=2)
+    assert "saturday" in await run_command("schedule", "set", "--weekday", "someday", expected_code=2)
     assert "--format" in await run_command("export", "--output", "map.xlsx", expected_code=2)
     assert "tuner:create_agent" in await run_command("agent", "check", "tuner.py", expected_code=2)
 

@@ -37,7 +37,7 @@ _NAMES = {
 def format_alert(alert: Alert, web_url: str, cluster_id: str, now: float) -> dict[str, object]:
     identity = alert.identity
     labels = msgspec.structs.asdict(identity)
-    labels.update(alertname=_NAMES[labels.pop("kind")], severity="warning", vantra_cluster=cluster_id)
+    labels.update(alertname=_NAMES[labels.pop("kind")], severity="warning", cluster_id=cluster_id)
     query = urlencode({"sender": identity.sender, "receiver": identity.receiver})
     link = f"{web_url.rstrip('/')}/#/pair?{query}"
     end = (

@@ -52,6 +52,7 @@ class WorkerMetrics(Collector):
     def __init__(self, coordinator: Coordinator, directory: Path, worker_index: int) -> None:
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self.agent_connection_count = 0
+        self.closed_socket_count = 0
         self._coordinator = coordinator
         self._path = directory / f"{worker_index}.snapshot"
         self._publish_lock = asyncio.Lock()
@@ -73,7 +74,9 @@ class WorkerMetrics(Collector):
 
     def record_request(self, method: str, route: str, status: int, seconds: float) -> None:
         self._requests.labels(method, route, str(status)).inc()
-        if status != 101:
+        if status == 101:
+            self.closed_socket_count += 1
+        else:
             self._request_seconds.labels(method, route).observe(seconds)
 
     def collect(self) -> Iterator[Metric]:

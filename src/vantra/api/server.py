@@ -31,6 +31,7 @@ from vantra.api.application import create_application
 from vantra.api.credentials import Role, issue_credential
 from vantra.api.keepalives import KeepaliveSender
 from vantra.api.logs import configure_logging
+from vantra.api.memory import GC_THRESHOLDS, reclaim_memory
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings, TlsFiles
@@ -52,8 +53,6 @@ logger = logging.getLogger("vantra.api.server")
 # The agents of a failed node all reconnect at once.
 LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_SECONDS = 1.5
-# A full collection traverses every connection's objects, so it is made rare. The others are kept short.
-GC_THRESHOLDS = (2000, 1, 7500)
 # Bounds how long a planning or parsing thread delays each turn of the event loop.
 THREAD_SWITCH_SECONDS = 0.0005
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
@@ -74,6 +73,9 @@ async def open_worker(
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
         for service in (services.coordinator, services.access, services.metrics, services.keepalives):
             cleanup.callback(group.create_task(service.run()).cancel)
+        cleanup.callback(
+            group.create_task(reclaim_memory(lambda: services.metrics.closed_socket_count)).cancel
+        )
         if settings.alertmanager:
             publisher = AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id)
             cleanup.callback(group.create_task(publisher.run()).cancel)

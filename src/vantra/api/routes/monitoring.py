@@ -1,6 +1,7 @@
 """Status, health checks and Prometheus metrics."""
 
 import asyncio
+import itertools
 from collections.abc import Iterator
 from contextlib import suppress
 
@@ -21,6 +22,7 @@ routes = RouteTable()
 
 # A restore quarantines every loop, so the series with a loop label are limited to the oldest.
 MAX_QUARANTINE_SERIES = 100
+MAX_LISTED_FAULTS = 20
 _STORE_TIMEOUT_SECONDS = 2.0
 
 
@@ -30,6 +32,7 @@ class Status(SweepStatus, frozen=True):
     online_loop_count: int
     quarantine_count: int
     stop_count: int
+    misbehaving_loops: dict[str, str]  # By loop id: what its agent has recently done wrong.
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -47,6 +50,7 @@ async def get_status(context: RequestContext) -> Status:
         online_loop_count=coordinator.presence.online_count,
         quarantine_count=len(coordinator.quarantines.list_alerts()),
         stop_count=len(coordinator.stops.list_stops()),
+        misbehaving_loops=dict(itertools.islice(coordinator.faults.list_faults().items(), MAX_LISTED_FAULTS)),
     )
 
 
