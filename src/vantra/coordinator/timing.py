@@ -28,7 +28,3 @@ class CoordinatorTiming(msgspec.Struct, frozen=True):
             raise ValueError(
                 f"failure_heartbeat_count must be at least 3, got {self.failure_heartbeat_count!r}"
             )
-
-    @property
-    def failure_seconds(self) -> float:
-        return self.heartbeat_seconds * self.failure_heartbeat_count

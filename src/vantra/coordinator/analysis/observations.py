@@ -1,7 +1,6 @@
 """Analyses each observation on the node that received it, and saves the result."""
 
 import asyncio
-import logging
 from collections import Counter
 from dataclasses import dataclass
 from functools import partial
@@ -36,8 +35,6 @@ from vantra.store.batching import BATCH_SIZE, Batcher, BatchingStore, BatchTimer
 from vantra.store.interface import Compare, Store
 from vantra.store.leases import parse_round_id
 from vantra.store.receivers import ReceiverRepository
-
-logger = logging.getLogger(__name__)
 
 # One batch is loaded while a second is analysed and a third is saved.
 MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
