@@ -54,7 +54,6 @@ async def test_bash_tuner_waits_out_a_push_with_channels_from_prometheus(live):
 
 
 async def test_api_refuses_bad_requests_without_a_write(live, call_sidecar):
-    await wait_until(lambda: live.writes)
     assert (await call_sidecar("POST", "trials", {"parameters": {"concurrency": 5}}, key="wrong"))[0] == 401
     for body, message in [
         ({"parameters": {"concurrency": 99}}, "concurrency=99"),
@@ -65,7 +64,7 @@ async def test_api_refuses_bad_requests_without_a_write(live, call_sidecar):
         status, response = await call_sidecar("POST", "trials", body)
         assert status == 400
         assert message in response["error"]
-    assert live.writes == [(NEUTRAL, None)]
+    assert live.writes == []
 
 
 async def test_abandoned_trial_expires_and_a_veto_ends_the_push(live, call_sidecar):

@@ -7,7 +7,7 @@ import msgspec
 from vantra.fleet.probes import Level, list_default_probes
 
 
-class _Configuration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+class _Configuration(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     pass
 
 

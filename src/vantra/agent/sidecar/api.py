@@ -14,7 +14,7 @@ from aiohttp.typedefs import Handler
 
 from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.async_agent import AsyncAgent
-from vantra.agent.limits import OwnerLimits, Values
+from vantra.agent.limits import Values
 from vantra.agent.sidecar.configuration import Seconds
 from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.sources import SourceReader
@@ -47,14 +47,13 @@ class SidecarApi:
         agent: AsyncAgent,
         apply: Callable[[Actuation], Awaitable[None]] | None,
         channels: SourceReader,
-        limits: OwnerLimits,
         veto_path: Path,
         api_key: str,
     ) -> None:
         self._agent = agent
         self._apply = apply
         self._channels = channels
-        self._limits = limits
+        self._limits = agent.owner_limits
         self._veto_path = veto_path
         self._authorization = f"Bearer {api_key}"
         self._trials: dict[str, tuple[Trial, asyncio.TimerHandle]] = {}

@@ -96,6 +96,10 @@ class SidecarConfiguration(_Section, frozen=True):
     apply: Target | None = None
     read_parameters: dict[str, Source] = msgspec.field(default_factory=dict)
     limits: dict[str, tuple[float, float]] = msgspec.field(default_factory=dict)
+    steps: dict[str, float] = msgspec.field(default_factory=dict)
+    pause_controller: Target | None = None
+    resume_controller: Target | None = None
+    reports_trials: bool = True
     max_hold_seconds: float | None = None
     max_apply_seconds: float | None = None
     endpoints: tuple[str, ...] = ()
@@ -113,6 +117,11 @@ class SidecarConfiguration(_Section, frozen=True):
             self.apply.validate_parameters("apply", self.limits)
             if self.read_parameters and (missing := sorted(self.limits.keys() - self.read_parameters.keys())):
                 raise ValueError(f"read_parameters has no source for the parameters {missing}")
+        if unknown := sorted(self.steps.keys() - self.limits.keys()):
+            raise ValueError(f"steps has the parameters {unknown}, which are not in `limits`")
+        for field in ("pause_controller", "resume_controller"):
+            if hook := getattr(self, field):
+                hook.validate_parameters(field, ())
         if not is_loopback_host(self.listen_host):
             raise ValueError(f"listen_host must be a loopback address, got {self.listen_host!r}")
 

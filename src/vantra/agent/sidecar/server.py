@@ -1,19 +1,22 @@
 """Assembles a sidecar from its configuration file and serves its API."""
 
 import contextlib
+import functools
 import secrets
 from collections.abc import AsyncIterator
 from pathlib import Path
 
 from aiohttp import web
 
+from vantra.agent.actuation import Actuation
 from vantra.agent.async_agent import AsyncAgent
+from vantra.agent.callbacks import ControllerCallback
 from vantra.agent.file_storage import FileMarkerStorage
-from vantra.agent.limits import OwnerLimits
 from vantra.agent.sidecar.actuator import SidecarActuator
 from vantra.agent.sidecar.api import SidecarApi
-from vantra.agent.sidecar.configuration import load_configuration
+from vantra.agent.sidecar.configuration import Target, load_configuration
 from vantra.agent.sidecar.sources import SourceReader
+from vantra.agent.sidecar.targets import apply_actuation
 from vantra.clock import Clock
 from vantra.files import write_atomically
 
@@ -28,6 +31,9 @@ class Sidecar:
 
         def resolve_path(path: str | None) -> Path | None:
             return directory / Path(path).expanduser() if path else None
+
+        def bind_hook(target: Target | None) -> ControllerCallback | None:
+            return functools.partial(apply_actuation, target, directory, Actuation({})) if target else None
 
         storage = FileMarkerStorage(configuration.loop, resolve_path(configuration.state_directory))
         self._veto_path = storage.marker_path.with_suffix(".veto")
@@ -45,6 +51,10 @@ class Sidecar:
             read=self._channels.read_values,
             read_parameters=actuator.read_parameters if configuration.read_parameters else None,
             can_participate=lambda: not self._veto_path.exists(),
+            pause_controller=bind_hook(configuration.pause_controller),
+            resume_controller=bind_hook(configuration.resume_controller),
+            reports_trials=configuration.reports_trials,
+            steps=configuration.steps,
             limits=configuration.limits,
             max_hold_seconds=configuration.max_hold_seconds,
             max_apply_seconds=configuration.max_apply_seconds,
@@ -59,10 +69,7 @@ class Sidecar:
         """Run the agent and the API, and yield the API's URL."""
         configuration = self._configuration
         async with contextlib.AsyncExitStack() as cleanup, self.agent:
-            limits = OwnerLimits(configuration.limits)
-            api = SidecarApi(
-                self.agent, self._apply, self._channels, limits, self._veto_path, self._load_api_key()
-            )
+            api = SidecarApi(self.agent, self._apply, self._channels, self._veto_path, self._load_api_key())
             runner = web.AppRunner(
                 api.create_application(),
                 access_log=None,
