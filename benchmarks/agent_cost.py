@@ -5,7 +5,7 @@ import statistics
 import tempfile
 import time
 
-from tests.agent.harness import LOOP, SETTINGS, sleep_until, start_harness
+from tests.agent.harness import LOOP, SETTINGS, Plant, sleep_until, start_harness
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.marker import Marker
 from vantra.simulation.virtual.event_loop import VirtualEventLoop
@@ -19,9 +19,12 @@ async def read_asynchronously():
     return {"temperature": 20.0}
 
 
-async def measure_holds(experiment_count=0, **options):
+async def measure_holds(experiment_count=0, has_readback=False, **options):
     """Return the CPU seconds per held trial, including the event loop and the scripted service."""
-    harness = await start_harness(**options)
+    plant = Plant()
+    harness = await start_harness(
+        plant=plant, read_parameters=plant.read_parameters if has_readback else None, **options
+    )
     started_at = time.process_time()
     for round_id in range(1, HOLD_COUNT + 1):
         start = 3000 * round_id
@@ -62,6 +65,7 @@ if __name__ == "__main__":
         "held trial, coroutine read": lambda: VirtualEventLoop().run_main(
             measure_holds(read=read_asynchronously)
         ),
+        "held trial, read back": lambda: VirtualEventLoop().run_main(measure_holds(has_readback=True)),
         "marker save (elapsed)": lambda: asyncio.run(measure_marker_saves()),
     }
     for name, measure in cases.items():

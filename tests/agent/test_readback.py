@@ -197,3 +197,17 @@ async def test_undeclared_integer_parameter_is_learned():
         )
     await sleep_until(9000)
     assert harness.service.list_void_reasons() == [None, *[VoidReason.ACTUATOR_ERROR] * 2, None]
+
+
+@pytest.mark.parametrize("amplitude", [0.0, 0.5])
+@use_virtual_time
+async def test_replacement_stops_writing_against_a_running_controller(amplitude):
+    harness = await start_round()
+    await sleep_until(PULSE_START + 50)
+    harness.agent.terminate()
+    await harness.start_agent(
+        read_parameters=lambda: {"setpoint": TUNED + amplitude * (1.5 + math.sin(get_time()))}
+    )
+    await sleep_until(5000)
+    assert harness.plant.list_values(since=PULSE_END) == []
+    assert harness.service.list_void_reasons() == [VoidReason.AGENT_RESTARTED]

@@ -37,6 +37,7 @@ class Move:
     last_reading: Values | None = None  # Of the last such read-back.
     may_round_to_neutral: bool = False  # For a push that measures a level, and clears no amplitude.
     follows_tuner: bool = False  # `target` is from a trial after the hold, and was never read back.
+    yields_to_writer: bool = False  # The hold is over, so another writer's values are as good as `target`.
     verified_at: float = -math.inf  # Of the last read-back that matched.
     planned_end: float = math.inf  # When the next move is due.
 
@@ -297,27 +298,32 @@ class Actuator:
         self._delay_retry(move)
 
     def _accept_reading(self, reading: Values, move: Move) -> bool:
-        """A reading that is off target is accepted as rounding if a second write reproduces it."""
-        names = self.list_mismatches(reading, move.target)
+        """Return whether `reading` confirms `move`, and remember how the actuator rounds its target."""
         previous, move.last_reading = move.last_reading or {}, reading
         parameters = self._context.configuration.loop.parameters
-        for name in names:
+        rounded_readings = {}
+        for name in self.list_mismatches(reading, move.target):
             value, target = reading.get(name, math.nan), move.target[name]
-            if (
-                value != previous.get(name)
-                or not is_plausible_rounding(parameters[name], target, value)
-                or (self._is_ambiguous(name, value, target) and not move.may_round_to_neutral)
-                # The readings at neutral and at the pre-hold parameters are known from before the push.
-                or (
-                    move.token is None
-                    and self.push_token is not None
-                    and self.push_levels
-                    and not move.follows_tuner
-                )
-            ):
+            if self._is_ambiguous(name, value, target) and not move.may_round_to_neutral:
                 return False
-        self.rounded_readings.update({(name, move.target[name]): reading[name] for name in names})
+            if value == previous.get(name) and self._may_be_rounded(name, value, move):
+                rounded_readings[name, target] = value
+                continue
+            # A slow or stuck actuator never moves away from its target.
+            error_growth = abs(value - target) - abs(previous.get(name, math.nan) - target)
+            if not (move.yields_to_writer and error_growth > compute_tolerance(parameters[name], target)):
+                return False
+        self.rounded_readings |= rounded_readings
         return True
+
+    def _may_be_rounded(self, name: str, value: float, move: Move) -> bool:
+        """The readings at neutral and at the pre-hold parameters are known from before the push."""
+        target = move.target[name]
+        if self.push_token is not None and self.push_levels:
+            is_known = target == self.push_levels[0].get(name) if move.token else not move.follows_tuner
+            if is_known or (name, target) in self.rounded_readings:
+                return False
+        return is_plausible_rounding(self._context.configuration.loop.parameters[name], target, value)
 
     def _get_expected_reading(self, name: str, target: float) -> float:
         return self.rounded_readings.get((name, target), target)

@@ -149,7 +149,6 @@ class AgentMachine:
             stop_ids=self.stop_ids,
             reports_trials=self.reports_trials,
             supports_diagnosis=True,
-            accepts_hints=True,
             feature_level=messages.FEATURE_LEVEL,
         )
 

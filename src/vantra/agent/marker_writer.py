@@ -13,6 +13,7 @@ class MarkerWriter:
         self.is_current = True
         self.is_failing = False  # The last save raised, or the current one has timed out.
         self.is_overdue = False  # The marker on disk makes a watchdog write.
+        self._watchdog_time = math.inf
         self._call: Call | None = None
         self._retry_time = -math.inf
 
@@ -23,8 +24,8 @@ class MarkerWriter:
             self._expect_watchdog_write()
 
     def collect_result(self) -> None:
-        context, call, saved_marker = self._context, self._call, self.saved_marker
-        if not self.is_overdue and saved_marker and context.is_due(saved_marker.compute_watchdog_time()):
+        context, call = self._context, self._call
+        if not self.is_overdue and context.is_due(self._watchdog_time):
             self.is_overdue = True
             self._expect_watchdog_write()
         if call is None:
@@ -38,9 +39,10 @@ class MarkerWriter:
             self._retry_time = context.now + context.call_timeout_seconds
         else:
             self.saved_marker = call.arguments[0]
+            self._watchdog_time = call.arguments[0].compute_watchdog_time()
             if self.is_overdue:
                 self._expect_watchdog_write()
-                self.is_overdue = call.arguments[0].compute_watchdog_time() <= context.now
+                self.is_overdue = self._watchdog_time <= context.now
 
     def save_marker(self, marker: Marker) -> None:
         self.is_current = self._call is None and not self.is_failing and marker == self.saved_marker

@@ -103,6 +103,9 @@ class Recovery:
                 self.hold_marker and actuator.move.failure_count and context.is_due(self._cap_time)
             ):
                 self.blocks_trials = False
+                if self._targets and actuator.move.mismatch_count:
+                    actuator.start_move(self._targets.pop(), ignores_dwell=True)
+                actuator.move.yields_to_writer = True
             elif self.hold_marker or self._has_foreign_push:
                 self.blocks_trials = True
             return

@@ -42,7 +42,7 @@ async def open_passive_session(
     """Open a short session that gets no assignments and does not displace the loop's agent."""
     connection = await connector.connect()
     try:
-        hello = Hello(loop_id, "watchdog", is_watchdog=True, accepts_hints=True, feature_level=FEATURE_LEVEL)
+        hello = Hello(loop_id, "watchdog", is_watchdog=True, feature_level=FEATURE_LEVEL)
         yield connection, await send_request(connection, hello, Welcome)
     finally:
         connection.close()

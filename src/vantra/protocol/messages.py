@@ -30,7 +30,7 @@ class Hello(Message, frozen=True):
     round_ids: tuple[int, ...] = ()
     # A watchdog only proves neutral. It gets no assignments, and the loop does not count as online.
     is_watchdog: bool = False
-    accepts_hints: bool = False  # Whether the agent can decode `NotReady` and `Rebalance`.
+    accepts_hints: bool = True  # A node of f012e28 sends `NotReady` and `Rebalance` only if this is set.
     # Stops that bind the agent. Another node may have the only copy, so each holds until it is cleared.
     stop_ids: tuple[str, ...] = ()
     reports_trials: bool = False  # Whether the agent answers `Assignment.report_window`.
