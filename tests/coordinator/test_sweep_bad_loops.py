@@ -95,6 +95,7 @@ def test_restart_of_a_sender_after_its_round_is_planned_costs_only_its_rest():
         await harness.start_sweep()
         while not (await harness.read_last_sweep()).progress.round_count:
             await asyncio.sleep(5)
+        await asyncio.sleep(100)
         await harness.start_fault("crash", "sender", "a")
         await harness.end_fault("crash", "sender", "a")
         restarted_at = harness.event_loop.now
