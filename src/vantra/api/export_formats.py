@@ -55,7 +55,7 @@ class CsvEncoder:
     in `repr(float)`. Cells that JSON would encode differently from CSV are passed as `Raw` bytes.
     """
 
-    def __init__(self, row_type: type[VerdictRow]) -> None:
+    def __init__(self, row_type: type[msgspec.Struct]) -> None:
         fields = sorted(msgspec.structs.fields(row_type), key=lambda field: _LAST_COLUMNS.get(field.name, 0))
         self.header = ",".join(field.name for field in fields).encode() + b"\r\n"
         self._reorder_columns = itemgetter(
@@ -65,7 +65,7 @@ class CsvEncoder:
             _CSV_CONVERTERS.get(field.type, partial(map, _format_any_cell)) for field in fields
         ]
 
-    def encode_rows(self, rows: Sequence[VerdictRow]) -> bytes:
+    def encode_rows(self, rows: Sequence[msgspec.Struct]) -> bytes:
         if not rows:
             return b""
         columns = self._reorder_columns(list(zip(*map(msgspec.structs.astuple, rows), strict=True)))

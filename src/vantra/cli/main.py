@@ -23,6 +23,7 @@ _COMMAND_MODULES = (
     "schedule",
     "map",
     "export",
+    "diagnoses",
     "safety",
 )
 # The matrices are small and the parallelism comes from processes, so BLAS threads only contend.

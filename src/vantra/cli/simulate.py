@@ -6,6 +6,7 @@ from typing import Annotated
 import typer
 
 from vantra.cli.errors import CommandError
+from vantra.cli.output import print_fields, print_json
 from vantra.cli.scenario import JsonOption, ScenarioArgument, report_score
 
 
@@ -23,19 +24,26 @@ def simulate_sweep(
         Path | None,
         typer.Option("--previous", metavar="RUN_DIR", help="Continue a week after this earlier simulation."),
     ] = None,
+    runs_diagnosis: Annotated[
+        bool, typer.Option("--diagnose", help="Diagnose the harmful couplings of --previous instead.")
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Map a scenario in virtual time with the real agent and coordinator code, and score the result."""
     from rich.console import Console
     from rich.progress import Progress
 
+    from vantra.protocol.diagnoses import DiagnosisRequest
     from vantra.protocol.sweeps import ConflictError, Sweep
+    from vantra.simulation.limit_scoring import score_limits
     from vantra.simulation.scenario import load_scenario
     from vantra.simulation.scoring import score_run
     from vantra.simulation.virtual.event_loop import SimulationError
     from vantra.simulation.virtual.runner import run_simulation
     from vantra.simulation.virtual.snapshot import load_snapshot
 
+    if runs_diagnosis and not previous_directory:
+        raise CommandError("--diagnose needs --previous, the run whose map it diagnoses", 2)
     try:
         scenario = load_scenario(scenario_directory)
         previous = load_snapshot(previous_directory) if previous_directory else None
@@ -57,10 +65,20 @@ def simulate_sweep(
             )
 
         try:
-            result = run_simulation(scenario, seed, previous=previous, on_progress=show_progress)
+            result = run_simulation(
+                scenario,
+                seed,
+                previous=previous,
+                on_progress=show_progress,
+                diagnosis=DiagnosisRequest() if runs_diagnosis else None,
+            )
         except (SimulationError, ConflictError) as error:
             raise CommandError(str(error)) from error
     result.save_files(output_directory)
-    report_score(score_run(scenario, result.build_record()), as_json)
+    if result.limits is None:
+        report_score(score_run(scenario, result.build_record()), as_json)
+    else:
+        score = score_limits(scenario, result.build_record(), result.limits)._asdict()
+        (print_json if as_json else print_fields)(score)
     if not result.sweep.state.is_finished:
         raise CommandError(f"the sweep did not finish: {result.sweep.progress.open_count} pairs are open")

@@ -71,13 +71,13 @@ def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
     if deadline_seconds and not finished_at:
         deadline = f"{deadline_seconds / 3600:.4g} h, of which {progress['active_seconds'] / 3600:.1f} used"
     return {
-        "sweep": f"{sweep['id']} ({sweep['kind']}), {_format_state(sweep)}",
+        "sweep": f"{sweep['id']} ({_get_kind(sweep)}), {_format_state(sweep)}",
         "started": format_time(sweep["started_at"]),
         "started by": sweep["started_by"],
         "duration": finished_at and format_duration(finished_at - sweep["started_at"]),
         "expected end": format_time(progress.get("expected_end_at")),
         "deadline": deadline,
-        "pairs": _format_pair_counts(progress),
+        "pairs": _format_pair_counts(sweep),
         **({"waiting for loops": progress["waiting_for"]} if progress["waiting_for"] else {}),
         "held loop-hours": f"{progress['held_loop_hours']:.1f}"
         + ("" if remaining_hours is None else f", and about {remaining_hours:.1f} remaining"),
@@ -87,7 +87,14 @@ def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
     }
 
 
-def _format_pair_counts(progress: dict[str, Any]) -> str:
+def _get_kind(sweep: dict[str, Any]) -> str:
+    return "diagnosis" if sweep.get("diagnosis") else str(sweep["kind"])
+
+
+def _format_pair_counts(sweep: dict[str, Any]) -> str:
+    progress = sweep["progress"]
+    if sweep.get("diagnosis"):
+        return "{coupled_count} diagnosed, {undecided_count} incomplete, {open_count} open".format(**progress)
     text = ", ".join(f"{progress[f'{x}_count']} {x}" for x in ("coupled", "uncoupled", "undecided", "open"))
     return f"{text}, {count} not measured" if (count := progress.get("not_measured_count")) else text
 
@@ -133,7 +140,7 @@ async def start_sweep(
         raise CommandError(f"--deadline-hours must be finite, got {deadline_hours}", 2)
     plan = load_document(plan_path, SweepPlan, "plan") if plan_path else None
     body = {"plan": plan, **({} if deadline_hours is None else {"deadline_seconds": deadline_hours * 3600})}
-    await _report_start(session, await session.client.post("/v1/sweeps", body), wait)
+    await report_start(session, await session.client.post("/v1/sweeps", body), wait)
 
 
 async def retest_pairs(
@@ -156,10 +163,10 @@ async def retest_pairs(
         if pair.count(":") != 1:
             raise CommandError(f"--pair must have the form SENDER:RECEIVER, got {pair!r}", 2)
     scope = {"loops": loops or [], "resources": resources or [], "pairs": [x.split(":") for x in pairs or ()]}
-    await _report_start(session, await session.client.post("/v1/sweeps/retest", scope), wait)
+    await report_start(session, await session.client.post("/v1/sweeps/retest", scope), wait)
 
 
-async def _report_start(session: Session, sweep: dict[str, Any], wait: bool) -> None:
+async def report_start(session: Session, sweep: dict[str, Any], wait: bool) -> None:
     from vantra.api.errors import ApiError
 
     if wait:
@@ -216,7 +223,7 @@ async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[
         await asyncio.sleep(_POLL_SECONDS)
         try:
             sweep = await session.client.get("/v1/sweep", id=sweep["id"])
-            line = f"Sweep {sweep['id']} is {_format_state(sweep)}: {_format_pair_counts(sweep['progress'])}"
+            line = f"Sweep {sweep['id']} is {_format_state(sweep)}: {_format_pair_counts(sweep)}"
             if sweep["state"] == "running":
                 line = "\n".join([line, *await _fetch_warnings(session)])
         except ApiError as error:
@@ -254,7 +261,7 @@ async def list_sweeps(session: Session) -> None:
 
 def _print_sweeps(sweeps: list[dict[str, Any]]) -> None:
     columns = ("started", "duration", "held loop-hours", "pairs")
-    rows = ([x["id"], x["kind"], x["state"], *map(_describe_sweep(x).get, columns)] for x in sweeps)
+    rows = ([x["id"], _get_kind(x), x["state"], *map(_describe_sweep(x).get, columns)] for x in sweeps)
     print_table(("id", "kind", "state", *columns), rows, "No sweep has been started.")
 
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from urllib.parse import quote
 
 from vantra.clock import Clock
@@ -10,6 +10,9 @@ from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.diagnosis.recommendations import Recommendations
+from vantra.coordinator.diagnosis.service import DiagnosisService
+from vantra.coordinator.diagnosis.work import DiagnosisWork
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.maps.reader import MapReader
@@ -22,7 +25,7 @@ from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.retention import prune_periodically
 from vantra.coordinator.round_feed import RoundFeed
-from vantra.coordinator.safety.amplitudes import Amplitudes
+from vantra.coordinator.safety.amplitudes import Amplitudes, ReducedAmplitude
 from vantra.coordinator.safety.guardrails import Guardrails
 from vantra.coordinator.safety.incarnations import Incarnations
 from vantra.coordinator.safety.leases import Leases
@@ -40,7 +43,7 @@ from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
 from vantra.store.history import HistoryRepository
-from vantra.store.interface import Store
+from vantra.store.interface import Compare, Store
 from vantra.store.receivers import ReceiverRepository
 
 # A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
@@ -90,6 +93,10 @@ class Coordinator:
         self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, self.audit, run_blocking)
         self.snapshots = MapSnapshots(store, self.fleets, run_blocking)
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
+        self.diagnoses = DiagnosisService(
+            store, self.snapshots, self.sweeps, self.amplitudes, self.audit, run_blocking
+        )
+        self._recommendations = Recommendations(store, self.snapshots, service_clock, self.tasks)
         plans = Plans(self.fleets, self.rounds, self.election)
         self.presence = Presence(store, self.election, timing)
         self.faults = LoopFaults(store, self.presence, service_clock, timing)
@@ -157,6 +164,7 @@ class Coordinator:
             self.presence,
             self.faults,
             self._observations,
+            self._recommendations,
             self.statistics,
             self.tasks,
             timing,
@@ -211,6 +219,7 @@ class Coordinator:
                     self._guardrails,
                     self.leases,
                     self._observations,
+                    self._recommendations,
                 ):
                     group.create_task(service.run())
                 group.create_task(share_sweep_opening(self.store, self.fleets))
@@ -230,6 +239,11 @@ class Coordinator:
             self.connections.close_sessions()
             await self.tasks.close()
 
+    def create_diagnosis_work(
+        self, amplitudes: Mapping[str, ReducedAmplitude], fence: Compare
+    ) -> DiagnosisWork:
+        return DiagnosisWork(self, self.diagnoses, amplitudes, fence)
+
     async def drive_sweeps(self, leadership: Leadership) -> None:
         await SweepDriver(self, self._rng).run(leadership)
 
@@ -238,6 +252,7 @@ class Coordinator:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._maintenance.run(leadership))
             group.create_task(prune_periodically(self.store, self.fleets))
+            group.create_task(self.diagnoses.follow_sweeps())
             group.create_task(self.drive_sweeps(leadership))
 
     def _apply_fleet(self) -> None:

@@ -8,10 +8,11 @@ from typing import Literal
 
 import msgspec
 
-from vantra.protocol.verdicts import Effect, UndecidedReason
+from vantra.protocol.verdicts import Verdict
 
 # The `round_id` of the trial reports that answer a `Recommendation`. No round has this id.
 OPERATION_ROUND_ID = 0
+OUTDATED_AGENT_REASON = "outdated_agent"  # The sender's agent, or its node, cannot push explicit values.
 
 Moment = Literal["mean", "variance"]
 Shape = Literal["none", "linear", "quadratic", "dead_zone", "saturation", "step", "peak", "irregular"]
@@ -36,6 +37,12 @@ class DiagnosisRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     tolerances: tuple[Tolerance, ...] = ()  # Other channels use `min_effect`.
     # Skip the senders whose diagnosis is current. The others keep their earlier tolerances.
     is_incremental: bool = False
+
+
+class DiagnosisPolicy(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    # Keeps limits and harms current without an operator. It is off by default because it moves setpoints
+    # beyond a reviewed plan; turn it on once the cost of a diagnosis is known. See journal/diagnosis.md.
+    runs_after_sweeps: bool
 
 
 class SenderPlan(msgspec.Struct, frozen=True):
@@ -69,6 +76,7 @@ class SideResponse(msgspec.Struct, frozen=True):
 
     side: Literal["low", "high"]
     shape: Shape
+    shape_probability: float
     knee: float | None  # The value at which a dead zone ends, a saturation starts, or a step or peak lies.
     largest_effect: float
 
@@ -137,13 +145,19 @@ class Diagnosis(msgspec.Struct, frozen=True):
     limits: tuple[ParameterLimit, ...]
     channels: tuple[ChannelDiagnosis, ...]
     tolerances: tuple[Tolerance, ...]
-    verdict_effects: dict[str, tuple[Effect, ...]]  # By receiver, of the verdicts that it explains.
-    # Receivers whose measurements are missing or incomplete. The limits may not protect them.
-    incomplete_receivers: dict[str, UndecidedReason]
+    receivers: tuple[str, ...]
+    # Receivers that the limits may not protect, with an `UndecidedReason` or `OUTDATED_AGENT_REASON`.
+    incomplete_receivers: dict[str, str]
 
     @property
     def token(self) -> int:
         return max(self.tokens, default=0)
+
+
+class DiagnosisRecord(Diagnosis, frozen=True):
+    """A diagnosis as it is stored, with the verdict of each receiver at that time."""
+
+    verdicts: tuple[Verdict, ...]
 
 
 class ChannelHarm(msgspec.Struct, frozen=True):
@@ -176,7 +190,7 @@ class Operation(msgspec.Struct, frozen=True):
 
 
 class DiagnosisView(msgspec.Struct, frozen=True):
-    diagnosis: Diagnosis
+    diagnosis: Diagnosis | None
     # The configuration of one of its loops, or one of the sender's harmful couplings, has changed since.
     is_outdated: bool
     operation: Operation | None
@@ -189,3 +203,8 @@ class LimitRow(ParameterLimit, frozen=True):
     sweep_id: int
     is_outdated: bool
     is_complete: bool  # False if the diagnosis has `incomplete_receivers`.
+
+
+class HarmRow(ChannelHarm, frozen=True):
+    sender_owner: str
+    receiver_owner: str

@@ -102,8 +102,8 @@ class Hold(msgspec.Struct, frozen=True, array_like=True):
     covariate_loops: tuple[str, ...] = ()
     # Neighbors that could not be held, because they are offline or excluded.
     unavailable_loops: tuple[str, ...] = ()
-    # In a diagnosis, the experiments that this loop records, each with the loops that must hold for it.
-    recordings: dict[str, tuple[str, ...]] | None = None
+    # In a diagnosis, by experiment id and channel id, the other loops that must hold for a recording.
+    recordings: dict[str, dict[str, tuple[str, ...]]] | None = None
 
 
 class RoundPlan(msgspec.Struct, frozen=True):

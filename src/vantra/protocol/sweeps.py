@@ -6,6 +6,7 @@ from typing import Literal
 import msgspec
 
 from vantra.fleet.model import Fleet
+from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -163,6 +164,8 @@ class Sweep(msgspec.Struct, frozen=True):
     finished_at: float | None = None
     progress: SweepProgress = msgspec.field(default_factory=SweepProgress)
     deadline_seconds: float | None = None  # Limit on `progress.active_seconds`; None in sweeps of f012e28.
+    # If set, the sweep changes no verdict. Its `kind` is "retest", because released nodes reject a new kind.
+    diagnosis: DiagnosisRequest | None = None
 
     @property
     def is_for_returned_loops(self) -> bool:

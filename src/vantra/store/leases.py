@@ -39,6 +39,7 @@ class LeaseRecord(msgspec.Struct, frozen=True, array_like=True):
     # As stored by a grant, `lease.token` is only the epoch's offset; readers add the revision.
     is_token_relative: bool = False
     revision: int = 0  # Set by readers.
+    push_values: tuple[dict[str, float], ...] = ()  # Those of the experiment.
 
 
 RECORD_CODEC = Codec(LeaseRecord)
@@ -63,7 +64,7 @@ def _attach_revision(record: LeaseRecord, revision: int) -> LeaseRecord:
     lease = record.lease
     if record.is_token_relative:
         lease = replace(lease, token=lease.token + revision)
-    return LeaseRecord(lease, record.probe_indices, record.amplitude, False, revision)
+    return LeaseRecord(lease, record.probe_indices, record.amplitude, False, revision, record.push_values)
 
 
 def _decode_entry(entry: Entry) -> LeaseRecord:
@@ -103,7 +104,14 @@ class LeaseRepository:
     ) -> LeaseRecord | None:
         """Take all locks at once. Return None if one is taken, a record exists or a fence is false."""
         probe_indices = tuple(sorted({pulse.probe_index for pulse in experiment.pulses}))
-        record = LeaseRecord(replace(lease, token=token_offset), probe_indices, experiment.amplitude, True)
+        record = LeaseRecord(
+            replace(lease, token=token_offset),
+            probe_indices,
+            experiment.amplitude,
+            True,
+            0,
+            experiment.push_values,
+        )
         puts = [Put(key, lease.experiment_id.encode()) for key in _list_lock_keys(lease)]
         puts.append(Put(LEASE_PREFIX + lease.experiment_id, RECORD_CODEC.encode(record)))
         revision = await self._store.commit([*fences, *(Compare(put.key, 0) for put in puts)], puts)
@@ -126,7 +134,9 @@ class LeaseRepository:
     ) -> LeaseRecord | None:
         """Replace the lease of `record`. Return None if it has changed since it was read."""
         key = LEASE_PREFIX + lease.experiment_id
-        new_record = LeaseRecord(lease, record.probe_indices, record.amplitude)
+        new_record = LeaseRecord(
+            lease, record.probe_indices, record.amplitude, push_values=record.push_values
+        )
         value = RECORD_CODEC.encode(new_record)
         operations: list[Put | Delete] = [Put(key, value), *extra_puts]
         if is_open(record.lease) and not is_open(lease) and not is_restore_lease(lease):

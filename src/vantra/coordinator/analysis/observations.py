@@ -12,6 +12,7 @@ from vantra.coordinator.analysis.hold_context import HoldContextReader
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.pacing import AnalysisPacer
 from vantra.coordinator.analysis.process import AnalysisProcess
+from vantra.coordinator.analysis.recorder import save_recordings
 from vantra.coordinator.analysis.trial_logs import RoundTrialLogs
 from vantra.coordinator.analysis.validation import describe_unusable_readings, validate_observation
 from vantra.coordinator.errors import InvalidMessageError
@@ -169,6 +170,9 @@ class ObservationRouter:
     async def _save_analysis(
         self, observation: Observation, context: HoldContext, report: HoldReport, round_guard: Compare
     ) -> None:
+        if context.round_index.plan.is_diagnosis:
+            await save_recordings(self._store, observation, context, report, round_guard)
+            return
         receivers, event_loop = self._receivers, asyncio.get_running_loop()
         completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
         while True:

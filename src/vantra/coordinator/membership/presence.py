@@ -49,6 +49,7 @@ class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     alarms: tuple[GuardrailAlarm, ...] = ()
     reports_trials: bool = False
     process_ids: tuple[int, ...] = ()  # Of the connected agents, without watchdogs.
+    supports_diagnosis: bool = False
 
 
 def compute_process_id(incarnation: str) -> int:
@@ -88,6 +89,9 @@ class Presence(Observable[[str]]):
     def reports_trials(self, loop_id: str) -> bool:
         """Return whether the loop is online, and both its agent and its node support trial logs."""
         return any(entry.reports_trials for entry in self._entries.get(loop_id, {}).values())
+
+    def supports_diagnosis(self, loop_id: str) -> bool:
+        return any(entry.supports_diagnosis for entry in self._entries.get(loop_id, {}).values())
 
     def list_process_ids(self, loop_id: str) -> frozenset[int]:
         return frozenset(x for entry in self._entries.get(loop_id, {}).values() for x in entry.process_ids)

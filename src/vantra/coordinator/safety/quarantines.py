@@ -156,7 +156,7 @@ class Quarantines(Observable[[str]]):
     def _build_alert(self, record: LeaseRecord) -> Quarantine:
         lease, topology = record.lease, self._get_topology()
         loop = topology.loops.get(lease.sender) if topology else None
-        values = tuple(
+        values = record.push_values or tuple(
             loop.compute_push_values(index, record.amplitude)
             for index in record.probe_indices
             if loop and index < loop.probe_count

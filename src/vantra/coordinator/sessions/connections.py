@@ -193,6 +193,7 @@ class Connections:
             entry = replace(
                 presence.get_local_presence(loop_id),
                 reports_trials=hellos[-1].reports_trials,
+                supports_diagnosis=hellos[-1].supports_diagnosis,
                 process_ids=tuple(sorted({compute_process_id(hello.incarnation) for hello in hellos})),
             )
             presence.set_local_presence(loop_id, entry, has_guardrail=has_guardrail)

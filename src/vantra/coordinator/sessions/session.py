@@ -15,6 +15,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import astuple, replace
 
 from vantra.coordinator.analysis.observations import ObservationRouter
+from vantra.coordinator.diagnosis.recommendations import Recommendations
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.loop_faults import LoopFaults
@@ -35,6 +36,7 @@ from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol import messages
+from vantra.protocol.diagnoses import OPERATION_ROUND_ID
 from vantra.protocol.messages import AgentMessage, CoordinatorMessage
 from vantra.store.interface import StoreError
 from vantra.store.leases import parse_round_id
@@ -80,6 +82,7 @@ class SessionServices:
     presence: Presence
     faults: LoopFaults
     observations: ObservationRouter
+    recommendations: Recommendations
     statistics: Statistics
     tasks: RequestTasks
     timing: CoordinatorTiming
@@ -133,6 +136,8 @@ class Session:
                 self._queue_round(index)
             if any(index.list_own_experiments(loop.id) for index in services.plans.list_rounds()):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
+            if self.hello.supports_diagnosis:
+                services.recommendations.add_session(loop.id, self._send)
             if self._carried_stop_ids:
                 self._start_recovery(self._follow_carried_stops)
             if self.hello.round_ids:
@@ -165,6 +170,7 @@ class Session:
             self._send(message)
 
     def close(self) -> None:
+        self._services.recommendations.remove_session(self.hello.loop, self._send)
         for cancellable in (*self._tasks, self._timer):
             if cancellable:
                 cancellable.cancel()
@@ -239,6 +245,12 @@ class Session:
                     (messages.SubmitObservation, observation.round_id),
                     lambda: services.observations.process_observation(loop_id, incarnation, observation),
                     messages.ObservationProcessed(observation.round_id),
+                )
+            case messages.ReportTrials(round_id, log) if round_id == OPERATION_ROUND_ID:
+                self._start_request(
+                    (messages.ReportTrials, round_id),
+                    lambda: services.recommendations.process_trial_log(loop_id, log),
+                    None,
                 )
             case messages.ReportTrials(round_id, log):
                 self._start_request(

@@ -1,7 +1,7 @@
 """What the parts of the leader's sweep driver share."""
 
 import asyncio
-from collections.abc import Coroutine
+from collections.abc import Coroutine, Mapping
 from dataclasses import dataclass, field
 from typing import Any, Protocol
 
@@ -12,11 +12,12 @@ from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import RoundFeed
-from vantra.coordinator.safety.amplitudes import Amplitudes
+from vantra.coordinator.safety.amplitudes import Amplitudes, ReducedAmplitude
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.sweeps.work import SenderWork
 from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweeps.calendar import SweepCalendar
 from vantra.store.fleets import FleetHead
@@ -45,6 +46,10 @@ class ClusterState(Protocol):
     stops: Stops
     store: Store
     sweeps: SweepService
+
+    def create_diagnosis_work(
+        self, amplitudes: Mapping[str, ReducedAmplitude], fence: Compare
+    ) -> SenderWork: ...
 
 
 @dataclass

@@ -6,9 +6,11 @@ by starting the next step. Saved rounds continue in the meantime.
 """
 
 import asyncio
+import copy
 import logging
 import random
 from contextlib import aclosing
+from typing import Any, cast
 
 from msgspec.structs import replace
 
@@ -27,6 +29,7 @@ from vantra.coordinator.sweeps.operations import build_started_control
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.sweeps.work import PairWork
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import RoundUsage
@@ -63,6 +66,7 @@ class SweepDriver:
         self._fence = leadership.fence
         self._receivers = SweepReceivers(self._cluster, self._fence)
         self._rounds = SweepRounds(self._cluster, self._fence)
+        self._diagnosis = self._cluster.create_diagnosis_work(self._rounds.amplitudes.values, self._fence)
         self._absences = LoopAbsences(self._cluster, self._receivers)
         self._cluster.presence.add_listener(self._absences.record_presence)
         self._cluster.presence.add_listener(self._notify_component)
@@ -187,6 +191,7 @@ class SweepDriver:
         old = await fleets.load_version(head.reconciled_version)
         # A sweep that is not yet opened must find its receivers in an earlier sweep.
         sweep = control.active_sweep if control.is_opened else None
+        sweep = None if sweep and sweep.diagnosis else sweep  # A diagnosis opens no pair.
         await self._receivers.reconcile_fleet(old.topology, context.fleet.topology, sweep)
         await self._cluster.amplitudes.delete_outdated_amplitudes(context.fleet.topology, context.compares)
         head = replace(head, reconciled_version=head.version)
@@ -224,8 +229,14 @@ class SweepDriver:
             control = build_started_control(control, context.fleet, clock.get_time(), SCHEDULE_ACTOR)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
+    def _get_work(self, sweep: Sweep) -> PairWork:
+        return self._diagnosis if sweep.diagnosis else self._receivers
+
     async def _run_sweep(self, context: SweepContext, sweep: Sweep) -> None:
-        await self._receivers.synchronize_demands()
+        if sweep.diagnosis:
+            await self._diagnosis.load_senders(sweep.id, context.fleet.version, sweep.diagnosis)
+        work = self._get_work(sweep)
+        await work.synchronize_demands()
         active_rounds = await self._rounds.load_ledger(sweep.id)
         stored = require_commit((await self._cluster.sweeps.repository.load_control_with_progress()).sweep)
         previous = await self._cluster.sweeps.repository.load_cost() if sweep.kind == "full" else None
@@ -233,7 +244,7 @@ class SweepDriver:
             self._cluster,
             context,
             replace(sweep, progress=stored.progress),
-            self._receivers,
+            work,
             self._rounds.ledger,
             await self._count_scope(context, sweep),
             previous.cost if previous else None,
@@ -243,7 +254,7 @@ class SweepDriver:
         )
         if sweep.state is SweepState.CANCELLING:
             await publisher.count_unmeasured_pairs()
-            await self._receivers.abandon_all_pairs(context.fleet.topology, UndecidedReason.SWEEP_CANCELLED)
+            await work.abandon_all_pairs(context.fleet.topology, UndecidedReason.SWEEP_CANCELLED)
         await self._absences.close_sweep(context, sweep)
         await self._finish_sweep(context, sweep, publisher.summarize_results())
 
@@ -283,11 +294,11 @@ class SweepDriver:
             for component in self._components if sweep.state is SweepState.RUNNING else ():
                 effort = efforts.get(component.id, ComponentEffort(0))
                 runner = ComponentRunner(
-                    component,
+                    self._bind_diagnosis(component) if sweep.diagnosis else component,
                     cluster,
                     context,
                     rules,
-                    self._receivers,
+                    self._get_work(sweep),  # type: ignore[arg-type, unused-ignore]
                     self._rounds,
                     self._absences,
                     publisher,
@@ -296,8 +307,13 @@ class SweepDriver:
                 )
                 group.create_task(self._run_component(runner, finishers.get(component, [])))
         if sweep.state is SweepState.PAUSED:
-            self._receivers.has_progress.set()
+            self._get_work(sweep).has_progress.set()
             await asyncio.Event().wait()
+
+    def _bind_diagnosis(self, component: Component) -> Component:
+        bound: Any = copy.copy(component)
+        bound.planner = bound.workloads = self._diagnosis.create_planner(component.topology)
+        return cast(Component, bound)
 
     async def _run_component(self, runner: ComponentRunner, finishers: list[Finisher]) -> None:
         if finishers:
@@ -347,6 +363,7 @@ class SweepDriver:
 
     def _notify_components(self) -> None:
         self._receivers.has_progress.set()
+        self._diagnosis.has_progress.set()
         for component in self._components:
             component.has_new_conditions.set()
 

@@ -18,6 +18,7 @@ from vantra.planning.sweeps.calendar import SweepCalendar
 from vantra.planning.sweeps.requests import convert_plan, validate_policy
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import merge_scopes, validate_scope
+from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
     ConflictError,
@@ -71,6 +72,11 @@ def build_started_control(
     return replace(control, sweep=sweep, is_opened=scope is not None, pending_scope=scope)
 
 
+def _require_no_sweep(active: Sweep | None) -> None:
+    if active:
+        raise ConflictError(f"sweep {active.id} is {active.state}: wait for it to finish, or cancel it")
+
+
 def _validate_deadline(topology: Topology, seconds: float) -> None:
     if not topology.settings.max_hold_seconds <= seconds <= MAX_DEADLINE_SECONDS:
         raise ValueError(
@@ -108,9 +114,7 @@ class SweepService:
         while True:
             control, guard = await self.repository.load_control()
             if (active := control.active_sweep) and not active.is_for_returned_loops:
-                raise ConflictError(
-                    f"sweep {active.id} is {active.state}: wait for it to finish, or cancel it"
-                )
+                _require_no_sweep(active)
             fleet = await self._fleets.load_current()
             if not fleet.version:
                 raise ConflictError("the cluster has no fleet: run 'vantra fleet apply' first")
@@ -127,6 +131,20 @@ class SweepService:
             ):
                 return control.sweep
 
+    async def start_diagnosis(self, request: DiagnosisRequest, actor: str) -> Sweep:
+        """Start the sweep for a `request` that `DiagnosisService` has validated."""
+        while True:
+            control, guard = await self.repository.load_control()
+            _require_no_sweep(control.active_sweep)
+            fleet = await self._fleets.load_current()
+            control = build_started_control(control, fleet, self._clock.get_time(), actor)
+            sweep = control.sweep and replace(control.sweep, kind="retest", diagnosis=request)
+            writes: list[Put | Delete] = [self._build_audit_put(actor, "start_diagnosis", sweep, request)]
+            if sweep and await self._save_control(
+                replace(control, sweep=sweep, is_opened=True), guard, writes
+            ):
+                return sweep
+
     async def retest_pairs(self, scope: PairScope, actor: str = "") -> Sweep:
         """Collect fresh evidence for `scope`: in the active sweep, or else in a new one of kind "retest"."""
         fleet = await self._fleets.load_current()
@@ -135,6 +153,8 @@ class SweepService:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
                 control = build_started_control(control, fleet, self._clock.get_time(), actor, scope)
+            elif sweep.diagnosis:
+                raise ConflictError(f"sweep {sweep.id} is a diagnosis: retest when it has finished")
             elif sweep.state is SweepState.CANCELLING:
                 raise ConflictError(f"sweep {sweep.id} is cancelling: retest when it has finished")
             else:

@@ -9,7 +9,7 @@ from dataclasses import dataclass, field
 from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
-from vantra.coordinator.sweeps.receivers import SweepReceivers
+from vantra.coordinator.sweeps.work import PairWork
 from vantra.planning.sweeps.deadline import add_active_seconds, count_active_seconds
 from vantra.planning.sweeps.forecast import Forecast
 from vantra.planning.sweeps.ledger import SweepLedger
@@ -41,7 +41,7 @@ class ProgressPublisher:
         cluster: ClusterState,
         context: SweepContext,
         sweep: Sweep,
-        receivers: SweepReceivers,
+        receivers: PairWork,
         ledger: SweepLedger,
         scope_size: int | None,
         previous_cost: SweepCost | None,

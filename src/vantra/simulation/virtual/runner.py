@@ -11,7 +11,9 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from vantra.coordinator.node import Coordinator
 from vantra.protocol import views
+from vantra.protocol.diagnoses import DiagnosisRequest, LimitRow
 from vantra.protocol.sweeps import Sweep
 from vantra.simulation.fault_injector import FaultInjector
 from vantra.simulation.run_record import (
@@ -31,6 +33,7 @@ from vantra.simulation.virtual.snapshot import StoreSnapshot, save_snapshot
 
 Result = TypeVar("Result")
 
+LIMITS_FILE = "limits.jsonl"
 MAX_SWEEP_SECONDS = 60 * 86400.0
 RECOVERY_SECONDS = 300.0  # Lets the loops resume after the last fault or hold.
 # Above the number of objects that a round allocates and frees again, so that collections are rare.
@@ -44,6 +47,7 @@ class SimulationResult:
     actuations: list[ActuationRow]
     faults: list[FaultRow]
     snapshot: StoreSnapshot
+    limits: list[LimitRow] | None = None  # Of a diagnosis.
 
     def build_record(self) -> RunRecord:
         return RunRecord(convert_verdicts(self.verdicts), self.actuations, self.faults)
@@ -53,6 +57,8 @@ class SimulationResult:
         write_rows(output_directory / VERDICTS_FILE, self.verdicts)
         write_rows(output_directory / ACTUATIONS_FILE, self.actuations)
         write_rows(output_directory / FAULTS_FILE, self.faults)
+        if self.limits is not None:
+            write_rows(output_directory / LIMITS_FILE, self.limits)
         save_snapshot(self.snapshot, output_directory)
 
 
@@ -67,10 +73,11 @@ def run_simulation(
     previous: StoreSnapshot | None = None,
     on_progress: Callable[[float, Sweep], object] | None = None,
     batches_reads: bool = True,
+    diagnosis: DiagnosisRequest | None = None,
 ) -> SimulationResult:
     """Map `scenario`, a week after the sweep of `previous` if given. Raises `SimulationError`.
 
-    `batches_reads` changes only the run time.
+    With `diagnosis`, diagnose the map of `previous` instead. `batches_reads` changes only the run time.
     """
     if previous:
         seed += previous.revision << 64  # A later sweep never replays the noise of an earlier one.
@@ -80,21 +87,34 @@ def run_simulation(
 
     async def run_sweep() -> SimulationResult:
         await deployment.start_hosts()
-        sweep = await deployment.start_sweep()
+        sweep = await (start_diagnosis(deployment, diagnosis) if diagnosis else deployment.start_sweep())
         injector = FaultInjector(scenario.plant.faults, deployment, deployment.event_loop, seed)
         async with asyncio.TaskGroup() as group:
             group.create_task(injector.run())
             sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_SECONDS, on_progress)
             injector.stop()
-        await asyncio.sleep(RECOVERY_SECONDS)
+        await deployment.wait_for_retests(MAX_SWEEP_SECONDS)
         # An undecided pair keeps its verdict of an earlier sweep, which is not a result of this run.
         verdicts = [
-            row for row in await deployment.retry_request(export_verdicts) if row.sweep_id == sweep.id
+            row for row in await deployment.retry_request(export_verdicts) if row.sweep_id >= sweep.id
         ]
+        limits = (
+            await deployment.retry_request(lambda node: node.diagnoses.list_limits()) if diagnosis else None
+        )
         snapshot = await deployment.take_snapshot()
-        return SimulationResult(sweep, verdicts, deployment.actuations, injector.rows, snapshot)
+        return SimulationResult(sweep, verdicts, deployment.actuations, injector.rows, snapshot, limits)
 
     return run_strictly(deployment.event_loop, run_sweep())
+
+
+async def start_diagnosis(deployment: Deployment, request: DiagnosisRequest) -> Sweep:
+    async def start_once(node: Coordinator) -> Sweep:
+        sweep = (await node.sweeps.get_status()).sweep
+        if sweep and sweep.diagnosis == request and not sweep.state.is_finished:
+            return sweep  # An attempt with an unknown outcome has started it.
+        return await node.diagnoses.start_diagnosis(request, "simulation")
+
+    return await deployment.retry_request(start_once)
 
 
 def run_strictly(event_loop: VirtualEventLoop, coroutine: Coroutine[Any, Any, Result]) -> Result:

@@ -1,0 +1,95 @@
+"""Diagnoses, recommended limits and the harm in ordinary operation."""
+
+from typing import Literal
+
+import msgspec
+from aiohttp import web
+
+from vantra.api.export_formats import CsvEncoder
+from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
+from vantra.api.schemas import Identifier, Input, ListPage, PageQuery
+from vantra.planning.sweeps.scope import get_loop
+from vantra.protocol.diagnoses import (
+    DiagnosisPlan,
+    DiagnosisPolicy,
+    DiagnosisRequest,
+    DiagnosisView,
+    HarmRow,
+    LimitRow,
+)
+from vantra.protocol.sweeps import Sweep
+
+routes = RouteTable()
+
+_MEDIA_TYPES = {"json": "application/json", "jsonl": "application/jsonl", "csv": "text/csv"}
+
+
+class SenderQuery(Input, frozen=True):
+    sender: Identifier
+
+
+class LimitsQuery(Input, frozen=True):
+    format: Literal["json", "jsonl", "csv"] = "json"
+
+
+class HarmsQuery(PageQuery, frozen=True):
+    loop: Identifier | None = None
+
+
+@routes.register_route("POST", "/v1/diagnoses/plan", OPERATORS)
+async def plan_diagnosis(context: RequestContext, request: DiagnosisRequest) -> DiagnosisPlan:
+    """Estimate what a diagnosis would cost, whom it would hold and what it would push. Nothing starts."""
+    return await context.coordinator.diagnoses.plan_diagnosis(request)
+
+
+@routes.register_route("POST", "/v1/diagnoses", OPERATORS)
+async def start_diagnosis(context: RequestContext, request: DiagnosisRequest) -> Sweep:
+    """Start a diagnosis of some senders or pairs, or of all harmful couplings. It runs as a sweep."""
+    return await context.coordinator.diagnoses.start_diagnosis(request, context.actor)
+
+
+@routes.register_route("GET", "/v1/diagnosis", READERS, requires_time=False)
+async def get_diagnosis(context: RequestContext, query: SenderQuery) -> DiagnosisView:
+    """Get a sender's response curves and limits, and where it runs in ordinary operation."""
+    return await context.coordinator.diagnoses.get_diagnosis(query.sender)
+
+
+@routes.register_route(
+    "GET", "/v1/limits", READERS, response_media_types=tuple(_MEDIA_TYPES.values()), requires_time=False
+)
+async def export_limits(context: RequestContext, query: LimitsQuery) -> web.StreamResponse:
+    """Export the recommended ranges that are narrower than the configured ones."""
+    rows = await context.coordinator.diagnoses.list_limits()
+    if query.format == "csv":
+        encoder = CsvEncoder(LimitRow)
+        body = encoder.header + encoder.encode_rows(rows)
+    elif query.format == "jsonl":
+        body = msgspec.json.Encoder().encode_lines(rows)
+    else:
+        body = msgspec.json.encode(rows)
+    return web.Response(body=body, content_type=_MEDIA_TYPES[query.format], charset="utf-8")
+
+
+@routes.register_route("GET", "/v1/harms", READERS, requires_time=False)
+async def list_harms(context: RequestContext, query: HarmsQuery) -> ListPage[HarmRow]:
+    """Rank the diagnosed channels by their mean harm in ordinary operation, relative to their tolerance."""
+    if not (cursor := query.cursor or "0").isdecimal():
+        raise ValueError(f"cursor is {cursor!r}: must be the next_cursor of an earlier page")
+    if query.loop:
+        get_loop((await context.coordinator.fleets.load_current()).topology, query.loop)
+    rows = await context.coordinator.diagnoses.list_harms()
+    rows = [row for row in rows if query.loop in (None, row.sender, row.receiver)]
+    end = int(cursor) + query.limit
+    return ListPage(rows[int(cursor) : end], len(rows), str(end) if end < len(rows) else None)
+
+
+@routes.register_route("GET", "/v1/diagnoses/policy", READERS)
+async def get_diagnosis_policy(context: RequestContext) -> DiagnosisPolicy:
+    """Get whether new and changed harmful couplings are diagnosed after each sweep."""
+    return await context.coordinator.diagnoses.get_policy()
+
+
+@routes.register_route("PUT", "/v1/diagnoses/policy", OPERATORS)
+async def set_diagnosis_policy(context: RequestContext, policy: DiagnosisPolicy) -> DiagnosisPolicy:
+    """Set whether new and changed harmful couplings are diagnosed after each sweep."""
+    return await context.coordinator.diagnoses.set_policy(policy, context.actor)

@@ -1,0 +1,143 @@
+"""`vantra diagnose`, `vantra diagnosis`, `vantra limits` and `vantra harms`."""
+
+import math
+import sys
+from enum import StrEnum
+from typing import Annotated, Any
+
+import typer
+
+from vantra.cli.connection import Session, connect_command
+from vantra.cli.diagnosis_output import print_diagnosis, print_harms, print_limits, print_plan
+from vantra.cli.errors import CommandError
+from vantra.cli.sweeps import WaitOption, report_start
+
+
+class LimitFormat(StrEnum):
+    CSV = "csv"
+    JSONL = "jsonl"
+
+
+def _parse_tolerance(text: str) -> dict[str, Any]:
+    target, _, number = text.rpartition("=")
+    receiver, _, channel = target.rpartition(":")
+    try:
+        harm = float(number)
+    except ValueError:
+        harm = math.nan
+    if not (channel and 0 < harm < math.inf):
+        raise CommandError(f"--tolerance must be [RECEIVER:]CHANNEL=HARM with HARM above 0, got {text!r}", 2)
+    return {"receiver": receiver.strip() or None, "channel": channel.strip(), "harm": harm}
+
+
+async def start_diagnosis(
+    session: Session,
+    sender: Annotated[str | None, typer.Argument(help="Default: all harmful couplings.")] = None,
+    receiver: Annotated[str | None, typer.Argument(help="Default: all that the sender affects.")] = None,
+    tolerances: Annotated[
+        list[str] | None,
+        typer.Option(
+            "--tolerance",
+            metavar="[RECEIVER:]CHANNEL=HARM",
+            help="Acceptable harm in the channel's unit, in place of min_effect. Repeatable.",
+        ),
+    ] = None,
+    is_incremental: Annotated[
+        bool, typer.Option("--incremental", help="Skip the senders whose diagnosis is current.")
+    ] = False,
+    is_dry_run: Annotated[bool, typer.Option("--dry-run", help="Only show the cost.")] = False,
+    is_confirmed: Annotated[bool, typer.Option("--yes", help="Start without asking.")] = False,
+    wait: WaitOption = False,
+) -> None:
+    """Find the parameters behind harmful couplings, and their safe ranges. It moves setpoints."""
+    request = {
+        "senders": [sender] if sender is not None and receiver is None else [],
+        "pairs": [] if receiver is None else [[sender, receiver]],
+        "tolerances": [_parse_tolerance(text) for text in tolerances or ()],
+        "is_incremental": is_incremental,
+    }
+    plan = await session.client.post("/v1/diagnoses/plan", request)
+    if is_dry_run or not (session.is_json and is_confirmed):
+        session.print_result(plan, print_plan)
+    if is_dry_run:
+        return
+    if not (is_confirmed or (sys.stdin.isatty() and typer.confirm("Start the diagnosis?", err=True))):
+        raise CommandError("the diagnosis was not started: pass --yes to accept this cost")
+    await report_start(session, await session.client.post("/v1/diagnoses", request), wait)
+    if wait and not session.is_json:
+        print()
+        await (show_diagnosis(session, sender) if sender else list_limits(session))
+
+
+async def show_diagnosis(
+    session: Session,
+    sender: str,
+    shows_points: Annotated[bool, typer.Option("--points", help="Also list the measured points.")] = False,
+) -> None:
+    """Show a sender's response curves, its recommended limits and its harm in ordinary operation."""
+    view = await session.client.get("/v1/diagnosis", sender=sender)
+    if view["diagnosis"] is None:
+        raise CommandError(f"loop {sender!r} has no diagnosis: run `vantra diagnose {sender}`")
+    session.print_result(view, lambda _: print_diagnosis(view, shows_points))
+
+
+async def update_policy(
+    session: Session,
+    runs_after_sweeps: Annotated[
+        bool | None,
+        typer.Option(
+            "--after-sweeps/--no-after-sweeps",
+            help="Diagnose the new and changed harmful couplings after each sweep.",
+        ),
+    ] = None,
+) -> None:
+    """Show or set whether a diagnosis follows each sweep."""
+    path = "/v1/diagnoses/policy"
+    if runs_after_sweeps is None:
+        policy = await session.client.get(path)
+    else:
+        policy = await session.client.put(path, {"runs_after_sweeps": runs_after_sweeps})
+    text = "after each sweep, and on request" if policy["runs_after_sweeps"] else "only on request"
+    session.print_result(policy, lambda _: print(f"Diagnoses run {text}."))
+
+
+async def list_limits(
+    session: Session,
+    export_format: Annotated[LimitFormat | None, typer.Option("--format", help="Print an export.")] = None,
+) -> None:
+    """List or export the recommended ranges. Vantra never applies them."""
+    if export_format is None:
+        session.print_result(await session.client.get("/v1/limits"), print_limits)
+    elif session.is_json:
+        raise CommandError("pass either --format or --json", 2)
+    else:
+        chunks = [
+            chunk async for chunk in session.client.stream_body("/v1/limits", format=export_format.value)
+        ]
+        sys.stdout.buffer.write(b"".join(chunks))
+
+
+async def list_harms(
+    session: Session,
+    loop: Annotated[str | None, typer.Option(help="Only the pairs from and to this loop.")] = None,
+    limit: Annotated[int, typer.Option(min=0, help="Most rows; 0 for all.")] = 50,
+) -> None:
+    """Rank the diagnosed couplings by the harm that their senders' recent trials do."""
+    session.print_result(await session.fetch_pages("/v1/harms", limit, loop=loop), _print_harm_page)
+
+
+def _print_harm_page(page: dict[str, Any]) -> None:
+    print_harms(page["items"], "No sender with a diagnosis has reported its trials yet.")
+    if len(page["items"]) < page["total_count"]:
+        print(f"{len(page['items'])} of {page['total_count']} rows; --limit 0 lists all.")
+
+
+def register_commands(app: typer.Typer) -> None:
+    panel = "Diagnosing couplings"
+    app.command("diagnose", rich_help_panel=panel)(connect_command(start_diagnosis))
+    diagnosis = typer.Typer(no_args_is_help=True, help="Show a diagnosis, or run diagnoses after sweeps.")
+    diagnosis.command("show")(connect_command(show_diagnosis))
+    diagnosis.command("policy")(connect_command(update_policy))
+    app.add_typer(diagnosis, name="diagnosis", rich_help_panel=panel)
+    app.command("limits", rich_help_panel=panel)(connect_command(list_limits))
+    app.command("harms", rich_help_panel=panel)(connect_command(list_harms))

@@ -1,0 +1,110 @@
+"""Sends each diagnosed sender its recommended ranges, and keeps the harm of its ordinary trials current."""
+
+import asyncio
+import itertools
+import zlib
+from collections.abc import Callable
+
+from vantra.clock import sleep_for
+from vantra.coordinator.errors import InvalidMessageError
+from vantra.coordinator.maps.snapshots import MapSnapshots
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.tasks import RequestTasks, retry_store_errors
+from vantra.diagnosis.operation import update_operation
+from vantra.fleet.topology import Topology
+from vantra.protocol.diagnoses import Diagnosis
+from vantra.protocol.messages import Recommendation
+from vantra.protocol.records import TrialLog
+from vantra.store.diagnoses import SUMMARY_PREFIX, DiagnosisRepository, decode_summary
+from vantra.store.interface import Store
+from vantra.store.mirror import RETRY_SECONDS, Mirror
+
+# The first report comes early, and later ones are further apart.
+MIN_REPORT_TRIALS = 20
+MAX_REPORT_TRIALS = 60
+# Event-loop time. It bounds the reports of a large fleet, each of which is a write.
+REPORT_SECONDS_PER_LOOP = 0.01
+
+Send = Callable[[Recommendation], None]
+
+
+class Recommendations:
+    def __init__(
+        self, store: Store, snapshots: MapSnapshots, clock: ServiceClock, tasks: RequestTasks
+    ) -> None:
+        self._repository = DiagnosisRepository(store)
+        self._snapshots = snapshots
+        self._clock = clock
+        self._tasks = tasks
+        self._summaries = Mirror(store, SUMMARY_PREFIX, bytes, lambda x, *_: self._restart_delivery(x))
+        self._sessions: dict[str, Send] = {}  # The newest of each loop.
+        self._deliveries: dict[str, asyncio.Task[None]] = {}
+
+    async def run(self) -> None:
+        await self._summaries.run()
+
+    def add_session(self, loop_id: str, send: Send) -> None:
+        self._sessions[loop_id] = send
+        self._restart_delivery(loop_id)
+
+    def remove_session(self, loop_id: str, send: Send) -> None:
+        if self._sessions.get(loop_id) == send:
+            del self._sessions[loop_id]
+            self._restart_delivery(loop_id)
+
+    async def process_trial_log(self, loop_id: str, log: TrialLog) -> None:
+        """Raises `InvalidMessageError` if `log` is invalid."""
+        diagnosis, diagnosis_guard = await self._repository.load_diagnosis(loop_id)
+        topology, receivers = await self._list_coupled_receivers(diagnosis)
+        if diagnosis is None or (loop := topology.loops.get(loop_id)) is None:
+            return
+        trial_seconds = loop.get_trial_seconds(topology.settings)
+        bounds = [0.0, *log.times, log.end, self._clock.get_time() + trial_seconds]
+        if not all(a <= b for a, b in itertools.pairwise(bounds)):
+            raise InvalidMessageError(f"log.times and log.end={log.end} must be ordered, and in the past")
+        if any(len(positions) != len(log.times) for positions in log.positions.values()):
+            raise InvalidMessageError(f"log.positions must have {len(log.times)} values for each parameter")
+        previous, guard = await self._repository.load_operation(loop_id)
+        if operation := update_operation(diagnosis, previous, log, loop, trial_seconds):
+            drifted = [x for x in operation.harms if x.drifted_since and x.receiver in receivers]
+            await self._repository.save_operation(operation, drifted, [diagnosis_guard, guard])
+
+    def _restart_delivery(self, loop_id: str) -> None:
+        if task := self._deliveries.pop(loop_id, None):
+            task.cancel()
+        if loop_id in self._sessions and loop_id in self._summaries.values:
+            summary = decode_summary(self._summaries.values[loop_id])
+            self._deliveries[loop_id] = self._tasks.start_task(
+                self._deliver_ranges(summary, self._sessions[loop_id])
+            )
+
+    async def _deliver_ranges(self, summary: Diagnosis, send: Send) -> None:
+        ranges = {
+            x.parameter: (min(x.low, x.high), max(x.low, x.high)) for x in summary.limits if x.is_narrowed
+        }
+        # Sessions start together after a failover, and their reports should not.
+        spread = 1 + zlib.crc32(summary.sender.encode()) / 2**33
+        for count in itertools.count(1):
+            topology, receivers = await retry_store_errors(
+                lambda: self._list_coupled_receivers(summary), RETRY_SECONDS
+            )
+            if (loop := topology.loops.get(summary.sender)) is None:
+                return
+            trial_seconds, now = loop.get_trial_seconds(topology.settings), self._clock.get_time()
+            seconds = spread * max(
+                min(count * MIN_REPORT_TRIALS, MAX_REPORT_TRIALS) * trial_seconds,
+                REPORT_SECONDS_PER_LOOP * len(topology.loops) * self._clock.speed,
+            )
+            send(Recommendation(summary.sweep_id, ranges if receivers else {}, (now, now + seconds)))
+            await sleep_for(self._clock, seconds + trial_seconds)
+
+    async def _list_coupled_receivers(self, diagnosis: Diagnosis | None) -> tuple[Topology, set[str]]:
+        """Return the receivers that the curves still describe. A new neutral leaves none."""
+        snapshot = await self._snapshots.open_couplings(None)
+        topology = snapshot.fleet.topology
+        if diagnosis is None or (loop := topology.loops.get(diagnosis.sender)) is None:
+            return topology, set()
+        if loop.get_neutral_values() != {limit.parameter: limit.neutral for limit in diagnosis.limits}:
+            return topology, set()
+        outgoing = snapshot.view_couplings().list_outgoing(loop.id, diagnosis.receivers)
+        return topology, {verdict.receiver for verdict in outgoing}

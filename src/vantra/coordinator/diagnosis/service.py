@@ -1,0 +1,203 @@
+"""What an operator can do with diagnoses, on any node. A diagnosis runs as a sweep."""
+
+import itertools
+import math
+from collections.abc import Iterable
+from contextlib import aclosing, suppress
+
+import msgspec
+
+from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.diagnosis.selection import Couplings, is_outdated
+from vantra.coordinator.maps.snapshots import MapSnapshots
+from vantra.coordinator.safety.amplitudes import Amplitudes
+from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.tasks import RunBlocking, retry_store_errors
+from vantra.detection.receiver import ChannelSummary, summarize_channels
+from vantra.diagnosis.cases import Case, list_targets
+from vantra.experiment.lag import Lag
+from vantra.fleet.topology import Topology
+from vantra.planning.diagnoses.estimate import estimate_diagnosis
+from vantra.planning.sweeps.scope import get_loop
+from vantra.protocol.diagnoses import (
+    Diagnosis,
+    DiagnosisPlan,
+    DiagnosisPolicy,
+    DiagnosisRecord,
+    DiagnosisRequest,
+    DiagnosisView,
+    HarmRow,
+    LimitRow,
+)
+from vantra.protocol.sweeps import ConflictError, Sweep, SweepState
+from vantra.protocol.verdicts import Verdict
+from vantra.store.diagnoses import DiagnosisRepository, DiagnosisSchedule
+from vantra.store.interface import Store
+from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.receivers import ReceiverRepository
+from vantra.store.sweeps import CONTROL_KEY
+
+RECEIVERS_PER_READ = 16
+# An estimate reads the measured lags of this many receivers, and takes the declared lags of the others.
+MAX_ESTIMATE_RECEIVERS = 512
+SCHEDULE_ACTOR = "schedule"
+
+
+class DiagnosisService:
+    """Raises `ValueError` for invalid input, `LookupError` for an unknown id, and `ConflictError`."""
+
+    def __init__(
+        self,
+        store: Store,
+        snapshots: MapSnapshots,
+        sweeps: SweepService,
+        amplitudes: Amplitudes,
+        audit: AuditLog,
+        run_blocking: RunBlocking,
+    ) -> None:
+        self.repository = DiagnosisRepository(store)
+        self._store = store
+        self._snapshots = snapshots
+        self._sweeps = sweeps
+        self._amplitudes = amplitudes
+        self._audit = audit
+        self._run_blocking = run_blocking
+
+    async def plan_diagnosis(self, request: DiagnosisRequest) -> DiagnosisPlan:
+        couplings = await self._validate_request(request)
+        topology = couplings.fleet.topology
+        cases = await self.load_cases(couplings, request, MAX_ESTIMATE_RECEIVERS)
+        amplitudes = {x.loop: x.amplitude for x in await self._amplitudes.list_amplitudes(topology)}
+        return await self._run_blocking(estimate_diagnosis, topology, cases.values(), amplitudes)
+
+    async def start_diagnosis(self, request: DiagnosisRequest, actor: str = "") -> Sweep:
+        await self._validate_request(request)
+        return await self._sweeps.start_diagnosis(request, actor)
+
+    async def get_diagnosis(self, sender: str) -> DiagnosisView:
+        diagnosis, _ = await self.repository.load_diagnosis(sender)
+        operation, _ = await self.repository.load_operation(sender)
+        snapshot = await self._snapshots.open_couplings(None)
+        topology = snapshot.fleet.topology
+        get_loop(topology, sender)
+        if diagnosis is None:
+            return DiagnosisView(None, False, None)
+        outgoing = snapshot.view_couplings().list_outgoing(sender, topology.list_receivers(sender))
+        if operation and operation.sweep_id != diagnosis.sweep_id:
+            operation = None
+        fields = msgspec.structs.astuple(diagnosis)[: len(Diagnosis.__struct_fields__)]
+        return DiagnosisView(Diagnosis(*fields), is_outdated(snapshot.fleet, diagnosis, outgoing), operation)
+
+    async def list_limits(self) -> list[LimitRow]:
+        """Return the recommended ranges that are narrower than the configured ones."""
+        couplings, rows = await self.load_couplings(), []
+        async for summary in self.repository.iterate_summaries():
+            if loop := couplings.fleet.topology.loops.get(summary.sender):
+                outdated = is_outdated(couplings.fleet, summary, couplings.outgoing.get(loop.id, ()))
+                fields = loop.owner, summary.sweep_id, outdated, not summary.incomplete_receivers
+                rows += [
+                    LimitRow(*(msgspec.structs.astuple(x) + fields)) for x in summary.limits if x.is_narrowed
+                ]
+        return rows
+
+    async def list_harms(self) -> list[HarmRow]:
+        """Return the harm in ordinary operation of each pair that is still coupled, the largest first."""
+        couplings, rows = await self.load_couplings(), []
+        loops = couplings.fleet.topology.loops
+        async for operation in self.repository.iterate_operations():
+            receivers = {verdict.receiver for verdict in couplings.outgoing.get(operation.sender, ())}
+            for harm in operation.harms:
+                if harm.receiver in receivers:
+                    owners = loops[harm.sender].owner, loops[harm.receiver].owner
+                    rows.append(HarmRow(*(msgspec.structs.astuple(harm) + owners)))
+        return sorted(rows, key=lambda row: -row.mean_harm / row.tolerance)
+
+    async def get_policy(self) -> DiagnosisPolicy:
+        schedule, _ = await self.repository.load_schedule()
+        return DiagnosisPolicy(schedule.after_sweep_id is not None)
+
+    async def set_policy(self, policy: DiagnosisPolicy, actor: str = "") -> DiagnosisPolicy:
+        """The policy applies from the end of the active sweep, or else of the next."""
+        control, _ = await self._sweeps.repository.load_control()
+        finished_id = control.sweep.id - bool(control.active_sweep) if control.sweep else 0
+        audit_put = self._audit.build_put(
+            actor, "set_diagnosis_policy", "", msgspec.json.encode(policy).decode()
+        )
+        schedule = DiagnosisSchedule(finished_id if policy.runs_after_sweeps else None)
+        await self.repository.save_schedule(schedule, [], [audit_put])
+        return policy
+
+    async def follow_sweeps(self) -> None:
+        """On the leader: clean up after each diagnosis, and start one after a sweep if the policy says so."""
+        async with aclosing(follow_prefix(self._store, CONTROL_KEY)) as updates:
+            async for _ in updates:
+                await retry_store_errors(self._handle_finished_sweep, RETRY_SECONDS)
+
+    async def load_couplings(self) -> Couplings:
+        snapshot = await self._snapshots.open_couplings(None)
+        return await self._run_blocking(Couplings, snapshot.fleet, snapshot.view_couplings().copy_rows())
+
+    async def load_cases(
+        self, couplings: Couplings, request: DiagnosisRequest, max_receiver_count: int | None = None
+    ) -> dict[str, Case]:
+        """Return the cases by sender. Receivers beyond `max_receiver_count` get their declared lags."""
+        topology = couplings.fleet.topology
+        selected, summaries = await self._select_verdicts(couplings, request)
+        receivers = list(dict.fromkeys(x.receiver for verdicts in selected.values() for x in verdicts))
+        channels = await self._load_channels(topology, receivers[:max_receiver_count])
+        for receiver in receivers[len(channels) :]:
+            channels[receiver] = {
+                x.id: ChannelSummary(math.nan, 0.0, Lag(x.lag_seconds))
+                for x in topology.loops[receiver].channels
+            }
+
+        def build_case(sender: str, verdicts: list[Verdict]) -> Case:
+            tolerances = (summaries[sender].tolerances if sender in summaries else ()) + request.tolerances
+            targets = [
+                target
+                for x in verdicts
+                for target in list_targets(
+                    topology, x, couplings.rows[x.receiver], channels[x.receiver], tolerances
+                )
+            ]
+            return Case(topology.loops[sender], verdicts, targets, tolerances)
+
+        return await self._run_blocking(lambda: {x: build_case(x, selected[x]) for x in selected})
+
+    async def _select_verdicts(
+        self, couplings: Couplings, request: DiagnosisRequest
+    ) -> tuple[dict[str, list[Verdict]], dict[str, DiagnosisRecord]]:
+        summaries = {}
+        if request.is_incremental:
+            summaries = {summary.sender: summary async for summary in self.repository.iterate_summaries()}
+        return await self._run_blocking(couplings.select_verdicts, request, summaries), summaries
+
+    async def _validate_request(self, request: DiagnosisRequest) -> Couplings:
+        couplings = await self.load_couplings()
+        await self._run_blocking(couplings.validate_request, request)
+        if not (await self._select_verdicts(couplings, request))[0]:
+            condition = " and no current diagnosis" if request.is_incremental else ""
+            raise ConflictError(f"nothing to diagnose: no harmful coupling has a current verdict{condition}")
+        return couplings
+
+    async def _load_channels(
+        self, topology: Topology, receivers: Iterable[str]
+    ) -> dict[str, dict[str, ChannelSummary]]:
+        channels, remaining = {}, iter(receivers)
+        while batch := list(itertools.islice(remaining, RECEIVERS_PER_READ)):
+            for stored in await ReceiverRepository(self._store).load_receivers(batch):
+                loop, state = topology.loops[stored.receiver], stored.state
+                channels[loop.id] = summarize_channels(state, loop, topology.settings) if state else {}
+        return channels
+
+    async def _handle_finished_sweep(self) -> None:
+        control, control_guard = await self._sweeps.repository.load_control()
+        if (sweep := control.sweep) is None or not sweep.state.is_finished:
+            return
+        await self.repository.delete_work([control_guard])
+        schedule, guard = await self.repository.load_schedule()
+        if schedule.after_sweep_id is not None and schedule.after_sweep_id < sweep.id:
+            if sweep.state is SweepState.COMPLETED and not sweep.diagnosis:
+                with suppress(ConflictError):  # Nothing has changed, or another sweep has started.
+                    await self.start_diagnosis(DiagnosisRequest(is_incremental=True), SCHEDULE_ACTOR)
+            await self.repository.save_schedule(DiagnosisSchedule(sweep.id), [guard])

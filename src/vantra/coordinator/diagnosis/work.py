@@ -1,0 +1,197 @@
+"""The leader's view of a running diagnosis. It takes the place of `SweepReceivers` in the sweep driver.
+
+The store has the recordings and the finished senders. All else is derived, so a new leader starts from them.
+"""
+
+import asyncio
+import functools
+from collections import Counter
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from vantra.coordinator.diagnosis.selection import Couplings, is_outdated, should_replace
+from vantra.coordinator.diagnosis.service import DiagnosisService
+from vantra.coordinator.safety.amplitudes import ReducedAmplitude, select_amplitudes
+from vantra.coordinator.sweeps.context import ClusterState
+from vantra.diagnosis.assessment import Assessment, PushRequest
+from vantra.diagnosis.cases import Case
+from vantra.diagnosis.report import build_diagnosis
+from vantra.fleet.topology import Topology
+from vantra.planning.diagnoses.planner import DiagnosisPlanner
+from vantra.planning.rounds.request import RoundRequest
+from vantra.planning.sweeps.workload import Workload
+from vantra.protocol.diagnoses import OUTDATED_AGENT_REASON, DiagnosisRequest
+from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.sweeps import SweepProgress
+from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
+from vantra.store.diagnoses import PairCounts
+from vantra.store.interface import Compare
+from vantra.store.sweeps import require_commit
+
+
+@dataclass
+class _OpenSender:
+    case: Case
+    requests: list[PushRequest] = field(default_factory=list)  # Empty until the first assessment.
+    is_stale: bool = True  # It needs an assessment.
+    amplitude: float = 1.0  # For which `requests` were made.
+    abandoned: dict[str, str] = field(default_factory=dict)  # Reasons by receiver.
+
+    def list_open_receivers(self) -> set[str]:
+        receivers = {target.receiver for request in self.requests for target in request.lags}
+        return receivers or {verdict.receiver for verdict in self.case.verdicts}
+
+    def abandon_receivers(self, reason: str) -> None:
+        self.abandoned = dict.fromkeys((x.receiver for x in self.case.verdicts), reason) | self.abandoned
+        self.is_stale = True
+
+
+class ComponentPlanner:
+    """Takes the place of a component's `RoundPlanner` and `WorkloadModel`. All methods are CPU-bound."""
+
+    def __init__(self, topology: Topology, senders: list[_OpenSender]) -> None:
+        self._topology = topology
+        self._senders = {sender.case.sender.id: sender for sender in senders}
+
+    @functools.cached_property
+    def _planner(self) -> DiagnosisPlanner:
+        return DiagnosisPlanner(self._topology)
+
+    def plan_round(self, request: RoundRequest) -> RoundPlan | None:
+        plan = self._planner.plan_round(request, {x: sender.requests for x, sender in self._senders.items()})
+        for experiment in plan.experiments if plan else ():
+            self._senders[experiment.sender].is_stale = True
+        return plan
+
+    def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
+        open_count, senders = sum(demand.open_count for demand in demands.values()), self._senders.values()
+        if any(sender.is_stale for sender in senders):
+            return Workload(open_count, {}, 0.0, list(demands))
+        seconds, duration = self._planner.measure_jobs({x.case.sender.id: x.requests for x in senders})
+        return Workload(open_count, seconds, duration, [])
+
+    def select_infeasible_pairs(
+        self,
+        demands: Mapping[str, ReceiverDemand],
+        workload: Workload,
+        usable_seconds: float,
+        hold_budgets: Mapping[str, float],
+    ) -> dict[str, dict[str, UndecidedReason]]:
+        """Every pulse improves a limit, so no pair is given up before the deadline."""
+        return {}
+
+
+class DiagnosisWork:
+    _couplings: Couplings
+
+    def __init__(
+        self,
+        cluster: ClusterState,
+        service: DiagnosisService,
+        amplitudes: Mapping[str, ReducedAmplitude],
+        fence: Compare,
+    ) -> None:
+        self.has_progress = asyncio.Event()
+        self._service = service
+        self._presence = cluster.presence
+        self._clock = cluster.service_clock
+        self._get_amplitudes = functools.partial(select_amplitudes, amplitudes)
+        self._run_blocking = cluster.run_blocking
+        self._fence = fence
+        self._sweep_id = self._fleet_version = 0
+        self._senders: dict[str, _OpenSender] = {}
+        self._finished: dict[str, PairCounts] = {}
+
+    async def load_senders(self, sweep_id: int, fleet_version: int, request: DiagnosisRequest) -> None:
+        if (sweep_id, fleet_version) != (self._sweep_id, self._fleet_version):
+            self._couplings = await self._service.load_couplings()
+            cases = await self._service.load_cases(self._couplings, request)
+            self._finished = await self._service.repository.load_finished_senders(sweep_id)
+            self._senders = {x: _OpenSender(case) for x, case in cases.items() if x not in self._finished}
+            self._sweep_id, self._fleet_version = sweep_id, fleet_version
+
+    def create_planner(self, topology: Topology) -> ComponentPlanner:
+        senders = [self._senders[x] for x in topology.loops if x in self._senders]
+        return ComponentPlanner(topology, senders)
+
+    async def synchronize_demands(self) -> None:
+        """Nothing is mirrored: `rebuild_demands` reads the recordings from the store."""
+
+    def select_open_demands(self, topology: Topology) -> dict[str, ReceiverDemand]:
+        amplitudes, counts = self._get_amplitudes(topology), Counter[str]()
+        for loop_id in topology.loops:
+            if sender := self._senders.get(loop_id):
+                sender.is_stale |= sender.amplitude != amplitudes.get(loop_id, 1.0)
+                if self._presence.is_online(loop_id) and not self._presence.supports_diagnosis(loop_id):
+                    sender.abandon_receivers(OUTDATED_AGENT_REASON)
+                counts.update(sender.list_open_receivers())
+        return {x: ReceiverDemand(x, self._sweep_id, 0, counts[x], 0, 0, 0, b"") for x in sorted(counts)}
+
+    async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
+        """Assess the senders of `topology` that may have new recordings, and save those that are finished."""
+        amplitudes = self._get_amplitudes(topology)
+        for loop_id in topology.loops:
+            if (sender := self._senders.get(loop_id)) and sender.is_stale:
+                await self._assess_sender(sender, amplitudes.get(loop_id, 1.0))
+
+    async def load_open_senders(self, receiver_ids: Sequence[str]) -> dict[str, list[str]]:
+        senders: dict[str, list[str]] = {receiver: [] for receiver in receiver_ids}
+        for loop_id, sender in self._senders.items():
+            for receiver in sender.list_open_receivers() & senders.keys():
+                senders[receiver].append(loop_id)
+        return senders
+
+    async def abandon_pairs(
+        self, topology: Topology, reasons: Mapping[str, Mapping[str, UndecidedReason]]
+    ) -> None:
+        for receiver, sender_reasons in reasons.items():
+            for loop_id, reason in sender_reasons.items():
+                if sender := self._senders.get(loop_id):
+                    sender.abandoned[receiver], sender.is_stale = reason.value, True
+
+    async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
+        for sender in self._senders.values():
+            sender.abandon_receivers(reason.value)
+        await self.rebuild_demands(topology, ())
+
+    def add_pair_counts(
+        self, progress: SweepProgress, sweep_id: int, scope_size: int | None
+    ) -> SweepProgress:
+        """A diagnosed pair counts as coupled, and an incomplete one as undecided."""
+        open_count = sum(len(sender.case.verdicts) for sender in self._senders.values())
+        diagnosed_count = sum(counts.diagnosed_count for counts in self._finished.values())
+        incomplete_count = sum(counts.incomplete_count for counts in self._finished.values())
+        return replace(
+            progress,
+            pair_count=open_count + diagnosed_count + incomplete_count,
+            open_count=open_count,
+            coupled_count=diagnosed_count,
+            undecided_count=incomplete_count,
+        )
+
+    async def _assess_sender(self, sender: _OpenSender, amplitude: float) -> None:
+        repository, loop_id, sweep_id = self._service.repository, sender.case.sender.id, self._sweep_id
+        recordings = await repository.load_recordings(sweep_id, loop_id)
+        assessment = await self._run_blocking(
+            Assessment, sender.case, recordings, amplitude, sender.abandoned
+        )
+        if not assessment.requests:
+            diagnosis = await self._run_blocking(
+                build_diagnosis, assessment, sweep_id, self._clock.get_time(), sender.abandoned
+            )
+            previous, guard = await repository.load_diagnosis(loop_id)
+            fleet, outgoing = self._couplings.fleet, self._couplings.outgoing[loop_id]
+            is_saved = should_replace(
+                previous, previous is not None and is_outdated(fleet, previous, outgoing), diagnosis
+            )
+            try:
+                counts = await repository.finish_sender(diagnosis, previous, is_saved, [self._fence, guard])
+                self._finished[loop_id] = require_commit(counts)
+            except BaseException:
+                self._fleet_version = 0  # The write may have committed, so the next step loads the senders.
+                raise
+            del self._senders[loop_id]
+            self.has_progress.set()
+        sender.requests, sender.amplitude, sender.is_stale = assessment.requests, amplitude, False

@@ -1,0 +1,131 @@
+"""What the map already says about a sender: the channels to measure, and who must hold for them."""
+
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from vantra.detection.receiver import ChannelSummary
+from vantra.diagnosis.directions import Direction, list_probe_directions, split_sides
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.fleet.model import Channel, Loop
+from vantra.fleet.topology import Topology
+from vantra.protocol.diagnoses import Moment, Tolerance
+from vantra.protocol.verdicts import Effect, Verdict
+
+# In tolerances. The exploration of a weaker neighbor adds less noise than its hold would cost.
+MIN_HELD_NEIGHBOR_EFFECT = 1.0
+
+
+def compute_harm(goal: str | None, effects: FloatArray) -> FloatArray:
+    return np.abs(effects) if goal is None else effects if goal == "minimize" else -effects
+
+
+class Target(NamedTuple):
+    """One moment of one receiver's channel."""
+
+    receiver: str
+    channel: Channel
+    moment: Moment
+    summary: ChannelSummary
+    trial_seconds: float
+    tolerance: float
+    expected_lag: Lag
+    effects: tuple[Effect, ...]  # Those of the verdict.
+    verdict_amplitude: float
+    neighbors: tuple[str, ...]  # Other senders that move the channel.
+
+    @property
+    def goal(self) -> str | None:
+        return "minimize" if self.moment == "variance" else self.channel.goal
+
+    def list_harmful_probes(self) -> list[int]:
+        return [x.probe_index for x in self.effects if compute_harm(self.goal, np.array(x.effect)) > 0]
+
+
+class Case:
+    def __init__(
+        self,
+        sender: Loop,
+        verdicts: Sequence[Verdict],
+        targets: Sequence[Target],
+        tolerances: Sequence[Tolerance] = (),
+    ) -> None:
+        self.sender = sender
+        self.verdicts = verdicts
+        self.targets = targets
+        receivers = {None, *(verdict.receiver for verdict in verdicts)}
+        self.tolerances = {(x.receiver, x.channel): x for x in tolerances if x.receiver in receivers}
+        self.probes = list_probe_directions(sender)
+        # No push goes to a side that the loop's probes leave out.
+        self.sides: list[Direction] = sorted({side for probe in self.probes for side in split_sides(probe)})
+
+
+def list_targets(
+    topology: Topology,
+    verdict: Verdict,
+    couplings: Mapping[str, Verdict],
+    summaries: Mapping[str, ChannelSummary],
+    tolerances: Sequence[Tolerance],
+) -> list[Target]:
+    """`couplings`, by sender, and `summaries`, by channel, are those of the verdict's receiver."""
+    receiver, targets = topology.loops[verdict.receiver], []
+    trial_seconds = receiver.get_trial_seconds(topology.settings)
+    tolerated_harms = {(x.receiver, x.channel): x.harm for x in tolerances}
+    for channel in receiver.channels:
+        if not (summary := summaries.get(channel.id)) or not _reaches_channel(topology, verdict, channel):
+            continue
+        tolerance = tolerated_harms.get((None, channel.id), summary.min_effect)
+        tolerance = tolerated_harms.get((receiver.id, channel.id), tolerance)
+        neighbors = tuple(
+            sender
+            for sender, other in couplings.items()
+            if sender != verdict.sender
+            and _reaches_channel(topology, other, channel)
+            and _may_exceed(other, channel, MIN_HELD_NEIGHBOR_EFFECT * tolerance)
+        )
+        moments: dict[Moment, list[Effect]] = {}
+        if not verdict.effects or tolerance < summary.min_effect:  # The verdict does not rule out harm.
+            moments["mean"] = []
+        for effect in verdict.list_effects():
+            if (
+                effect.channel == channel.id
+                and effect.probe_index < topology.loops[verdict.sender].probe_count
+            ):
+                moments.setdefault(effect.moment, []).append(effect)
+        targets += [
+            Target(
+                receiver.id,
+                channel,
+                moment,
+                summary,
+                trial_seconds,
+                tolerance,
+                _estimate_lag(summary.own_lag, effects),
+                tuple(effects),
+                verdict.amplitude,
+                neighbors,
+            )
+            for moment, effects in moments.items()
+        ]
+    return targets
+
+
+def _reaches_channel(topology: Topology, verdict: Verdict, channel: Channel) -> bool:
+    sender = topology.loops.get(verdict.sender)
+    resources = topology.loops[verdict.receiver].get_channel_resources(channel)
+    return sender is not None and not set(resources).isdisjoint(sender.resources)
+
+
+def _may_exceed(verdict: Verdict, channel: Channel, size: float) -> bool:
+    """A verdict of format 1 says nothing about the channels other than its own."""
+    sizes = [abs(effect.effect) for effect in verdict.list_effects() if effect.channel == channel.id]
+    return max(sizes) > size if sizes else not verdict.effects
+
+
+def _estimate_lag(own_lag: Lag, effects: Sequence[Effect]) -> Lag:
+    largest = max(effects, key=lambda effect: abs(effect.effect), default=None)
+    if largest is None or largest.lag_seconds is None:
+        return own_lag
+    delay = min(own_lag.delay, largest.lag_seconds)
+    return Lag(largest.lag_seconds - delay, delay)

@@ -1,0 +1,96 @@
+"""The limit along one direction, and the levels whose measurement would improve it most."""
+
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.diagnosis.cases import Target, compute_harm
+from vantra.diagnosis.curves import SAMPLE_COUNT, Curve
+from vantra.diagnosis.directions import Direction, scale_direction
+from vantra.experiment.lag import FloatArray
+
+# No measurement can tell a harm just below the tolerance from one just above it. So within a limit, the
+# harm exceeds each of these multiples of the tolerance with at most the given probability.
+EXCEEDANCE_PROBABILITIES = {1.0: 0.2, 1.25: 0.025}
+# A limit is final once its expected loss, of the range in which the harm stays below `HARMLESS_FRACTION` of
+# the tolerance, is within both bounds.
+MAX_LOST_LEVELS = 4.0
+MAX_LOST_FRACTION = 0.2
+HARMLESS_FRACTION = 0.9
+
+
+class Limit:
+    def __init__(
+        self,
+        direction: Direction,
+        curves: Mapping[Target, Curve],
+        allowances: Mapping[Target, float],
+        max_level: int,
+    ) -> None:
+        """`allowances` has the fraction of a target's tolerance that `direction` may use (default: 1)."""
+        self.direction = direction
+        self._harms = {
+            target: compute_harm(target.goal, curve.samples[:, : max_level + 1]) / allowances.get(target, 1.0)
+            for target, curve in curves.items()
+        }
+        levels = {}
+        self._safe_levels = harmless_levels = np.full(SAMPLE_COUNT, max_level)
+        for target, harms in self._harms.items():
+            peaks = np.maximum.accumulate(harms, axis=1)
+            levels[target] = min(
+                _compute_quantile(_find_last_levels(peaks, multiple), probability)
+                for multiple, probability in EXCEEDANCE_PROBABILITIES.items()
+            )
+            self._safe_levels = np.minimum(self._safe_levels, _find_last_levels(peaks, 1.0))
+            harmless_levels = np.minimum(harmless_levels, _find_last_levels(peaks, HARMLESS_FRACTION))
+        self.level = min(levels.values(), default=max_level)
+        self.cause = next((x for x, level in levels.items() if level == self.level < max_level), None)
+        # The targets that keep the limit from being wider.
+        self.uncertain_targets: list[Target] = []
+        max_loss = min(MAX_LOST_LEVELS, 1 + MAX_LOST_FRACTION * harmless_levels.mean())
+        if np.maximum(harmless_levels - self.level, 0).mean() > max_loss:
+            self.uncertain_targets = [
+                target
+                for target, level in levels.items()
+                if np.maximum(harmless_levels - level, 0).mean() > max_loss / 2
+            ]
+
+    def rank_pushes(self, count: int) -> list[tuple[float, Direction]]:
+        """Choose `count` pushes greedily, each with its expected reduction of the safe level's variance.
+
+        The covariances are updated as in a Kalman filter, so that the pushes complement each other.
+        """
+        scale = SAMPLE_COUNT**-0.5
+        errors = scale * (self._safe_levels - self._safe_levels.mean())
+        harms = np.array([self._harms[target][:, 1:] for target in self.uncertain_targets])
+        # One pulse and its neutral phase measure about as well as 1.2 noise units.
+        noises = np.array([1.2 * x.summary.noise_unit / x.tolerance for x in self.uncertain_targets])
+        anomalies = scale * (harms - harms.mean(axis=1, keepdims=True)) / noises[:, None, None]
+        covariances, cross_covariances = anomalies.mT @ anomalies, errors @ anomalies
+        pushes = []
+        for _ in range(count):
+            variances = 1 + np.diagonal(covariances, axis1=1, axis2=2)
+            gains = (cross_covariances**2 / variances).sum(axis=0)
+            index = int(gains.argmax())
+            pushes.append((float(gains[index]), scale_direction(self.direction, index + 1)))
+            updates = covariances[:, index] / variances[:, index, None]
+            cross_covariances = cross_covariances - updates * cross_covariances[:, index, None]
+            covariances = covariances - updates[:, :, None] * covariances[:, None, index]
+        return pushes
+
+
+def compute_allowance(harms: FloatArray) -> float:
+    """Return the largest cap on each parameter's harm that keeps the sum of `harms` within the tolerance."""
+    harms = np.sort(harms)
+    caps = (1 - (np.cumsum(harms) - harms)) / np.arange(len(harms), 0, -1)
+    return float(caps[np.argmax(harms > caps)]) if harms.sum() > 1 else 1.0
+
+
+def _find_last_levels(peaks: FloatArray, harm: float) -> NDArray[np.int64]:
+    """Return each sample's last level before its running maximum, `peaks`, reaches `harm`."""
+    return np.asarray((peaks < harm).sum(axis=1) - 1)
+
+
+def _compute_quantile(levels: NDArray[np.int64], probability: float) -> int:
+    return int(np.sort(levels)[int(probability * len(levels))])

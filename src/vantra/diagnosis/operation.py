@@ -1,0 +1,85 @@
+"""The harm of a sender's ordinary trials: its reported parameters, looked up in the measured curves."""
+
+import math
+
+import numpy as np
+
+from vantra.diagnosis.cases import compute_harm
+from vantra.experiment.lag import FloatArray
+from vantra.fleet.model import Loop
+from vantra.fleet.positions import compute_value
+from vantra.protocol.diagnoses import ChannelDiagnosis, ChannelHarm, Diagnosis, Operation
+from vantra.protocol.records import TrialLog
+
+BIN_COUNT = 20
+# A trial's weight falls by a factor of e in this many later trials. The standard deviation of a share is then
+# at most 0.035, so a steady tuner's share stays within `DRIFT_SHARE` of its lowest value.
+MEMORY_TRIALS = 100.0
+# A sender has drifted once its harmful share is this far above its lowest, until half of that is left.
+DRIFT_SHARE = 0.25
+# The rise that counts is smaller, down to this, where the lowest share and so its noise is near 0.
+MIN_DRIFT_SHARE = 0.1
+
+
+def update_operation(
+    diagnosis: Diagnosis, previous: Operation | None, log: TrialLog, sender: Loop, trial_seconds: float
+) -> Operation | None:
+    """Add the part of `log` after `previous`. Return None if that part has no known parameters."""
+    names = [limit.parameter for limit in diagnosis.limits]
+    if not (names and log.times and log.positions.keys() & sender.parameters.keys() >= set(names)):
+        return None
+    times = np.maximum([*log.times, log.end], previous.updated_at if previous else -math.inf)
+    positions = np.array([log.positions[name] for name in names])
+    is_known = np.isfinite(positions).all(axis=0)
+    weights = np.diff(times)[is_known] / trial_seconds
+    if not (new_count := float(weights.sum())) > 0:
+        return None
+    if previous and previous.sweep_id != diagnosis.sweep_id:
+        previous = None
+    values = {
+        name: np.array([compute_value(sender.parameters[name], x) for x in row[is_known].tolist()])
+        for name, row in zip(names, positions, strict=True)
+    }
+    trial_count = new_count + (previous.trial_count * math.exp(-new_count / MEMORY_TRIALS) if previous else 0)
+    weights, old_weight = weights / trial_count, 1 - new_count / trial_count
+
+    histograms = {}
+    for limit in diagnosis.limits:
+        span = limit.configured_high - limit.configured_low or 1.0
+        fractions = ((values[limit.parameter] - limit.configured_low) / span).clip(0, 1)
+        shares = np.histogram(fractions, BIN_COUNT, (0, 1), weights=weights)[0]
+        old_shares = np.array(previous.histograms[limit.parameter] if previous else 0.0)
+        histograms[limit.parameter] = tuple((shares + old_weight * old_shares).tolist())
+
+    harms = []
+    for index, channel in enumerate(diagnosis.channels):
+        old = previous.harms[index] if previous else None
+        trial_harms = _predict_harms(channel, values)
+        share = float(weights @ (trial_harms > channel.tolerance))
+        share = min(share + (old_weight * old.harmful_share if old else 0.0), 1.0)
+        is_settled = old and trial_count > 0.8 * MEMORY_TRIALS
+        lowest_share = min(share, old.lowest_share) if old and is_settled else share
+        drifted_since = old.drifted_since if old else None
+        margin = min(MIN_DRIFT_SHARE + math.sqrt(lowest_share) / 2, DRIFT_SHARE) / (2 if drifted_since else 1)
+        harms.append(
+            ChannelHarm(
+                sender.id,
+                channel.receiver,
+                channel.channel,
+                channel.moment,
+                channel.unit,
+                channel.tolerance,
+                float(weights @ trial_harms) + (old_weight * old.mean_harm if old else 0.0),
+                share,
+                (drifted_since or log.end) if share > lowest_share + margin else None,
+                lowest_share,
+                log.end,
+            )
+        )
+    return Operation(sender.id, diagnosis.sweep_id, log.end, trial_count, histograms, tuple(harms))
+
+
+def _predict_harms(channel: ChannelDiagnosis, values: dict[str, FloatArray]) -> FloatArray:
+    """The responses to different parameters are taken to add up."""
+    effects = [np.interp(values[curve.parameter], curve.values, curve.effects) for curve in channel.curves]
+    return np.maximum(compute_harm(channel.goal, np.sum(effects, axis=0)), 0.0)

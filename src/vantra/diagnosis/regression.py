@@ -1,0 +1,191 @@
+"""Estimates the steady-state effect of each push, and the lag, from all recordings of one target."""
+
+import itertools
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from vantra.diagnosis.cases import Target
+from vantra.diagnosis.directions import Direction
+from vantra.diagnosis.recordings import Recording
+from vantra.experiment.lag import FloatArray, Lag
+
+# Candidates for the correlated noise: its variance relative to the white noise, and its trials of memory.
+_NOISE_MODELS = np.array([(0.5, 80.0), (1.0, 6.0), (4.0, 60.0), (6.0, 6.0)])
+# A lag replaces the expected one if it lowers the chi-square by this much: the 99% point for 2 parameters.
+LAG_CHANGE_CHI_SQUARE = 9.2
+MAX_LAG_STEPS = 6
+# The weight of the sweep's noise unit in the estimate of the noise level, in degrees of freedom.
+NOISE_UNIT_WEIGHT = 4
+# A sensor that repeats this fraction of its readings is coarse, so a constant series is not a stuck sensor.
+COARSE_REPEAT_FRACTION = 0.3
+# A push with less information, in readings, has no estimate.
+MIN_INFORMATION = 0.01
+_RIDGE = 1e-9
+
+
+class Estimates(NamedTuple):
+    """Effects in the channel's unit."""
+
+    pushes: list[Direction]
+    effects: FloatArray
+    covariance: FloatArray
+    lag: Lag
+
+
+class _Segment(NamedTuple):
+    """One series, with times from its start and values in noise units."""
+
+    times: FloatArray
+    values: FloatArray
+    edges: FloatArray
+    assignment: FloatArray  # For each pulse, 1 in the column of its push.
+
+
+class _Fit(NamedTuple):
+    """One row per candidate."""
+
+    effects: FloatArray
+    information: FloatArray
+    residual_squares: FloatArray
+
+
+def estimate_effects(target: Target, recordings: Sequence[Recording], lag: Lag) -> Estimates:
+    """`recordings` must have the target's channel, and `lag` is the expected one."""
+    pushes = sorted({push for recording in recordings for push in recording.pushes})
+    segments = _build_segments(target, recordings, pushes, lag)
+    if not segments:
+        return Estimates([], np.zeros(0), np.zeros((0, 0)), lag)
+    if target.moment == "variance":
+        effects, covariance = _estimate_deviations(segments, lag)
+        is_estimated = np.isfinite(effects)
+    else:
+        effects, covariance, variance, lag = _estimate_means(target, segments, lag)
+        is_estimated = np.diag(covariance) < 1 / MIN_INFORMATION
+        covariance = variance * covariance
+    unit = target.summary.noise_unit
+    return Estimates(
+        list(itertools.compress(pushes, is_estimated)),
+        unit * effects[is_estimated],
+        unit**2 * covariance[np.ix_(is_estimated, is_estimated)],
+        lag,
+    )
+
+
+def _build_segments(
+    target: Target, recordings: Sequence[Recording], pushes: list[Direction], lag: Lag
+) -> list[_Segment]:
+    own_lag, segments = target.summary.own_lag, []
+    # The transient from the time before the series is a sum of exponentials only after every delay.
+    first_time = 1.5 * max(own_lag.delay, lag.delay) + own_lag.time_constant / 2
+    for recording in recordings:
+        series = recording.series[target.channel.id]
+        times = np.array(series.times) - series.start
+        values = np.array(series.values)[times > first_time] / target.summary.noise_unit
+        if len(values) > 2:
+            assignment = np.eye(len(pushes))[[pushes.index(push) for push in recording.pushes]]
+            edges = np.array(recording.edges) - series.start
+            segments.append(_Segment(times[times > first_time], values - values[-1], edges, assignment))
+    varying = [segment for segment in segments if segment.values.any()]
+    repeats = [np.mean(np.diff(segment.values) == 0) for segment in varying]
+    return segments if varying and np.median(repeats) > COARSE_REPEAT_FRACTION else varying
+
+
+def _estimate_means(
+    target: Target, segments: list[_Segment], lag: Lag
+) -> tuple[FloatArray, FloatArray, float, Lag]:
+    """Return the effects, their covariance for noise of unit variance, that variance, and the lag."""
+    weights, log_determinants, counts = zip(
+        *(_compute_weights(target, segment.times, lag) for segment in segments), strict=True
+    )
+    fit = _fit_candidates(segments, weights, [lag])
+    degrees_of_freedom = max(sum(counts) - np.linalg.matrix_rank(fit.information[0], 1e-6, True), 0)
+
+    def estimate_variance(residual_squares: FloatArray) -> FloatArray:
+        return (residual_squares + NOISE_UNIT_WEIGHT) / (degrees_of_freedom + NOISE_UNIT_WEIGHT)
+
+    def select_noise_model(fit: _Fit) -> int:
+        """Maximize the restricted likelihood."""
+        deviances = sum(log_determinants) + np.linalg.slogdet(fit.information)[1]
+        deviances += (degrees_of_freedom + NOISE_UNIT_WEIGHT) * np.log(
+            estimate_variance(fit.residual_squares)
+        )
+        return int(np.argmin(deviances))
+
+    model = select_noise_model(fit)
+    for step in range(MAX_LAG_STEPS):
+        lags = _list_nearby_lags(lag, target)
+        squares = _fit_candidates(segments, [x[model] for x in weights], lags).residual_squares
+        gain = (squares[0] - squares.min()) / max(estimate_variance(squares.min()), 1.0)
+        if gain < (1.0 if step else LAG_CHANGE_CHI_SQUARE + np.sqrt(8 * fit.effects.shape[1])):
+            break
+        lag = lags[int(squares.argmin())]
+        fit = _fit_candidates(segments, weights, [lag])
+        model = select_noise_model(fit)
+    variance = max(float(estimate_variance(fit.residual_squares[model])), 1.0)
+    return fit.effects[model], np.linalg.inv(fit.information[model]), variance, lag
+
+
+def _list_nearby_lags(lag: Lag, target: Target) -> list[Lag]:
+    """Return `lag` first. The steps are small, large, and along a constant sum of its two parts."""
+    time_constant, delay, trial = lag.time_constant, lag.delay, target.trial_seconds
+    step = max(time_constant, trial)
+    changes = [(factor * step, 0.0) for factor in (0, -1, -0.4, -0.1, 0.1, 0.4, 1, 3)]
+    changes += [(0.0, -trial), (0.0, trial), (0.0, 2 * trial), (0.0, 3 * trial)]
+    changes += [(-shift, shift) for shift in (-step / 8, step / 8, time_constant / 2, time_constant)]
+    lags = (Lag(max(time_constant + a, 0.0), max(delay + b, 0.0)) for a, b in changes)
+    return list(dict.fromkeys((*lags, target.summary.own_lag)))
+
+
+def _compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[FloatArray, FloatArray, int]:
+    """Return each noise model's precision matrix and log determinant, and the degrees of freedom.
+
+    The level, a linear drift and the transient of the hold's start are projected out.
+    """
+    own_seconds, trial = target.summary.own_lag.time_constant, target.trial_seconds
+    time_constants = [factor * own_seconds for factor in (0.75, 1, 1.33)]
+    if not 0.7 * own_seconds < lag.time_constant < 1.5 * own_seconds:
+        time_constants.append(lag.time_constant)
+    elapsed = times - times[0]
+    columns = [np.ones_like(times), *(np.exp(-elapsed / x) for x in time_constants if x > trial / 12)]
+    nuisances = np.linalg.qr(np.column_stack([*columns, elapsed][: len(times) - 1]))[0]
+    variances, memories = _NOISE_MODELS.T[:, :, None, None]
+    covariances = variances * np.exp(-np.abs(times - times[:, None]) / (memories * trial))
+    covariances = (covariances + np.eye(len(times))) / (1 - variances * np.expm1(-1 / memories))
+    precisions = np.linalg.inv(covariances)
+    weighted = precisions @ nuisances
+    information = nuisances.T @ weighted
+    precisions -= weighted @ np.linalg.solve(information, weighted.mT)
+    log_determinants = np.linalg.slogdet(covariances)[1] + np.linalg.slogdet(information)[1]
+    return precisions, log_determinants, len(times) - nuisances.shape[1]
+
+
+def _fit_candidates(segments: list[_Segment], weights: Sequence[FloatArray], lags: list[Lag]) -> _Fit:
+    """Solve by generalized least squares, for several `lags` or for several `weights` of each segment."""
+    products: FloatArray = np.zeros((1, 1, 1))
+    for segment, weight in zip(segments, weights, strict=True):
+        steps = np.array([lag.compute_step_responses(segment.times, segment.edges.ravel()) for lag in lags])
+        design = segment.assignment.T @ (steps[:, ::2] - steps[:, 1::2])
+        rows = np.concatenate([design, np.broadcast_to(segment.values, design[:, :1].shape)], axis=1)
+        products = products + rows @ weight @ rows.mT
+    information = products[:, :-1, :-1] + _RIDGE * np.eye(segments[0].assignment.shape[1])
+    effects = np.linalg.solve(information, products[:, :-1, -1:])[:, :, 0].astype(float)
+    residual_squares = products[:, -1, -1] - (effects * products[:, -1, :-1]).sum(axis=1)
+    return _Fit(effects, information, np.maximum(residual_squares, 0.0))
+
+
+def _estimate_deviations(segments: list[_Segment], lag: Lag) -> tuple[FloatArray, FloatArray]:
+    """Return each push's change of the standard deviation, or NaN, from differences within its pulses."""
+    sums = np.zeros((2, segments[0].assignment.shape[1] + 1))  # The last column is neutral.
+    for segment in segments:
+        phases = np.searchsorted(segment.edges.ravel() + lag.delay, segment.times)
+        is_within = (phases[1:] == phases[:-1]) & (phases[1:] > 0)
+        for row, terms in enumerate((is_within, is_within * np.diff(segment.values) ** 2 / 2)):
+            totals = np.bincount(phases[1:], terms, segment.edges.size + 1)
+            sums[row] += np.append(totals[1::2] @ segment.assignment, totals[::2].sum())
+    counts = np.where(sums[0] > 1, sums[0], np.nan)
+    variances = np.maximum(sums[1] / counts, 1.0)
+    errors = 0.75 * variances / counts  # Successive differences overlap.
+    neutral_variance, neutral_error = np.nan_to_num([variances[-1], errors[-1]], nan=1.0)
+    return np.sqrt(variances[:-1]) - np.sqrt(neutral_variance), np.diag(errors[:-1]) + neutral_error

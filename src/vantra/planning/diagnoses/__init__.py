@@ -1,0 +1,1 @@
+"""Rounds and cost estimates for diagnoses."""

@@ -1,0 +1,102 @@
+"""Sizes the experiment that serves a `PushRequest`. Durations are in cells of the fleet's `trial_seconds`."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from vantra.diagnosis.assessment import PushRequest
+from vantra.diagnosis.cases import Target
+from vantra.diagnosis.directions import Direction
+from vantra.planning.rounds.arrays import IntArray
+from vantra.planning.rounds.demand import RoundDemand
+from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.request import RoundRequest
+
+# In time constants: a phase beyond its first trial, and the hold before the first pulse.
+PHASE_TIME_CONSTANTS = 2.0
+LEAD_TIME_CONSTANTS = 4.0
+VARIANCE_PULSE_TRIALS = 8
+# Each phase is half as long again with this probability, so that no periodic disturbance follows the pulses.
+EXTENSION_PROBABILITY = 0.25
+
+
+class Timing(NamedTuple):
+    lead: int
+    width: int
+    gap: int
+    tail: int
+
+
+class Job(NamedTuple):
+    """All of `loops` hold for `length`."""
+
+    sender: str
+    targets: list[Target]
+    loops: list[str]
+    length: int
+    pushes: list[Direction]
+    edges: list[list[int]]  # The (start, end) of each push.
+
+
+def compute_cap_cells(fleet: FleetArrays) -> IntArray:
+    """Return each loop's longest hold, without budgets or blackouts."""
+    return RoundDemand(fleet, RoundRequest(round_id=0, sweep_id=0, earliest_start=0, demands={})).cap_cells
+
+
+def size_job(
+    fleet: FleetArrays,
+    sender: str,
+    request: PushRequest,
+    cap_cells: IntArray,
+    pulse_limit: int,
+    rng: np.random.Generator,
+) -> Job | None:
+    """Return as much of `request` as the limits allow. A neighbor that cannot hold only adds noise."""
+
+    def get_cap(loop_id: str) -> int:
+        return int(cap_cells[fleet.loop_indexes[loop_id]])
+
+    loops, targets, timing = [sender], [], Timing(0, 0, 0, 0)
+    for target in request.lags:
+        members = list(dict.fromkeys([*loops, target.receiver]))
+        cap = min(map(get_cap, members))
+        merged = Timing._make(map(max, timing, _compute_timing(fleet, sender, target, request, cap)))
+        if merged.lead + merged.width + merged.tail <= cap and len(members) <= fleet.held_limit:
+            loops, timing = members, merged
+            targets.append(target)
+    if not (targets and pulse_limit and request.pushes):
+        return None
+    shortest = timing.lead + timing.width + timing.tail
+    neighbors = (x for target in targets for x in target.neighbors if get_cap(x) >= shortest)
+    loops = list(dict.fromkeys([*loops, *neighbors]))[: fleet.held_limit]
+
+    phases = np.tile([timing.gap, timing.width], min(len(request.pushes), pulse_limit))
+    phases += (phases + 1) // 2 * (rng.random(len(phases)) < EXTENSION_PROBABILITY)
+    phases[:2] = timing.lead, timing.width
+    edges = phases.cumsum().reshape(-1, 2)
+    edges = edges[edges[:, 1] + timing.tail <= min(map(get_cap, loops))]
+    pushes = [request.pushes[index] for index in rng.permutation(len(edges))]
+    return Job(sender, targets, loops, int(edges[-1, 1]) + timing.tail, pushes, edges.tolist())
+
+
+def _compute_timing(
+    fleet: FleetArrays, sender: str, target: Target, request: PushRequest, cap: int
+) -> Timing:
+    index, lag, own_lag = fleet.loop_indexes[sender], request.lags[target], target.summary.own_lag
+    trial = math.ceil(target.trial_seconds / fleet.cell_seconds - 1e-9)
+    phase = max(trial + int(fleet.ramp_cells[index]), int(fleet.dwell_cells[index]))
+    waits = np.array(
+        [
+            1.5 * max(lag.delay, own_lag.delay) + LEAD_TIME_CONSTANTS * own_lag.time_constant,
+            PHASE_TIME_CONSTANTS * lag.time_constant,
+            lag.delay + lag.time_constant,
+        ]
+    )
+    waits /= fleet.cell_seconds
+    if target.moment == "variance":
+        waits[1] += VARIANCE_PULSE_TRIALS * trial
+    # Under a tight cap, more of each transient is fitted instead of awaited.
+    fraction = np.clip((cap - 3 * phase - 4) / max(waits.sum(), 1.0), 0.25, 1.0)
+    lead, width, tail = (phase + np.round(fraction * waits).astype(int)).tolist()
+    return Timing(lead + 1, width, width, tail + 1)

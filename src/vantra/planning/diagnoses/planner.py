@@ -1,0 +1,183 @@
+"""Plans the next round of a diagnosis: at most one job per sender, placed greedily where it holds least."""
+
+import math
+from collections import defaultdict
+from collections.abc import Mapping, Sequence
+
+import numpy as np
+from msgspec.structs import replace
+
+from vantra.diagnosis.assessment import PushRequest
+from vantra.diagnosis.directions import compute_values
+from vantra.fleet.topology import Topology
+from vantra.planning.diagnoses.jobs import Job, compute_cap_cells, size_job
+from vantra.planning.rounds.demand import RoundDemand
+from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.request import LoopConstraint, RoundRequest
+from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse, RoundPlan
+
+ROUND_LENGTH_CAPS = 3  # A round lasts at most this many times the longest hold.
+
+
+class _Schedule:
+    """Times are cells from the start of the round. A set of cells is a bit mask."""
+
+    def __init__(self, topology: Topology, fleet: FleetArrays, demand: RoundDemand) -> None:
+        self._topology = topology
+        self._held_limit = fleet.held_limit
+        self._caps = dict(zip(fleet.loop_ids, demand.cap_cells.tolist(), strict=True))
+        self._length = int(max(min(demand.window_cells, ROUND_LENGTH_CAPS * demand.cap_cells.max()), 0))
+        self._margin = math.ceil((fleet.margin_seconds + fleet.phase_seconds).max() / fleet.cell_seconds)
+        self._held_counts = np.zeros(self._length + self._margin, int)
+        self._pushed_cells: dict[str | int, int] = defaultdict(int)  # By lock or concurrency index.
+        self._recorded_cells: dict[str, int] = defaultdict(int)  # By resource.
+        self.holds: dict[str, tuple[int, int]] = {}
+        self.jobs: list[tuple[int, int | None, Job]] = []  # With the start and the concurrency index.
+
+    def add_job(self, job: Job) -> None:
+        """Leave `job` for a later round if it would hold more here than on its own."""
+        topology = self._topology
+        locks = topology.list_locks(job.sender)
+        resources = {
+            r for x in job.targets for r in topology.loops[x.receiver].get_channel_resources(x.channel)
+        }
+        indexes = range(min(topology.settings.max_concurrent_pushes or 0, len(self.jobs) + 1))
+        index = min(indexes, key=self._pushed_cells.__getitem__, default=None)
+        claims: list[str | int] = [*locks] if index is None else [*locks, index]
+        busy_cells, mask = 0, (1 << job.length) - 1
+        for lock in (*claims, *resources):
+            busy_cells |= self._pushed_cells[lock]
+        for lock in locks:
+            busy_cells |= self._recorded_cells[lock]
+        starts = {0, *(cell + 1 for cell in range(busy_cells.bit_length()) if busy_cells >> cell & 3 == 1)}
+        for first, last in filter(None, map(self.holds.get, job.loops)):
+            starts.update((first - job.length, first, last - job.length, last))
+        if self._held_limit < len(self._caps):
+            starts.update((np.flatnonzero(np.diff(self._held_counts) < 0) + 1).tolist())
+        costs = [
+            (self._count_added_cells(job, start), start)
+            for start in starts
+            if 0 <= start <= self._length - job.length and not busy_cells & mask << start
+        ]
+        for cost, start in sorted(costs):
+            if cost <= len(job.loops) * job.length and self._extend_holds(job, start):
+                for lock in claims:
+                    self._pushed_cells[lock] |= mask << start
+                for resource in resources:
+                    self._recorded_cells[resource] |= mask << start
+                self.jobs.append((start, index, job))
+                return
+
+    def _merge_hold(self, loop_id: str, start: int, end: int) -> tuple[int, int]:
+        first, last = self.holds.get(loop_id, (start, end))
+        return min(first, start), max(last, end)
+
+    def _count_added_cells(self, job: Job, start: int) -> float:
+        count = 0
+        for loop_id in job.loops:
+            first, last = self._merge_hold(loop_id, start, start + job.length)
+            if last - first > self._caps[loop_id]:
+                return math.inf
+            old_first, old_last = self.holds.get(loop_id, (0, 0))
+            count += last - first - (old_last - old_first)
+        return count
+
+    def _extend_holds(self, job: Job, start: int) -> bool:
+        """Return False, and change nothing, if too many loops would hold at once."""
+        holds = {x: self._merge_hold(x, start, start + job.length) for x in job.loops}
+        counts = self._held_counts.copy()
+        for loop_id, (first, last) in holds.items():
+            counts[first : last + self._margin] += 1
+            if old := self.holds.get(loop_id):
+                counts[old[0] : old[1] + self._margin] -= 1
+        if counts.max() > self._held_limit:
+            return False
+        self._held_counts = counts
+        self.holds |= holds
+        return True
+
+
+class DiagnosisPlanner:
+    def __init__(self, topology: Topology) -> None:
+        self._topology = topology
+        self._fleet = FleetArrays(topology)
+
+    def plan_round(
+        self, request: RoundRequest, push_requests: Mapping[str, Sequence[PushRequest]]
+    ) -> RoundPlan | None:
+        """Serve the first feasible of each sender's `push_requests`. Return None if there is none."""
+        fleet, rng = self._fleet, np.random.default_rng(request.seed)
+        demand, jobs = RoundDemand(fleet, replace(request, demands={})), []
+        for sender, alternatives in push_requests.items():
+            amplitude = request.constraints.get(sender, LoopConstraint()).amplitude
+            for pushes, lags in alternatives:
+                allowed = [push for push in pushes if all(abs(x) <= amplitude for _, x in push)]
+                # A fault voids a whole experiment, so experiments are shorter while faults are frequent.
+                pulse_limit = max(math.ceil(len(allowed) * (1 - request.void_fraction)), 1)
+                pulse_limit = min(pulse_limit, int(demand.pulse_limits[fleet.loop_indexes[sender]]))
+                if job := size_job(
+                    fleet, sender, PushRequest(allowed, lags), demand.cap_cells, pulse_limit, rng
+                ):
+                    jobs.append(job)
+                    break
+        schedule = _Schedule(self._topology, fleet, demand)
+        for job in sorted(jobs, key=lambda job: -len(job.loops) * job.length):
+            schedule.add_job(job)
+        return self._build_plan(request, demand, schedule) if schedule.jobs else None
+
+    def measure_jobs(
+        self, push_requests: Mapping[str, Sequence[PushRequest]]
+    ) -> tuple[dict[str, float], float]:
+        """Return the seconds for which `push_requests` hold each loop, and occupy the busiest lock."""
+        fleet, rng, caps = self._fleet, np.random.default_rng(0), compute_cap_cells(self._fleet)
+        held_seconds, lock_seconds = defaultdict[str, float](float), defaultdict[str, float](float)
+        for sender, requests in push_requests.items():
+            for job in filter(None, (size_job(fleet, sender, x, caps, len(x.pushes), rng) for x in requests)):
+                for loop_id in job.loops:
+                    held_seconds[loop_id] += job.length * fleet.cell_seconds
+                for lock in self._topology.list_locks(sender):
+                    lock_seconds[lock] += job.length * fleet.cell_seconds
+        return held_seconds, max(lock_seconds.values(), default=0.0)
+
+    def _build_plan(self, request: RoundRequest, demand: RoundDemand, schedule: _Schedule) -> RoundPlan:
+        fleet, cell_seconds = self._fleet, self._fleet.cell_seconds
+        origin = max(
+            math.ceil(demand.ready_at[fleet.loop_indexes[loop_id]] - first * cell_seconds)
+            for loop_id, (first, _) in schedule.holds.items()
+        )
+        experiments: list[Experiment] = []
+        recordings: dict[str, dict[str, dict[str, tuple[str, ...]]]] = defaultdict(dict)
+        required_loops: dict[str, set[str]] = defaultdict(set)
+        for start, concurrency_index, job in schedule.jobs:
+            times = (origin + cell_seconds * (start + np.array(job.edges, float))).tolist()
+            experiment = Experiment(
+                f"{request.round_id}-{len(experiments)}",
+                job.sender,
+                tuple(Pulse(rise, fall, EXPLICIT_PROBE_INDEX) for rise, fall in times),
+                max(abs(position) for push in job.pushes for _, position in push),
+                concurrency_index=concurrency_index,
+                push_values=tuple(compute_values(self._topology.loops[job.sender], x) for x in job.pushes),
+            )
+            experiments.append(experiment)
+            for target in job.targets:
+                neighbors = tuple(x for x in target.neighbors if x in job.loops)
+                recordings[target.receiver].setdefault(experiment.id, {})[target.channel.id] = neighbors
+                required_loops[target.receiver].update(neighbors, [job.sender])
+        holds = tuple(
+            Hold(
+                loop_id,
+                origin + first * cell_seconds - float(fleet.phase_seconds[fleet.loop_indexes[loop_id]]),
+                origin + last * cell_seconds,
+                required_loops=tuple(sorted(required_loops[loop_id])),
+                recordings=recordings.get(loop_id),
+            )
+            for loop_id, (first, last) in sorted(schedule.holds.items())
+        )
+        return RoundPlan(
+            request.round_id,
+            request.sweep_id,
+            min(hold.start for hold in holds),
+            max(hold.end for hold in holds),
+            holds,
+            tuple(sorted(experiments, key=lambda experiment: experiment.start)),
+        )

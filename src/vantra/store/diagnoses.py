@@ -1,0 +1,166 @@
+"""Stored diagnoses.
+
+diagnosis/result/<sender>      the `DiagnosisRecord`, chunked
+diagnosis/summary/<sender>     the same without its channels, written in the same transaction
+diagnosis/operation/<sender>   the `Operation`
+diagnosis/drift/<sender>       its harms that have drifted, if any
+diagnosis/work/<sweep id>/     recordings, and the senders that are finished, until the sweep ends
+diagnosis/schedule             the `DiagnosisSchedule`
+"""
+
+import zlib
+from collections.abc import AsyncIterator, Sequence
+from urllib.parse import quote
+
+import msgspec
+
+from vantra.diagnosis.recordings import Recording
+from vantra.protocol.diagnoses import ChannelHarm, DiagnosisRecord, Operation
+from vantra.store.chunks import compress_value, list_chunked_deletes, load_chunked, save_chunked
+from vantra.store.codec import Codec
+from vantra.store.interface import Compare, Delete, Put, Store
+from vantra.store.mirror import iterate_pages, load_prefix
+from vantra.store.receivers import VerdictOrderError
+
+SUMMARY_PREFIX = "diagnosis/summary/"
+
+_RESULT_PREFIX = "diagnosis/result/"
+_OPERATION_PREFIX = "diagnosis/operation/"
+_DRIFT_PREFIX = "diagnosis/drift/"
+_WORK_PREFIX = "diagnosis/work/"
+_SCHEDULE_KEY = "diagnosis/schedule"
+_PAGE_SIZE = 500
+
+
+class DiagnosisSchedule(msgspec.Struct, frozen=True):
+    # A diagnosis follows each completed sweep with a larger id. None if that is turned off.
+    after_sweep_id: int | None = None
+
+
+class PairCounts(msgspec.Struct, frozen=True, array_like=True):
+    diagnosed_count: int
+    incomplete_count: int
+
+
+_DIAGNOSIS_CODEC = Codec(DiagnosisRecord)
+_OPERATION_CODEC = Codec(Operation)
+_DRIFT_CODEC = Codec(list[ChannelHarm])
+_RECORDING_CODEC = Codec(Recording)
+_COUNTS_CODEC = Codec(PairCounts)
+_SCHEDULE_CODEC = Codec(DiagnosisSchedule)
+
+
+def decode_summary(value: bytes) -> DiagnosisRecord:
+    return _DIAGNOSIS_CODEC.decode(zlib.decompress(value))
+
+
+def _get_recording_prefix(sweep_id: int, sender: str) -> str:
+    return f"{_WORK_PREFIX}{sweep_id}/recording/{quote(sender, safe='')}/"
+
+
+def _get_finished_prefix(sweep_id: int) -> str:
+    return f"{_WORK_PREFIX}{sweep_id}/finished/"
+
+
+class DiagnosisRepository:
+    """Each write returns its revision, or None if a compare is false."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def load_diagnosis(self, sender: str) -> tuple[DiagnosisRecord | None, Compare]:
+        """Return the record, and a compare that is true until it changes."""
+        entry = await load_chunked(self._store, _RESULT_PREFIX + sender)
+        guard = Compare(_RESULT_PREFIX + sender, entry.revision if entry else 0)
+        return _DIAGNOSIS_CODEC.decode(entry.value) if entry else None, guard
+
+    async def iterate_summaries(self) -> AsyncIterator[DiagnosisRecord]:
+        """Yield one snapshot of all diagnoses, without their channels."""
+        async for page in iterate_pages(self._store, SUMMARY_PREFIX, page_size=_PAGE_SIZE):
+            for entry in page.entries:
+                yield decode_summary(entry.value)
+
+    async def finish_sender(
+        self,
+        diagnosis: DiagnosisRecord,
+        previous: DiagnosisRecord | None,
+        is_saved: bool,
+        compares: Sequence[Compare],
+    ) -> PairCounts | None:
+        """Delete the sender's recordings and, if `is_saved`, replace `previous` with `diagnosis` (P4)."""
+        sender, incomplete_count = diagnosis.sender, len(diagnosis.incomplete_receivers)
+        counts = PairCounts(len(diagnosis.verdicts) - incomplete_count, incomplete_count)
+        finished_key = _get_finished_prefix(diagnosis.sweep_id) + sender
+        compares = [*compares, Compare(finished_key, 0)]
+        operations: list[Put | Delete] = [
+            Put(finished_key, _COUNTS_CODEC.encode(counts)),
+            Delete(_get_recording_prefix(diagnosis.sweep_id, sender), is_prefix=True),
+        ]
+        if not is_saved:
+            return counts if await self._store.commit(compares, operations) else None
+        if previous and (diagnosis.sweep_id <= previous.sweep_id or diagnosis.token < previous.token):
+            raise VerdictOrderError(
+                f"{sender!r}: the diagnosis of sweep {diagnosis.sweep_id} with token {diagnosis.token} "
+                f"cannot replace that of sweep {previous.sweep_id} with token {previous.token}"
+            )
+        summary = compress_value(_DIAGNOSIS_CODEC.encode(msgspec.structs.replace(diagnosis, channels=())))
+        operations.append(Put(SUMMARY_PREFIX + sender, summary))
+        key, value = _RESULT_PREFIX + sender, _DIAGNOSIS_CODEC.encode(diagnosis)
+        return counts if await save_chunked(self._store, key, value, compares, operations) else None
+
+    async def delete_diagnosis(self, sender: str, compares: Sequence[Compare]) -> int | None:
+        deletes = [Delete(prefix + sender) for prefix in (SUMMARY_PREFIX, _OPERATION_PREFIX, _DRIFT_PREFIX)]
+        return await self._store.commit(compares, [*deletes, *list_chunked_deletes(_RESULT_PREFIX + sender)])
+
+    async def load_finished_senders(self, sweep_id: int) -> dict[str, PairCounts]:
+        prefix = _get_finished_prefix(sweep_id)
+        page = await load_prefix(self._store, prefix)
+        return {entry.key.removeprefix(prefix): _COUNTS_CODEC.decode(entry.value) for entry in page.entries}
+
+    async def save_recording(self, sweep_id: int, recording: Recording, round_guard: Compare) -> int | None:
+        """The key has the experiment's token, so a repeated save never counts twice."""
+        key = f"{_get_recording_prefix(sweep_id, recording.sender)}{recording.token}-{recording.receiver}"
+        put = Put(key, compress_value(_RECORDING_CODEC.encode(recording)))
+        return await self._store.commit([round_guard, Compare(key, 0)], [put])
+
+    async def load_recordings(self, sweep_id: int, sender: str) -> list[Recording]:
+        page = await load_prefix(self._store, _get_recording_prefix(sweep_id, sender))
+        return [_RECORDING_CODEC.decode(zlib.decompress(entry.value)) for entry in page.entries]
+
+    async def delete_work(self, compares: Sequence[Compare]) -> None:
+        if (await self._store.get_range(_WORK_PREFIX, limit=1)).entries:
+            await self._store.commit(compares, [Delete(_WORK_PREFIX, is_prefix=True)])
+
+    async def load_operation(self, sender: str) -> tuple[Operation | None, Compare]:
+        entry = await self._store.get(_OPERATION_PREFIX + sender)
+        guard = Compare(_OPERATION_PREFIX + sender, entry.revision if entry else 0)
+        return _OPERATION_CODEC.decode(entry.value) if entry else None, guard
+
+    async def iterate_operations(self) -> AsyncIterator[Operation]:
+        async for page in iterate_pages(self._store, _OPERATION_PREFIX, page_size=_PAGE_SIZE):
+            for entry in page.entries:
+                yield _OPERATION_CODEC.decode(entry.value)
+
+    async def save_operation(
+        self, operation: Operation, drifted_harms: list[ChannelHarm], compares: Sequence[Compare]
+    ) -> int | None:
+        put = Put(_OPERATION_PREFIX + operation.sender, _OPERATION_CODEC.encode(operation))
+        key = _DRIFT_PREFIX + operation.sender
+        return await self._store.commit(
+            compares, [put, Put(key, _DRIFT_CODEC.encode(drifted_harms)) if drifted_harms else Delete(key)]
+        )
+
+    async def load_drifted_harms(self) -> list[ChannelHarm]:
+        page = await load_prefix(self._store, _DRIFT_PREFIX)
+        return [harm for entry in page.entries for harm in _DRIFT_CODEC.decode(entry.value)]
+
+    async def load_schedule(self) -> tuple[DiagnosisSchedule, Compare]:
+        entry = await self._store.get(_SCHEDULE_KEY)
+        guard = Compare(_SCHEDULE_KEY, entry.revision if entry else 0)
+        return _SCHEDULE_CODEC.decode(entry.value) if entry else DiagnosisSchedule(), guard
+
+    async def save_schedule(
+        self, schedule: DiagnosisSchedule, compares: Sequence[Compare], operations: Sequence[Put] = ()
+    ) -> int | None:
+        put = Put(_SCHEDULE_KEY, _SCHEDULE_CODEC.encode(schedule))
+        return await self._store.commit(compares, [put, *operations])

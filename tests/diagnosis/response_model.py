@@ -1,0 +1,78 @@
+"""Runs a diagnosis against a function, with the real planner and without a coordinator."""
+
+import numpy as np
+
+from vantra.detection.receiver import ChannelSummary
+from vantra.diagnosis.assessment import Assessment
+from vantra.diagnosis.cases import Case, list_targets
+from vantra.diagnosis.directions import convert_values
+from vantra.diagnosis.recordings import Recording, Series
+from vantra.diagnosis.report import build_diagnosis
+from vantra.experiment.lag import Lag
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
+from vantra.fleet.topology import Topology
+from vantra.planning.diagnoses.planner import DiagnosisPlanner
+from vantra.planning.rounds.request import RoundRequest
+from vantra.protocol.verdicts import Effect, Verdict
+
+MIN_EFFECT = 2.0
+NO_LAG = Lag(0.0)
+
+
+def create_sender(names="a", **fields):
+    """Each parameter's value equals its position."""
+    return Loop("sender", ("r",), parameters={name: Parameter(-1, 0, 1) for name in names}, **fields)
+
+
+def diagnose_response(
+    compute_effect, sender=None, *, seed=0, lag=NO_LAG, goal="minimize", moment="mean", tolerances=()
+):
+    """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag."""
+    sender, rng = sender or create_sender(), np.random.default_rng(seed)
+    receiver = Loop("receiver", ("r",), (Channel("c", goal=goal),))
+    topology = Topology(Fleet((Resource("r"),), (sender, receiver)))
+    sizes = [compute_effect(**sender.compute_push_values(index)) for index in range(sender.probe_count)]
+    effects = tuple(Effect("c", i, x, 0.3, 100, None, moment) for i, x in enumerate(sizes) if abs(x) > 1)
+    verdict = Verdict(
+        "sender",
+        "receiver",
+        True,
+        "c",
+        0,
+        1,
+        -1,
+        1,
+        sizes[0],
+        0.3,
+        0,
+        100,
+        1,
+        0,
+        (1,),
+        1,
+        1,
+        0,
+        None,
+        effects,
+    )
+    summaries = {"c": ChannelSummary(1.0, MIN_EFFECT, NO_LAG)}
+    case = Case(sender, [verdict], list_targets(topology, verdict, {}, summaries, tolerances), tolerances)
+    planner, recordings, experiments = DiagnosisPlanner(topology), [], []
+    while (assessment := Assessment(case, recordings, 1.0)).requests:
+        round_id = len(recordings) + 1
+        request = RoundRequest(
+            round_id=round_id, sweep_id=2, earliest_start=0, demands={}, seed=seed + round_id
+        )
+        plan = planner.plan_round(request, {"sender": assessment.requests})
+        (experiment,) = plan.experiments
+        times = np.arange(plan.start + 7.5, plan.end, 15)
+        edges = [(pulse.start, pulse.end) for pulse in experiment.pulses]
+        steps = lag.compute_step_responses(times, np.ravel(edges))
+        sizes = [compute_effect(**values) for values in experiment.compute_pulse_values(sender)]
+        response = sizes @ (steps[::2] - steps[1::2])
+        values = rng.normal(100 + response) if moment == "mean" else rng.normal(100, 1 + response)
+        pushes = [convert_values(sender, values) for values in experiment.push_values]
+        series = {"c": Series(plan.start, times.tolist(), values.tolist())}
+        recordings.append(Recording("sender", "receiver", round_id, pushes, edges, series))
+        experiments.append(experiment)
+    return build_diagnosis(assessment, 2, 0.0, {}), experiments
