@@ -173,7 +173,7 @@ class Actuator:
         self._next_call_time = min(self._next_call_time, now + max_delay)
         self._has_missed_deadline |= self._is_displaced and now >= self.push_deadline
         call, move = self._call, self._call_move
-        if call and move and (call.finished_at is not None or self._is_timed_out(call, move)):
+        if call and move and (call.finished_at is not None or self._poll_timeout(call, move)):
             self._call = None
             if call.kind is CallKind.APPLY:
                 self._finish_write(call, move)
@@ -188,13 +188,13 @@ class Actuator:
         configuration = context.configuration
         if move is None or move.finished_at is not None or self._call is not None:
             return
-        if not context.is_due(self._next_call_time) or (
+        if not context.poll_deadline(self._next_call_time) or (
             move.waits_for_failed_writes and self._unresolved_writes
         ):
             return
         is_first_write = move.started_at is None and move.target != self.position
         dwell_end = self.changed_at + configuration.loop.min_dwell_seconds
-        if is_first_write and not move.ignores_dwell and not context.is_due(dwell_end):
+        if is_first_write and not move.ignores_dwell and not context.poll_deadline(dwell_end):
             return
         values = move.target
         if configuration.ramp_seconds:
@@ -237,14 +237,16 @@ class Actuator:
             self._context.now + configuration.trial_seconds + configuration.transition_seconds
         )
 
-    def _is_timed_out(self, call: Call, move: Move) -> bool:
+    def _poll_timeout(self, call: Call, move: Move) -> bool:
         context = self._context
         if move is not self.move:  # A hung call must not delay the return to neutral.
-            return context.is_due(call.started_at + context.call_timeout_seconds / 2)
+            return context.poll_deadline(call.started_at + context.call_timeout_seconds / 2)
         backoff = 1 << min(move.failure_count, MAX_BACKOFF_EXPONENT)
         # A longer wait would only delay the retry after the actuator has recovered.
         max_seconds = max(context.call_timeout_seconds, context.configuration.max_apply_seconds)
-        return context.is_due(call.started_at + min(context.call_timeout_seconds * backoff, max_seconds))
+        return context.poll_deadline(
+            call.started_at + min(context.call_timeout_seconds * backoff, max_seconds)
+        )
 
     def _start_readback(self, move: Move, is_verifying: bool) -> None:
         self._is_verifying = is_verifying
@@ -372,8 +374,8 @@ class Actuator:
     def _resolve_write(self, write: _UnresolvedWrite) -> bool:
         """Return whether `write` is resolved. It may have replaced `move`, which is then repeated."""
         context, call, move = self._context, write.call, self.move
-        if not (call and _is_resolved(call)) and not context.is_due(write.expires_at):
-            if write.token is not None and self._is_repetition_due(write):
+        if not (call and _is_resolved(call)) and not context.poll_deadline(write.expires_at):
+            if write.token is not None and self._poll_repetition(write):
                 self._assume_push(write.token)
                 self._repeat_move()
             return False
@@ -389,7 +391,7 @@ class Actuator:
             self._repeat_move()
         return True
 
-    def _is_repetition_due(self, write: _UnresolvedWrite) -> bool:
+    def _poll_repetition(self, write: _UnresolvedWrite) -> bool:
         """While a push may still take effect, it is overwritten once a trial, for a bounded time."""
         configuration, move = self._context.configuration, self.move
         if (
@@ -401,7 +403,7 @@ class Actuator:
         # Without a move the tuner is running, and its own writes soon take over this job.
         seconds = configuration.max_hold_seconds if move else configuration.settings.lease_seconds
         time = self._written_at + configuration.trial_seconds
-        return time < write.failed_at + seconds and self._context.is_due(time)
+        return time < write.failed_at + seconds and self._context.poll_deadline(time)
 
     def _repeat_move(self) -> None:
         if self.move:

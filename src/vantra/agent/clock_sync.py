@@ -40,11 +40,11 @@ class ClockSync:
         context, clock = self._context, self._context.clock
         if is_clock_in_use and not context.needs_clock_sync:
             drift_seconds = MAX_DRIFT_TRIALS * context.configuration.settings.trial_seconds / clock.rate_error
-            context.needs_clock_sync = context.is_due(clock.measured_at + drift_seconds)
-        if context.needs_clock_sync and context.is_due(self._next_request_time):
+            context.needs_clock_sync = context.poll_deadline(clock.measured_at + drift_seconds)
+        if context.needs_clock_sync and context.poll_deadline(self._next_request_time):
             # First in the queue, so that the other messages add nothing to the round trip.
             context.messages.insert(0, ClockRequest(context.now))
             backoff_seconds = 1 << min(self._request_count, MAX_BACKOFF_EXPONENT)
             self._request_count += 1
             self._next_request_time = context.now + backoff_seconds * context.speed
-            context.is_due(self._next_request_time)
+            context.poll_deadline(self._next_request_time)

@@ -45,7 +45,7 @@ class Context:
     """Times are on the agent's local clock unless they are documented as service time.
 
     The state machines are level-triggered: each `advance` compares the state with `now`, appends
-    outputs and registers, through `is_due`, the next time at which it must run.
+    outputs and registers, through `poll_deadline`, the next time at which it must run.
     """
 
     def __init__(
@@ -80,7 +80,7 @@ class Context:
         """One trial, but at least one event-loop second."""
         return max(self.configuration.trial_seconds, self.speed)
 
-    def is_due(self, time: float) -> bool:
+    def poll_deadline(self, time: float) -> bool:
         """Return whether `time` is reached. If not, request a wake-up for it."""
         if self.now + _TIME_RESOLUTION_SECONDS >= time:
             return True
@@ -93,11 +93,11 @@ class Context:
         self.calls.append(call)
         return call
 
-    def is_call_pending(self, call: Call) -> bool:
+    def poll_pending_call(self, call: Call) -> bool:
         """Return whether to keep waiting for `call`. It is abandoned after its timeout."""
         if call.finished_at is not None:
             return False
-        if self.is_due(call.started_at + self.call_timeout_seconds):
+        if self.poll_deadline(call.started_at + self.call_timeout_seconds):
             self.abandoned_calls.append(call)
             self.warnings.append(f"{call.kind} did not return within {self.call_timeout_seconds:g} s")
             return False

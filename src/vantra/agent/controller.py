@@ -44,21 +44,22 @@ class Controller:
     def collect_results(self) -> None:
         context = self._context
         if (call := self._pause_call) and (
-            call.finished_at is not None or context.is_due(call.started_at + context.call_timeout_seconds)
+            call.finished_at is not None
+            or context.poll_deadline(call.started_at + context.call_timeout_seconds)
         ):
             self._pause_call = None
             self.is_paused, self.has_pause_failed = call.has_succeeded, not call.has_succeeded
             if self.has_pause_failed:
                 self._unresolved_call = call
                 self._resolution_time = context.now + context.configuration.assumed_apply_seconds
-        if (call := self._resume_call) and not context.is_call_pending(call):
+        if (call := self._resume_call) and not context.poll_pending_call(call):
             self._resume_call = None
             if not call.has_succeeded:
                 self.needs_resume = True
                 self._retry_time = context.now + RESUME_RETRY_TRIALS * context.configuration.trial_seconds
         if (call := self._unresolved_call) and call.finished_at is not None:
             self._unresolved_call, self.needs_resume = None, True
-        if self._resolution_time is not None and context.is_due(self._resolution_time):
+        if self._resolution_time is not None and context.poll_deadline(self._resolution_time):
             self._resolution_time, self.needs_resume = None, True
         is_settled = self._resolution_time is None and self._unresolved_call is None and not self.is_calling
         if is_settled and not self.needs_resume and not self._should_pause:
@@ -75,8 +76,8 @@ class Controller:
         if self._should_pause:
             if is_marker_saved and not self.is_paused and not self.has_pause_failed:
                 self._pause_call = context.start_call(CallKind.PAUSE_CONTROLLER)
-        elif self.needs_resume and not is_held and context.is_due(self._retry_time):
+        elif self.needs_resume and not is_held and context.poll_deadline(self._retry_time):
             self.needs_resume = False
             self._resume_call = context.start_call(CallKind.RESUME_CONTROLLER)
         if self.is_calling:
-            context.is_due(context.now + context.call_timeout_seconds)
+            context.poll_deadline(context.now + context.call_timeout_seconds)

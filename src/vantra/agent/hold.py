@@ -185,20 +185,22 @@ class LocalHold:
         start = self.plan.start - context.clock.offset
         if self._tuner.rest_until > start + configuration.trial_seconds:
             # A restarted process gets the assignment of the round that its predecessor began.
-            self.end_hold(VoidReason.NOT_STARTED if context.is_due(start) else VoidReason.LOCAL_LIMIT)
+            self.end_hold(VoidReason.NOT_STARTED if context.poll_deadline(start) else VoidReason.LOCAL_LIMIT)
             return
         takeover_time = start - configuration.trial_seconds - configuration.transition_seconds
         sync_time = takeover_time - 2 * configuration.trial_seconds
-        if context.clock.measured_at < sync_time - configuration.trial_seconds and context.is_due(sync_time):
+        if context.clock.measured_at < sync_time - configuration.trial_seconds and context.poll_deadline(
+            sync_time
+        ):
             context.needs_clock_sync = True
-        if not context.is_due(max(takeover_time, self._tuner.rest_until)):
+        if not context.poll_deadline(max(takeover_time, self._tuner.rest_until)):
             return
-        if self._is_too_late():
+        if self._poll_entry_deadline():
             self.end_hold(VoidReason.NOT_STARTED)
             return
         if context.has_veto:
             self._call = self._call or context.start_call(CallKind.CAN_PARTICIPATE)
-            if context.is_call_pending(self._call):
+            if context.poll_pending_call(self._call):
                 return
         # A response curve is measured from the configured neutral.
         hold_values = None if any(x.push_values for x in self.experiments) else self._tuner.hold_values
@@ -211,9 +213,9 @@ class LocalHold:
         self.deadline = self.compute_deadline()
         self.phase = HoldPhase.DRAINING
 
-    def _is_too_late(self) -> bool:
+    def _poll_entry_deadline(self) -> bool:
         """A hold that would miss half of its plan is not worth its cost."""
-        return self._context.is_due((self.plan.start + self.plan.end) / 2 - self._context.clock.offset)
+        return self._context.poll_deadline((self.plan.start + self.plan.end) / 2 - self._context.clock.offset)
 
     def _find_refusal(self) -> VoidReason | None:
         context = self._context
@@ -230,11 +232,11 @@ class LocalHold:
         context = self._context
         error = min(context.clock.compute_error(context.now), context.configuration.trial_seconds / 4)
         planned_end = self.plan.end - context.clock.offset
-        if context.is_due(self._get_latest_exit_time()):
+        if context.poll_deadline(self._get_latest_exit_time()):
             self.end_hold(None if planned_end <= self._get_latest_exit_time() else VoidReason.LOCAL_LIMIT)
-        elif context.is_due(planned_end) and context.is_due(planned_end + error):
+        elif context.poll_deadline(planned_end) and context.poll_deadline(planned_end + error):
             self.end_hold(None)
-        elif self.phase < HoldPhase.HELD and self._is_too_late():
+        elif self.phase < HoldPhase.HELD and self._poll_entry_deadline():
             self.end_hold(VoidReason.NOT_STARTED)
 
     def _get_latest_exit_time(self) -> float:
@@ -256,7 +258,7 @@ class LocalHold:
                 return
             if context.has_readback:
                 self._call = self._call or context.start_call(CallKind.READ_PARAMETERS)
-                if context.is_call_pending(self._call):
+                if context.poll_pending_call(self._call):
                     return
                 if self._call.result is None or not self._loop.parameters.keys() <= self._call.result.keys():
                     self.end_hold(VoidReason.ACTUATOR_ERROR)
@@ -274,7 +276,9 @@ class LocalHold:
     def _advance_entering(self) -> None:
         context, move = self._context, self._actuator.move
         if move is None or move.finished_at is not None:
-            if context.configuration.ramp_seconds and not context.is_due(self._actuator.resolution_time):
+            if context.configuration.ramp_seconds and not context.poll_deadline(
+                self._actuator.resolution_time
+            ):
                 return  # A delayed step of the ramp would move the loop off neutral.
             self.phase = HoldPhase.HELD
             self._held_at = context.now
@@ -301,22 +305,26 @@ class LocalHold:
         deadline = max(
             deadline, self._exit_started_at + configuration.trial_seconds / 2 + configuration.ramp_seconds
         )
-        if self.marker and actuator.move and not context.is_due(deadline):
-            is_at_cap = context.is_due(self.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds)
+        if self.marker and actuator.move and not context.poll_deadline(deadline):
+            is_at_cap = context.poll_deadline(
+                self.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds
+            )
             if is_at_cap and self._restore is None and self.marker.restore_values is not None:
                 # A watchdog may have restored the loop already, so it must not return to neutral.
                 self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
             if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
-                if context.is_due(deadline - configuration.ramp_seconds - configuration.trial_seconds / 2):
+                if context.poll_deadline(
+                    deadline - configuration.ramp_seconds - configuration.trial_seconds / 2
+                ):
                     actuator.move.ignores_dwell = True
                 return
-            if not context.is_due(resolution_time):
+            if not context.poll_deadline(resolution_time):
                 return
             if self._restore is None and self.marker.restore_values is not None:
                 self._restore = actuator.start_move(self.marker.restore_values)
                 self._advance_exiting()
                 return
-            if not context.is_due(actuator.changed_at + configuration.loop.min_dwell_seconds):
+            if not context.poll_deadline(actuator.changed_at + configuration.loop.min_dwell_seconds):
                 return
         if actuator.move and actuator.move.finished_at is None and self.marker:
             # Recovery continues this move while the tuner runs.

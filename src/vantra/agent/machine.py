@@ -212,7 +212,7 @@ class AgentMachine:
         if (sample := self._sampler.collect_sample()) is not None:
             self._handle_sample(sample)
         context.wakeup_time = math.inf
-        if self.has_changed or context.now < self._controlled_at or context.is_due(self.control_time):
+        if self.has_changed or context.now < self._controlled_at or context.poll_deadline(self.control_time):
             self._advance_control()
             self._controlled_at, self.control_time = context.now, context.wakeup_time
             self.has_changed = False
@@ -393,7 +393,7 @@ class AgentMachine:
         writer.collect_result()
         if context.has_controller:
             self.controller.collect_results()
-        if self._veto_call and not context.is_call_pending(self._veto_call):
+        if self._veto_call and not context.poll_pending_call(self._veto_call):
             if not self._veto_call.result:
                 self.end_current_hold(VoidReason.OWNER_VETO)
             self._veto_call = None
@@ -419,9 +419,9 @@ class AgentMachine:
         )
         if context.has_controller:
             self.controller.start_next_call(self.blocks_trials, writer.is_current)
-        # A failing disk stops new pushes, but never a ramp back to neutral.
-        is_returning = actuator.move is not None and actuator.move.token is None
-        actuator.start_next_call(writer.is_current or (writer.is_failing and is_returning))
+        if (move := actuator.move) and move.finished_at is None:
+            # A failing disk stops new pushes, but never a ramp back to neutral.
+            actuator.start_next_call(writer.is_current or (writer.is_failing and move.token is None))
         actuator.collect_results()
         if self.blocks_trials:  # A hold is not ordinary operation.
             self.trial_reporter.cancel_round(OPERATION_ROUND_ID)

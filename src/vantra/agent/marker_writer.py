@@ -25,13 +25,13 @@ class MarkerWriter:
 
     def collect_result(self) -> None:
         context, call = self._context, self._call
-        if not self.is_overdue and context.is_due(self._watchdog_time):
+        if not self.is_overdue and context.poll_deadline(self._watchdog_time):
             self.is_overdue = True
             self._expect_watchdog_write()
         if call is None:
             return
         if call.finished_at is None:
-            self.is_failing |= context.is_due(call.started_at + context.call_timeout_seconds / 2)
+            self.is_failing |= context.poll_deadline(call.started_at + context.call_timeout_seconds / 2)
             return
         self._call = None
         self.is_failing = call.error is not None
@@ -46,7 +46,7 @@ class MarkerWriter:
 
     def save_marker(self, marker: Marker) -> None:
         self.is_current = self._call is None and not self.is_failing and marker == self.saved_marker
-        if not self.is_current and self._call is None and self._context.is_due(self._retry_time):
+        if not self.is_current and self._call is None and self._context.poll_deadline(self._retry_time):
             self._call = self._context.start_call(CallKind.SAVE_MARKER, marker)
             self.collect_result()
 

@@ -65,8 +65,8 @@ class NeighborPushes:
         """Return the start of the current extended window, and request a wake-up for the next change."""
         context = self._context
         window = self.find_window(context.service_time)
-        while window and context.is_due(window[0] - context.clock.offset):
-            if not context.is_due(window[1] - context.clock.offset):
+        while window and context.poll_deadline(window[0] - context.clock.offset):
+            if not context.poll_deadline(window[1] - context.clock.offset):
                 return window[0]
             window = self.find_window(window[1] + 1e-3)
         return None

@@ -130,10 +130,10 @@ class Outbox:
 
     def send_due_messages(self) -> None:
         context = self._context
-        if self._unverified and context.is_due(self._unverified[0].sync_time):
+        if self._unverified and context.poll_deadline(self._unverified[0].sync_time):
             context.needs_clock_sync = True
         for key, entry in list(self._entries.items()):
-            if not context.is_due(entry.next_time):
+            if not context.poll_deadline(entry.next_time):
                 continue
             if entry.attempt_count == MAX_ATTEMPT_COUNT:
                 del self._entries[key]
@@ -142,4 +142,4 @@ class Outbox:
             seconds = min(entry.retry_seconds * (1 << entry.attempt_count), MAX_RETRY_SECONDS)
             entry.attempt_count += 1
             entry.next_time = context.now + seconds * context.speed
-            context.is_due(entry.next_time)
+            context.poll_deadline(entry.next_time)

@@ -2,6 +2,7 @@
 
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.limits import Values
 
 # In trials since the previous read. From the first on, a read shares any wake-up, usually a channel read's.
 EARLIEST_READ_TRIALS = 0.4
@@ -21,6 +22,7 @@ class PositionMonitor:
         self.verified_at = context.now  # No reading has contradicted the agent's writes until then.
         configuration = context.configuration
         self._trial_seconds = min(configuration.trial_seconds, configuration.settings.trial_seconds)
+        self._min_interval = EARLIEST_READ_TRIALS * self._trial_seconds
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._started_at = context.now
@@ -29,35 +31,43 @@ class PositionMonitor:
     def advance(self) -> str | None:
         """Describe why the hold must end, if it must."""
         context, move, call = self._context, self._actuator.move, self._call
-        if call and context.is_call_pending(call):
+        if call and call.finished_at is None and context.poll_pending_call(call):
             return None
         self._call = None
         if move is None or move.finished_at is None:
             return None
-        if call and move is self._call_move and call.started_at >= move.finished_at:
-            self._read_seconds = min(context.now - call.started_at, self._trial_seconds / 2)
-            if call.result is None or not move.target.keys() <= call.result.keys():
-                if context.now > move.verified_at + MAX_UNVERIFIED_TRIALS * self._trial_seconds:
-                    return f"read_parameters has failed for {MAX_UNVERIFIED_TRIALS} trials"
-            elif self._actuator.list_mismatches(call.result, move.target, TOLERANCE_FACTOR):
-                return (
-                    f"read_parameters returned {call.result!r} instead of {move.target!r}; if another "
-                    "controller writes the parameters, set pause_controller and resume_controller"
-                )
-            else:
-                self.verified_at = move.verified_at = call.started_at
-        if self._poll_schedule(move, max(self._started_at, move.finished_at)):
+        previous_time = self._started_at
+        if move is not self._call_move or previous_time < move.finished_at:
+            previous_time = move.finished_at
+        elif call:
+            self._read_seconds = context.now - previous_time
+            if call.result == move.target:
+                self.verified_at = move.verified_at = previous_time
+            elif problem := self._check_reading(call.result or {}, move):
+                return problem
+        if context.now >= previous_time + self._min_interval or self._poll_schedule(move, previous_time):
             self._call, self._call_move = context.start_call(CallKind.READ_PARAMETERS), move
             self._call.is_periodic, self._started_at = True, context.now
-            context.is_due(context.now + context.call_timeout_seconds)
+            context.poll_deadline(context.now + self._trial_seconds)
+        return None
+
+    def _check_reading(self, reading: Values, move: Move) -> str | None:
+        if not move.target.keys() <= reading.keys():
+            is_stale = self._context.now > move.verified_at + MAX_UNVERIFIED_TRIALS * self._trial_seconds
+            return f"read_parameters has failed for {MAX_UNVERIFIED_TRIALS} trials" if is_stale else None
+        if self._actuator.list_mismatches(reading, move.target, TOLERANCE_FACTOR):
+            return (
+                f"read_parameters returned {reading!r} instead of {move.target!r}; if another "
+                "controller writes the parameters, set pause_controller and resume_controller"
+            )
+        self.verified_at = move.verified_at = self._started_at
         return None
 
     def _poll_schedule(self, move: Move, previous_time: float) -> bool:
-        context, trial_seconds = self._context, self._trial_seconds
-        if context.now >= previous_time + EARLIEST_READ_TRIALS * trial_seconds:
-            return True
-        lead_seconds = FINAL_READ_LEAD_TRIALS * trial_seconds
-        final_time = move.planned_end - self._read_seconds - lead_seconds
-        if previous_time < final_time - lead_seconds and context.is_due(final_time):
-            return True
-        return context.is_due(previous_time + LATEST_READ_TRIALS * trial_seconds)
+        time = previous_time + LATEST_READ_TRIALS * self._trial_seconds
+        if move.planned_end < time + self._trial_seconds:
+            lead_seconds = FINAL_READ_LEAD_TRIALS * self._trial_seconds
+            final_time = move.planned_end - min(self._read_seconds, self._trial_seconds / 2) - lead_seconds
+            if previous_time < final_time - lead_seconds:
+                time = min(time, final_time)
+        return self._context.poll_deadline(time)

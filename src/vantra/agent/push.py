@@ -98,26 +98,26 @@ class Push:
             return
         context = self._context
         if self.token is None:
-            if context.is_due(self.experiment.lease_start - context.clock.offset + self._tolerance):
+            if context.poll_deadline(self.experiment.lease_start - context.clock.offset + self._tolerance):
                 self.abort(VoidReason.LEASE_DENIED if self._was_denied else VoidReason.LATE_GRANT)
-            elif context.is_due(self._next_request_time):
+            elif context.poll_deadline(self._next_request_time):
                 self._send_request(AcquireLease(self.experiment.id))
             return
         error = context.clock.compute_error(context.now)
         if error > self._tolerance:
             self.abort(VoidReason.CLOCK_ERROR)
-        elif context.is_due(self._expires_at - context.clock.offset - self._tolerance):
+        elif context.poll_deadline(self._expires_at - context.clock.offset - self._tolerance):
             self.abort(VoidReason.LEASE_EXPIRED)
         elif self.finished_at is None:
             self._advance_pulse()
         if self.release is None and self.finished_at is not None:
             if context.clock_verified_at < self.finished_at:
                 context.needs_clock_sync = True
-            elif not self.experiment.train or context.is_due(
+            elif not self.experiment.train or context.poll_deadline(
                 self.experiment.lease_end - context.clock.offset
             ):
                 self._complete_experiment()
-        if self.release is None and context.is_due(self._next_request_time):
+        if self.release is None and context.poll_deadline(self._next_request_time):
             self._send_request(RenewLease(self.experiment.id, self.token))
 
     def _send_request(self, request: AcquireLease | RenewLease) -> None:
@@ -125,7 +125,7 @@ class Push:
         context.messages.append(request)
         interval = max(UNANSWERED_RETRY_TRIALS * self._trial_seconds, MIN_RETRY_SECONDS * context.speed)
         self._next_request_time = context.now + interval
-        context.is_due(self._next_request_time)
+        context.poll_deadline(self._next_request_time)
 
     def _set_pulse_deadline(self) -> None:
         """Set the time at which a fence or a watchdog ends the next pulse; the agent voids earlier."""
@@ -139,13 +139,13 @@ class Push:
         start, end = pulse.start - context.clock.offset, pulse.end - context.clock.offset
         is_last = index == len(self._targets) - 1
         if self._rise is None:
-            if not self._can_start_edge(start):
+            if not self._poll_edge_start(start):
                 return
             self._rise = self._actuator.start_move(self._targets[index], self.token)
             self._rise.may_round_to_neutral = bool(self.experiment.push_values)
             self.started_pulse_count += 1
         if self._fall is None:
-            if not self._is_edge_finished(self._rise, start) or not self._can_start_edge(end):
+            if not self._poll_edge_end(self._rise, start) or not self._poll_edge_start(end):
                 return
             if (
                 context.has_readback
@@ -156,7 +156,7 @@ class Push:
             if is_last and self.token is not None:
                 self._actuator.revoke_token(self.token)
             self._fall = self._actuator.start_move(self._neutral, is_fall=True)
-        if not self._is_edge_finished(self._fall, end):
+        if not self._poll_edge_end(self._fall, end):
             return
         self._applied_pulses.append(
             AppliedPulse(*self._bound_edge(self._rise), *self._bound_edge(self._fall))
@@ -168,22 +168,22 @@ class Push:
             self._set_pulse_deadline()
             self._advance_pulse()
 
-    def _can_start_edge(self, planned_time: float) -> bool:
+    def _poll_edge_start(self, planned_time: float) -> bool:
         if self._actuator.move:
             self._actuator.move.planned_end = planned_time
         if max(self._context.now - self._tolerance, self._context.watchdog_active_until) > planned_time:
             self.abort(VoidReason.LATE_PUSH)
         elif self._actuator.resolution_time > -math.inf:
             self.abort(VoidReason.ACTUATOR_ERROR)
-        return self.release is None and self._context.is_due(planned_time)
+        return self.release is None and self._context.poll_deadline(planned_time)
 
-    def _is_edge_finished(self, move: Move, planned_time: float) -> bool:
+    def _poll_edge_end(self, move: Move, planned_time: float) -> bool:
         deadline = planned_time + self._context.configuration.ramp_seconds + self._tolerance
         if move.failure_count:
             self.abort(VoidReason.ACTUATOR_ERROR)
         elif move.finished_at is not None and move.finished_at <= deadline:
             return True
-        elif self._context.is_due(deadline):
+        elif self._context.poll_deadline(deadline):
             self.abort(VoidReason.ACTUATOR_ERROR if move.mismatch_count else VoidReason.LATE_PUSH)
         return False
 

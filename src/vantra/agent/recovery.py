@@ -79,7 +79,7 @@ class Recovery:
             if (
                 self._targets
                 or not (self.blocks_trials and loop.min_dwell_seconds)
-                or context.is_due(dwell_end)
+                or context.poll_deadline(dwell_end)
             ):
                 actuator.release_control()
         has_push = actuator.push_token is not None or actuator.revoked_token is not None
@@ -99,8 +99,8 @@ class Recovery:
         if actuator.move:
             actuator.move.ignores_dwell |= self._has_foreign_push and has_emergency_stop
             self._started_at = min(self._started_at, context.now)
-            if context.is_due(self._started_at + self._compute_timeout()) or (
-                self.hold_marker and actuator.move.failure_count and context.is_due(self._cap_time)
+            if context.poll_deadline(self._started_at + self._compute_timeout()) or (
+                self.hold_marker and actuator.move.failure_count and context.poll_deadline(self._cap_time)
             ):
                 self.blocks_trials = False
                 if self._targets and actuator.move.mismatch_count:

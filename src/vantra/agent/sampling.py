@@ -170,7 +170,7 @@ class Sampler:
         if call is None:
             return None
         if call.finished_at is None:
-            if not context.is_due(
+            if not context.poll_deadline(
                 call.started_at + READ_TIMEOUT_TRIALS * context.configuration.trial_seconds
             ):
                 return None
@@ -193,7 +193,7 @@ class Sampler:
         if call is None or call is self._overdue_call:
             return False
         seconds = max(READ_TIMEOUT_TRIALS * self.reaction_seconds, SLOW_READ_FACTOR * self._max_read_seconds)
-        if self._context.is_due(call.started_at + seconds):
+        if self._context.poll_deadline(call.started_at + seconds):
             self._overdue_call = call
         return call is self._overdue_call
 
@@ -202,10 +202,10 @@ class Sampler:
         trial_seconds = context.configuration.trial_seconds
         if self._call is None and origin is not None:
             local_origin = origin - context.clock.offset
-            if context.is_due(local_origin + (self._next_index + 0.5) * trial_seconds):
+            if context.poll_deadline(local_origin + (self._next_index + 0.5) * trial_seconds):
                 self._call, self._call_origin = context.start_call(CallKind.READ), origin
                 # Reads missed during a pause are skipped, and two reads are at least half a trial apart.
                 elapsed_trials = (context.now - local_origin) / trial_seconds
                 self._next_index = max(self._next_index + 1, math.ceil(elapsed_trials))
         if self._call is not None:
-            context.is_due(self._call.started_at + READ_TIMEOUT_TRIALS * trial_seconds)
+            context.poll_deadline(self._call.started_at + READ_TIMEOUT_TRIALS * trial_seconds)

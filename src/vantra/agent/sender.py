@@ -98,7 +98,9 @@ class Sender:
                 self._finish_push(self.push)
             if not self._experiments:
                 return
-            if not context.is_due(self._experiments[0].lease_start - context.clock.offset - lead_seconds):
+            if not context.poll_deadline(
+                self._experiments[0].lease_start - context.clock.offset - lead_seconds
+            ):
                 return
             experiment = self._experiments.popleft()
             targets = self._compute_targets(experiment)
@@ -116,7 +118,7 @@ class Sender:
         """
         context, clock = self._context, self._context.clock
         for experiment_id, end in list(self._closing_ends.items()):
-            if not context.is_due(end + _VERIFICATION_DELAY_SECONDS):
+            if not context.poll_deadline(end + _VERIFICATION_DELAY_SECONDS):
                 continue
             if context.clock_verified_at < end:
                 context.needs_clock_sync = True

@@ -57,13 +57,13 @@ class TrialReporter:
             return
         is_in_window = False
         for round_id, (start, end) in list(self._windows.items()):
-            if not context.is_due(end - context.clock.offset):
+            if not context.poll_deadline(end - context.clock.offset):
                 first_read_time = start - context.clock.offset - context.configuration.trial_seconds
-                is_in_window |= self._needs_readback() and context.is_due(first_read_time)
+                is_in_window |= self._needs_readback() and context.poll_deadline(first_read_time)
             elif can_send:
                 context.messages.append(ReportTrials(round_id, self.history.build_log(start, end)))
                 del self._windows[round_id]
-            elif context.is_due(end - context.clock.offset + context.configuration.max_hold_seconds):
+            elif context.poll_deadline(end - context.clock.offset + context.configuration.max_hold_seconds):
                 del self._windows[round_id]
         starts = [start for start, _ in self._windows.values()]
         self.history.needed_since = min(starts, default=math.inf) - context.clock.offset
@@ -80,14 +80,14 @@ class TrialReporter:
         context, call = self._context, self._call
         interval = context.configuration.trial_seconds / READS_PER_TRIAL
         if call:
-            if context.is_call_pending(call):
+            if context.poll_pending_call(call):
                 return
             self._call = None
             if call.started_at > self._read_at:  # Otherwise the agent has written since.
                 self._record_reading(call.started_at, call.result, interval)
-        if self._actuator.move is None and context.is_due(self._read_at + interval):
+        if self._actuator.move is None and context.poll_deadline(self._read_at + interval):
             self._call = context.start_call(CallKind.READ_PARAMETERS)
-            context.is_call_pending(self._call)
+            context.poll_pending_call(self._call)
 
     def _record_reading(self, time: float, values: Values | None, interval: float) -> None:
         if values is None or time - self._read_at > READS_PER_TRIAL * interval:

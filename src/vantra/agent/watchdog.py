@@ -76,13 +76,13 @@ class WatchdogMachine:
     def _advance_controller(self) -> None:
         """Resume after the restore, but by the cap even if the restore fails."""
         context, move = self.context, self._actuator.move
-        if not self._has_adopted_pause and context.is_due(self._restore_time):
+        if not self._has_adopted_pause and context.poll_deadline(self._restore_time):
             configuration = context.configuration
             deadline = self._restore_time + RESTORE_LEAD_TRIALS * configuration.trial_seconds / 2
             deadline += (
                 0 if self._is_locked else context.call_timeout_seconds + 2 * configuration.ramp_seconds
             )
-            if move is None or move.finished_at is not None or context.is_due(deadline):
+            if move is None or move.finished_at is not None or context.poll_deadline(deadline):
                 self._has_adopted_pause = True
                 self._controller.adopt_pause(deadline)
         self._controller.collect_results()
@@ -93,7 +93,9 @@ class WatchdogMachine:
         hold, push = marker.hold, marker.push
         actuator.collect_results()
         target = None
-        if push and (not self._is_locked or (push.deadline is not None and context.is_due(push.deadline))):
+        if push and (
+            not self._is_locked or (push.deadline is not None and context.poll_deadline(push.deadline))
+        ):
             target = hold.neutral_values if hold else marker.tuner_values
             if not self._has_adopted_push:
                 actuator.adopt_push(push.token, push.is_write_pending)
@@ -101,7 +103,7 @@ class WatchdogMachine:
         if (
             hold
             and hold.restore_values
-            and ((target and hold.is_restoring) or context.is_due(self._restore_time))
+            and ((target and hold.is_restoring) or context.poll_deadline(self._restore_time))
         ):
             target = hold.restore_values
         if target is None:

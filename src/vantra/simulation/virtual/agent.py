@@ -34,7 +34,7 @@ class _BatchingDriver(Driver):
         machine = self._machine
         silent_seconds = machine.control_time - machine.context.now - TIMER_MARGIN_SECONDS
         if delay >= silent_seconds or machine.reacts_to_samples:
-            return super()._schedule_timer(delay)
+            return self.event_loop.call_later(delay, self._handle_timer)
         timer: asyncio.TimerHandle = self.process.schedule_silent_call(
             delay, self._handle_timer, silent_seconds
         )
