@@ -3,7 +3,7 @@
 import pytest
 
 from vantra.simulation.faults.runner import run_schedule
-from vantra.simulation.faults.schedule import TUNER_KINDS, Kind, Target, generate_schedule
+from vantra.simulation.faults.schedule import Kind, Target, generate_schedule
 
 SEEDS = range(20)
 
@@ -12,8 +12,6 @@ SEEDS = range(20)
 def test_schedule_breaks_no_invariant_and_completes_its_sweep(seed):
     result = run_schedule(generate_schedule(seed))
     assert result.history.faults
-    if result.violations and any(fault.kind in TUNER_KINDS for fault in result.history.faults):
-        pytest.xfail("a second process or writer does not void experiments yet")
     assert result.violations == []
 
 

@@ -9,7 +9,7 @@ from vantra.simulation.run_record import (
     FaultRow,
     RunRecord,
     VerdictRow,
-    save_run_record,
+    write_rows,
 )
 from vantra.simulation.scenario import ChannelModel, Coupling, PlantModel, Scenario
 from vantra.simulation.scoring import score_directory, score_run
@@ -46,7 +46,8 @@ def create_record():
 
 
 def test_correct_run_has_no_violation(tmp_path):
-    save_run_record(create_record(), tmp_path)
+    write_rows(tmp_path / "verdicts.jsonl", create_record().verdicts)
+    write_rows(tmp_path / "actuations.jsonl", create_record().actuations)
     score = score_directory(SCENARIO, tmp_path)
     assert score.violations == []
     assert (score.held_loop_hours, score.recall, score.median_effect_error) == pytest.approx((0.5, 1, 0.1))

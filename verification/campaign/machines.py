@@ -15,7 +15,13 @@ import msgspec
 
 from verification.campaign.deployment import PORTS_PER_NODE, Deployment, Layout
 from verification.campaign.faults import CLUSTER_FAULTS
-from verification.campaign.injector import MAX_SCHEDULE_ERROR_SECONDS, CampaignError, Injector
+from verification.campaign.injector import (
+    MAX_SCHEDULE_ERROR_SECONDS,
+    MAX_SCHEDULED_WAIT_SECONDS,
+    CampaignError,
+    Injector,
+)
+from verification.campaign.load_faults import LOAD_FAULTS
 from verification.campaign.network import CLIENT, MachineNetwork
 from verification.campaign.runner import FAULTS, CampaignOptions, open_injector, record_sweeps
 from verification.scenario import Settings, load_scenario
@@ -54,6 +60,7 @@ def draw_faults(options: CampaignOptions, settings: Settings, seed: int) -> list
     rng, fault_seconds = random.Random(seed), options.fault_seconds
     stop_seconds = fault_seconds / 2 + RECOVERY_SECONDS / 2 + settings.min_rest_seconds / options.speed
     extra_seconds = {
+        **dict.fromkeys(LOAD_FAULTS, MAX_SCHEDULED_WAIT_SECONDS),
         **dict.fromkeys(("rollback", "kill-all-rollback", "restore"), fault_seconds),
         **dict.fromkeys(("stop", "stop-without-quorum"), stop_seconds),
         "kill-all": settings.max_hold_seconds / options.speed,

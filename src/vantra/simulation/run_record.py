@@ -72,13 +72,6 @@ def read_rows(path: Path, row_type: type[RowT]) -> Iterator[RowT]:
                 raise ValueError(f"{path}, line {line_number}: {error}") from None
 
 
-def save_run_record(record: RunRecord, directory: Path) -> None:
-    directory.mkdir(parents=True, exist_ok=True)
-    write_rows(directory / VERDICTS_FILE, record.verdicts)
-    write_rows(directory / ACTUATIONS_FILE, record.actuations)
-    write_rows(directory / FAULTS_FILE, record.faults)
-
-
 def load_run_record(directory: Path) -> RunRecord:
     faults_path = directory / FAULTS_FILE
     return RunRecord(

@@ -60,7 +60,7 @@ class ScheduleInjector:
         await asyncio.wait([trigger], timeout=TRIGGER_TIMEOUT_SECONDS)
         if trigger.done():
             await asyncio.sleep(fault.delay_seconds)
-            hosts = self._select_hosts(fault.target, trigger.result())
+            hosts = self._draw_hosts(fault.target, trigger.result())
             await asyncio.gather(*(self._inject_on_host(fault, host) for host in hosts))
 
     def _observe_write(self, write: AppliedWrite) -> None:
@@ -71,7 +71,7 @@ class ScheduleInjector:
         for future in self._waiters.pop(trigger, ()):
             future.set_result(loop_id)
 
-    def _select_hosts(self, target: Target, loop_id: str) -> list[Host]:
+    def _draw_hosts(self, target: Target, loop_id: str) -> list[Host]:
         deployment = self._deployment
         candidates: list[Host]
         match target:
