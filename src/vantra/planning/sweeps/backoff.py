@@ -17,9 +17,14 @@ IMMEDIATE_RETRIES = {
     VoidReason.AGENT_RESTARTED: 80,
     VoidReason.NOT_STARTED: 80,
 }
-# A push beyond the owner's limits is refused every time; a hold also has this reason after a pause.
-IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {VoidReason.LOCAL_LIMIT: 2}
-FIRST_BACKOFF_SECONDS = 1800.0
+# Each retry of a sender also holds its receivers.
+IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {
+    VoidReason.LOCAL_LIMIT: 2,  # A push beyond the owner's limits. A hold also has this reason after a pause.
+    VoidReason.ACTUATOR_ERROR: 3,
+    VoidReason.LATE_PUSH: 3,
+}
+FIRST_BACKOFF_TRIALS = 120
+BACKOFF_FACTOR = 4.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
 
 _UNDECIDED_REASONS = {
@@ -30,7 +35,7 @@ _UNDECIDED_REASONS = {
 }
 
 
-def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool) -> float:
+def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool, trial_seconds: float) -> float:
     """`has_alarm`: the last reading of a guardrail on one of the loop's resources was not within its limits.
 
     Without one, a stale guardrail was a pause or a reconnection of the guardrail's loop, which has ended.
@@ -43,7 +48,8 @@ def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool) -> fl
     exponent = failures.count - 1 - retries.get(reason, DEFAULT_IMMEDIATE_RETRIES)
     if exponent < 0:
         return -math.inf
-    return failures.last_time + min(FIRST_BACKOFF_SECONDS * 2.0 ** min(exponent, 16), MAX_BACKOFF_SECONDS)
+    seconds = FIRST_BACKOFF_TRIALS * trial_seconds * BACKOFF_FACTOR ** min(exponent, 16)
+    return failures.last_time + min(seconds, MAX_BACKOFF_SECONDS)
 
 
 def classify_failure(reason: VoidReason) -> UndecidedReason:

@@ -93,7 +93,8 @@ class SweepRules:
             available_at = status.available_at.get(loop.id, 0.0)
             conditions = self._list_final_conditions(loop, account, status)
             if is_awaited := not any(condition.affects_holds for condition in conditions):
-                conditions += _list_backoffs(account, not alarmed_resources.isdisjoint(loop.resources), now)
+                has_alarm = not alarmed_resources.isdisjoint(loop.resources)
+                conditions += _list_backoffs(account, has_alarm, topology.settings.trial_seconds, now)
                 if loop.id in status.duplicated_loops:
                     conditions.append(BlockingCondition(UndecidedReason.REPEATED_VOIDS))
                 if available_at > awaited_until:
@@ -249,11 +250,13 @@ def _list_failures(account: SweepAccount) -> list[tuple[Failures, VoidReason, bo
     ]
 
 
-def _list_backoffs(account: SweepAccount, has_alarm: bool, now: float) -> list[BlockingCondition]:
+def _list_backoffs(
+    account: SweepAccount, has_alarm: bool, trial_seconds: float, now: float
+) -> list[BlockingCondition]:
     return [
         BlockingCondition(classify_failure(reason), affects_holds=is_hold)
         for failures, reason, is_hold in _list_failures(account)
-        if now < compute_retry_time(failures, is_hold, has_alarm)
+        if now < compute_retry_time(failures, is_hold, has_alarm, trial_seconds)
     ]
 
 
