@@ -102,9 +102,6 @@ class Amplitudes:
 
         return await self._update_record(sender.id, add_violation)
 
-    async def reduce_amplitude(self, sender: Loop, amplitude: float) -> None:
-        await self.record_violation(sender, amplitude / REDUCTION_FACTOR)
-
     async def record_outside_cause(self, sender_id: str, reporter: str) -> None:
         def mark_violations(record: ReducedAmplitude | None) -> ReducedAmplitude | None:
             if record is None:
