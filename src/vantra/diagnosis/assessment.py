@@ -7,8 +7,9 @@
 4. If a harm of the verdict has not shown, it may be slower than expected: repeat it with longer pulses.
 """
 
+import itertools
 import math
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -28,10 +29,13 @@ from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import Estimates, estimate_effects
 from vantra.experiment.lag import Lag
 
-# The levels of a scan, on the sides of the probes that did harm and on the others.
-HARMFUL_SCAN_COUNT = 8
-OTHER_SCAN_COUNT = 3
+# A side is scanned at as many levels as single pulses can tell apart, within these bounds.
+SCAN_STEP_NOISE_UNITS = 2.5
+MIN_SCAN_COUNT = 3
+MAX_SCAN_COUNT = 8
 REFINEMENT_PULSE_COUNT = 16
+MIN_REFINEMENT_PULSE_COUNT = 6
+MIN_PULSE_GAIN = 6.0  # The expected reduction of a limit's variance, in squared levels.
 CHECK_PULSE_COUNT = 4
 MAX_CORNER_COUNT = 4
 # Per target, for single pushes and again for joint ones.
@@ -47,15 +51,28 @@ class PushRequest(NamedTuple):
     lags: dict[Target, Lag]  # Of the targets that must record them.
 
 
+def split_by_lag(lags: Mapping[Target, Lag]) -> list[dict[Target, Lag]]:
+    """Separate the fast targets from the slow ones, if that holds less than common long pulses."""
+
+    def compute_pulse_seconds(target: Target) -> float:
+        return target.trial_seconds + 2 * lags[target].time_constant
+
+    def compute_cost(group: list[Target]) -> float:
+        loops = {loop_id for x in group for loop_id in (x.receiver, *x.neighbors)}
+        return (1 + len(loops)) * max(map(compute_pulse_seconds, group), default=0.0)
+
+    targets = sorted(lags, key=compute_pulse_seconds)
+    splits = ((targets[:index], targets[index:]) for index in range(len(targets) + 1))
+    groups = min(splits, key=lambda split: sum(map(compute_cost, split)))
+    return [{target: lags[target] for target in group} for group in groups if group]
+
+
 def list_scan_pushes(case: Case, max_level: int) -> list[Direction]:
-    harmful_sides = {
-        side
-        for target in case.targets
-        for side in case.sides
-        if (prior := _build_prior(case, target, side)).probability
-        and compute_harm(target.goal, np.array(prior.effect)) > 0
-    }
-    counts = {side: HARMFUL_SCAN_COUNT if side in harmful_sides else OTHER_SCAN_COUNT for side in case.sides}
+    counts = dict.fromkeys(case.sides, MIN_SCAN_COUNT)
+    for target, side in itertools.product(case.targets, case.sides):
+        harm = target.tolerance * compute_harm(target.goal, np.array(_build_prior(case, target, side).effect))
+        count = math.ceil(harm / (SCAN_STEP_NOISE_UNITS * target.summary.noise_unit))
+        counts[side] = max(counts[side], min(count, MAX_SCAN_COUNT))
     return [
         scale_direction(side, math.ceil(max_level * (index + 1) / count))
         for side, count in counts.items()
@@ -158,11 +175,10 @@ class Assessment:
         return {side: harms[side] for side in worst.values()}
 
     def _add_request(
-        self, targets: Iterable[Target], list_pushes: Callable[[], list[Direction]], lag: Lag | None = None
-    ) -> bool:
-        if lags := {x: lag or self.lags[x] for x in targets if x.receiver not in self._abandoned}:
-            self.requests.append(PushRequest(list_pushes(), lags))
-        return bool(lags)
+        self, targets: Iterable[Target], pushes: Sequence[Direction], lag: Lag | None = None
+    ) -> None:
+        lags = {x: lag or self.lags[x] for x in targets if x.receiver not in self._abandoned}
+        self.requests += [PushRequest(list(pushes), group) for group in split_by_lag(lags)]
 
     def _request_missing(
         self, pushes: Sequence[Direction], count: int, targets: Iterable[Target], is_joint: bool
@@ -175,14 +191,14 @@ class Assessment:
             if missing and len(recorded) < count * len(pushes) + self._get_pulse_budget():
                 groups.setdefault(missing, []).append(target)
         for missing, group in groups.items():
-            self._add_request(group, list(missing).copy)
+            self._add_request(group, missing)
 
     def _get_pulse_budget(self) -> int:
         budget = MAX_REFINEMENT_COUNT * REFINEMENT_PULSE_COUNT
         return min(budget, self.case.sender.max_pushes_per_day or budget)
 
     def _request_refinement(self, limits: Sequence[Limit], is_joint: bool) -> bool:
-        budget = HARMFUL_SCAN_COUNT * len(self.case.sides) + self._get_pulse_budget()
+        budget = MAX_SCAN_COUNT * len(self.case.sides) + self._get_pulse_budget()
         targets = [
             target
             for limit in limits
@@ -190,13 +206,12 @@ class Assessment:
             if target.receiver not in self._abandoned
             and len(self._list_recorded_pushes(target, is_joint)) < budget
         ]
-
-        def list_pushes() -> list[Direction]:
-            open_limits = (x for x in limits if not set(targets).isdisjoint(x.uncertain_targets))
-            ranked = [item for limit in open_limits for item in limit.rank_pushes(REFINEMENT_PULSE_COUNT)]
-            return [push for _, push in sorted(ranked, reverse=True)[:REFINEMENT_PULSE_COUNT]]
-
-        return self._add_request(targets, list_pushes)
+        for lags in split_by_lag({target: self.lags[target] for target in targets}):
+            ranked = [item for limit in limits for item in limit.rank_pushes(lags, REFINEMENT_PULSE_COUNT)]
+            ranked = sorted(ranked, reverse=True)[:REFINEMENT_PULSE_COUNT]
+            count = max(sum(gain > MIN_PULSE_GAIN for gain, _ in ranked), MIN_REFINEMENT_PULSE_COUNT)
+            self.requests.append(PushRequest([push for _, push in ranked[:count]], lags))
+        return bool(targets)
 
     def _list_corners(self) -> dict[Direction, list[Target]]:
         """Return the corners of the limits that are most likely to do harm, with the targets at risk."""
@@ -258,6 +273,6 @@ class Assessment:
                         target.expected_lag.effective_seconds
                         + SLOW_SEARCH_TRIALS[count] * target.trial_seconds
                     )
-                    self._add_request([target], pushes.copy, Lag(seconds))
+                    self._add_request([target], pushes, Lag(seconds))
                 return True
         return False

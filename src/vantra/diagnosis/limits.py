@@ -1,6 +1,6 @@
 """The limit along one direction, and the levels whose measurement would improve it most."""
 
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,7 +15,7 @@ from vantra.experiment.lag import FloatArray
 EXCEEDANCE_PROBABILITIES = {1.0: 0.2, 1.25: 0.025}
 # A limit is final once its expected loss, of the range in which the harm stays below `HARMLESS_FRACTION` of
 # the tolerance, is within both bounds.
-MAX_LOST_LEVELS = 4.0
+MAX_LOST_LEVELS = 6.0
 MAX_LOST_FRACTION = 0.2
 HARMLESS_FRACTION = 0.9
 
@@ -56,16 +56,18 @@ class Limit:
                 if np.maximum(harmless_levels - level, 0).mean() > max_loss / 2
             ]
 
-    def rank_pushes(self, count: int) -> list[tuple[float, Direction]]:
+    def rank_pushes(self, targets: Collection[Target], count: int) -> list[tuple[float, Direction]]:
         """Choose `count` pushes greedily, each with its expected reduction of the safe level's variance.
 
         The covariances are updated as in a Kalman filter, so that the pushes complement each other.
         """
+        if not (targets := [x for x in self.uncertain_targets if x in targets]):
+            return []
         scale = SAMPLE_COUNT**-0.5
         errors = scale * (self._safe_levels - self._safe_levels.mean())
-        harms = np.array([self._harms[target][:, 1:] for target in self.uncertain_targets])
+        harms = np.array([self._harms[target][:, 1:] for target in targets])
         # One pulse and its neutral phase measure about as well as 1.2 noise units.
-        noises = np.array([1.2 * x.summary.noise_unit / x.tolerance for x in self.uncertain_targets])
+        noises = np.array([1.2 * x.summary.noise_unit / x.tolerance for x in targets])
         anomalies = scale * (harms - harms.mean(axis=1, keepdims=True)) / noises[:, None, None]
         covariances, cross_covariances = anomalies.mT @ anomalies, errors @ anomalies
         pushes = []

@@ -43,6 +43,16 @@ MAX_ESTIMATE_RECEIVERS = 512
 SCHEDULE_ACTOR = "schedule"
 
 
+def _approximate_channels(topology: Topology, receiver: str, verdicts: Iterable[Verdict]) -> dict[str, ChannelSummary]:
+    """A sweep measures an effect to about half of a noise unit."""
+    units = {x.channel: 2 * x.effect_error for verdict in verdicts for x in verdict.list_effects()}
+    return {
+        x.id: ChannelSummary(unit, topology.settings.min_effect * unit, Lag(x.lag_seconds))
+        for x in topology.loops[receiver].channels
+        if (unit := units.get(x.id))
+    }
+
+
 class DiagnosisService:
     """Raises `ValueError` for invalid input, `LookupError` for an unknown id, and `ConflictError`."""
 
@@ -146,10 +156,7 @@ class DiagnosisService:
         receivers = list(dict.fromkeys(x.receiver for verdicts in selected.values() for x in verdicts))
         channels = await self._load_channels(topology, receivers[:max_receiver_count])
         for receiver in receivers[len(channels) :]:
-            channels[receiver] = {
-                x.id: ChannelSummary(math.nan, 0.0, Lag(x.lag_seconds))
-                for x in topology.loops[receiver].channels
-            }
+            channels[receiver] = _approximate_channels(topology, receiver, couplings.rows[receiver].values())
 
         def build_case(sender: str, verdicts: list[Verdict]) -> Case:
             tolerances = (summaries[sender].tolerances if sender in summaries else ()) + request.tolerances

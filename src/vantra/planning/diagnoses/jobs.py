@@ -14,11 +14,11 @@ from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import RoundRequest
 
 # In time constants: a phase beyond its first trial, and the hold before the first pulse.
-PHASE_TIME_CONSTANTS = 2.0
-LEAD_TIME_CONSTANTS = 4.0
+PHASE_TIME_CONSTANTS = 1.5
+LEAD_TIME_CONSTANTS = 3.0
 VARIANCE_PULSE_TRIALS = 8
 # Each phase is half as long again with this probability, so that no periodic disturbance follows the pulses.
-EXTENSION_PROBABILITY = 0.25
+EXTENSION_PROBABILITY = 0.15
 
 
 class Timing(NamedTuple):
