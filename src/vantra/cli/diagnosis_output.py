@@ -136,7 +136,9 @@ def _describe_limit(limit: Row) -> tuple[str, ...]:
 
 
 def _describe_channel(channel: Row) -> str:
-    return str(channel["channel"]) + (" (standard deviation)" if channel["moment"] == "variance" else "")
+    moment = " (standard deviation)" if channel["moment"] == "variance" else ""
+    relays = " or ".join(channel["unheld_loops"])
+    return f"{channel['channel']}{moment}" + (f", directly or through {relays}" if relays else "")
 
 
 def _identify_channel(channel: Row) -> tuple[str, ...]:

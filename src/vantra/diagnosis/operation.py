@@ -74,6 +74,7 @@ def update_operation(
                 (drifted_since or log.end) if share > lowest_share + margin else None,
                 lowest_share,
                 log.end,
+                channel.unheld_loops,
             )
         )
     return Operation(sender.id, diagnosis.sweep_id, log.end, trial_count, histograms, tuple(harms))

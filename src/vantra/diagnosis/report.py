@@ -86,6 +86,7 @@ def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosi
         float(lag.delay),
         tuple(_describe_curve(assessment, target, x) for x in sender.parameters if x in pushed_names),
         tuple(checks),
+        next(x.unheld_loops for x in assessment.case.verdicts if x.receiver == target.receiver),
     )
 
 

@@ -113,6 +113,7 @@ class ChannelDiagnosis(msgspec.Struct, frozen=True):
     delay_seconds: float
     curves: tuple[ResponseCurve, ...]
     joint_checks: tuple[JointCheck, ...]
+    unheld_loops: tuple[str, ...]  # Of the verdict: the effect is direct, or through one of them.
 
 
 class ParameterLimit(msgspec.Struct, frozen=True):
@@ -175,6 +176,7 @@ class ChannelHarm(msgspec.Struct, frozen=True):
     drifted_since: float | None
     lowest_share: float
     updated_at: float
+    unheld_loops: tuple[str, ...] = ()
 
 
 class Operation(msgspec.Struct, frozen=True):

@@ -1,7 +1,6 @@
 """What an operator can do with diagnoses, on any node. A diagnosis runs as a sweep."""
 
 import itertools
-import math
 from collections.abc import Iterable
 from contextlib import aclosing, suppress
 
@@ -43,7 +42,9 @@ MAX_ESTIMATE_RECEIVERS = 512
 SCHEDULE_ACTOR = "schedule"
 
 
-def _approximate_channels(topology: Topology, receiver: str, verdicts: Iterable[Verdict]) -> dict[str, ChannelSummary]:
+def _approximate_channels(
+    topology: Topology, receiver: str, verdicts: Iterable[Verdict]
+) -> dict[str, ChannelSummary]:
     """A sweep measures an effect to about half of a noise unit."""
     units = {x.channel: 2 * x.effect_error for verdict in verdicts for x in verdict.list_effects()}
     return {

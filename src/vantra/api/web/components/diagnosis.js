@@ -1,14 +1,16 @@
 // A pair's diagnosis, the table of harms in ordinary operation, and the button that starts a diagnosis.
 
 import { getJson, postJson } from "../api.js";
-import { describeAge, describeReason } from "../descriptions.js";
+import { describeAge, describePath } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatChange, formatNumber, formatPlural, formatQuantity, formatValues } from "../format.js";
+import { session } from "../session.js";
 import { createActionButton } from "./actions.js";
 import {
   createBadge,
   createCard,
   createErrorMessage,
+  createLink,
   createNotice,
   createPairLink,
   createTable,
@@ -68,7 +70,7 @@ export function createHarmTable(harms) {
   return createTable(
     ["Pair", "Channel", "Mean harm", "Tolerance", "Trials above it", "Updated"],
     harms.map((harm) => [
-      createPairLink(harm),
+      [createPairLink(harm), describePath(harm)],
       describeChannel(harm),
       formatQuantity(harm.mean_harm, harm.unit),
       formatQuantity(harm.tolerance, harm.unit),
@@ -87,7 +89,7 @@ function createLimitTable(limits) {
       `${limit.configured_low} to ${limit.configured_high}`,
       joinNodes(
         [...new Map([limit.low_cause, limit.high_cause].filter(Boolean))].map(([receiver, channel]) =>
-          createPairLink({ sender: limit.loop, receiver }, `${channel} of ${receiver}`),
+          createLink("pair", { sender: limit.loop, receiver }, `${channel} of ${receiver}`),
         ),
       ),
     ]),
@@ -131,7 +133,7 @@ export async function loadDiagnosisCard(sender, receiver) {
     "Diagnosis",
     isOutdated && createNotice("warning", "Out of date: the fleet or the sender's couplings have changed since."),
     reason &&
-      createNotice("warning", `Incomplete. ${reason === "outdated_agent" ? outdatedAgent : describeReason(reason)}`),
+      createNotice("warning", `Incomplete. ${reason === "outdated_agent" ? outdatedAgent : session.reasons[reason].cause}`),
     diagnosis.amplitude < 1 &&
       createNotice("warning", `A guardrail kept the pushes within ${formatShare(diagnosis.amplitude)} of the extremes.`),
     createElement(

@@ -11,9 +11,8 @@ import {
   createLabel,
   createScale,
   createValueScale,
-} from "./evidence_plot.js";
+} from "./plot.js";
 
-const WIDTH = 560;
 const HISTOGRAM_HEIGHT = 56;
 export const INTERVAL_STANDARD_ERRORS = 1.96;
 
@@ -28,7 +27,6 @@ function createBar(className, [start, end], height, title) {
 /** `histogram` has the share of the sender's trials in equal bins of the configured range, if it is known. */
 export function createResponsePlot(channel, curve, limit, histogram = []) {
   const { configured_low: low, configured_high: high } = limit;
-  const scaleX = createScale(Math.min(low, high), Math.max(low, high), MARGIN.left, WIDTH - MARGIN.right);
   const signs = { minimize: [1], maximize: [-1] }[channel.goal] ?? [1, -1];
   const tolerances = signs.map((sign) => sign * channel.tolerance);
   const points = curve.points.map((point) => ({
@@ -37,45 +35,49 @@ export function createResponsePlot(channel, curve, limit, histogram = []) {
   }));
   const bounds = points.flatMap(({ effect, margin }) => [effect - margin, effect + margin]);
   const scaleY = createValueScale([...tolerances, ...curve.effects, ...bounds]);
-  const findBinEdge = (index) => scaleX(low + ((high - low) * index) / histogram.length);
-  const vertices = curve.values.map((value, index) => `${scaleX(value)},${scaleY(curve.effects[index])}`);
   const caption =
     `Measured changes with 95% intervals, and the fitted curve. Dashed: the tolerance, ` +
     `${formatQuantity(channel.tolerance, channel.unit)}. Shaded: the recommended range.` +
     (histogram.length > 0 ? ` Bars: where ${limit.loop} usually runs.` : "");
   const quantity = channel.moment === "variance" ? "standard deviation of " : "";
-  return createFigure(
-    { width: WIDTH, scaleY, axisTitle: `change of ${quantity}${channel.channel}`, unit: channel.unit, caption },
-    createBar(
-      "recommended-range",
-      [limit.low, limit.high].map((value) => scaleX(value)),
-      BOTTOM - MARGIN.top,
-      `Recommended: ${limit.low} to ${limit.high}`,
-    ),
-    histogram.map((share, index) =>
+  function createMarks(width) {
+    const scaleX = createScale(Math.min(low, high), Math.max(low, high), MARGIN.left, width - MARGIN.right);
+    const findBinEdge = (index) => scaleX(low + ((high - low) * index) / histogram.length);
+    const vertices = curve.values.map((value, index) => `${scaleX(value)},${scaleY(curve.effects[index])}`);
+    return [
       createBar(
-        "operation-bar",
-        [index, index + 1].map(findBinEdge),
-        (HISTOGRAM_HEIGHT * share) / Math.max(...histogram),
-        `${Math.round(100 * share)}% of recent trials`,
+        "recommended-range",
+        [limit.low, limit.high].map((value) => scaleX(value)),
+        BOTTOM - MARGIN.top,
+        `Recommended: ${limit.low} to ${limit.high}`,
       ),
-    ),
-    tolerances.map((value) => createHorizontalLine("threshold", WIDTH, scaleY(value))),
-    points.map(({ value, effect, margin }) => [
-      createSvgElement("line.error-bar", {
-        x1: scaleX(value),
-        x2: scaleX(value),
-        y1: scaleY(effect - margin),
-        y2: scaleY(effect + margin),
-      }),
-      createSvgElement(
-        "circle.reading",
-        { cx: scaleX(value), cy: scaleY(effect), r: 3 },
-        createSvgElement("title", {}, `${value}: ${formatChange(effect)} ± ${formatQuantity(margin, channel.unit)}`),
+      histogram.map((share, index) =>
+        createBar(
+          "operation-bar",
+          [index, index + 1].map(findBinEdge),
+          (HISTOGRAM_HEIGHT * share) / Math.max(...histogram),
+          `${Math.round(100 * share)}% of recent trials`,
+        ),
       ),
-    ]),
-    createSvgElement("polyline.response-curve", { points: vertices.join(" ") }),
-    scaleX.ticks.map((tick) => createLabel(scaleX(tick), BOTTOM + 18, "middle", tick)),
-    createLabel((MARGIN.left + WIDTH) / 2, HEIGHT - 6, "middle", curve.parameter),
-  );
+      tolerances.map((value) => createHorizontalLine("threshold", width, scaleY(value))),
+      points.map(({ value, effect, margin }) => [
+        createSvgElement("line.error-bar", {
+          x1: scaleX(value),
+          x2: scaleX(value),
+          y1: scaleY(effect - margin),
+          y2: scaleY(effect + margin),
+        }),
+        createSvgElement(
+          "circle.reading",
+          { cx: scaleX(value), cy: scaleY(effect), r: 3 },
+          createSvgElement("title", {}, `${value}: ${formatChange(effect)} ± ${formatQuantity(margin, channel.unit)}`),
+        ),
+      ]),
+      createSvgElement("polyline.response-curve", { points: vertices.join(" ") }),
+      scaleX.ticks.map((tick) => createLabel(scaleX(tick), BOTTOM + 18, "middle", tick)),
+      createLabel((MARGIN.left + width) / 2, HEIGHT - 6, "middle", curve.parameter),
+    ];
+  }
+  const axisTitle = `change of ${quantity}${channel.channel}`;
+  return createFigure({ scaleY, axisTitle, unit: channel.unit, caption }, createMarks);
 }
