@@ -208,5 +208,5 @@ class LimitRow(ParameterLimit, frozen=True):
 
 
 class HarmRow(ChannelHarm, frozen=True):
-    sender_owner: str
-    receiver_owner: str
+    sender_owner: str = ""
+    receiver_owner: str = ""
