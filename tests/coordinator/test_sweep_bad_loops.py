@@ -30,16 +30,21 @@ def extend_rest(message):
     return Availability(1e308) if isinstance(message, Availability) else message
 
 
-@pytest.mark.parametrize("corrupt_message", [drop_observation, empty_observation, extend_rest])
-def test_faulty_agent_is_named_and_costs_its_neighbors_little(monkeypatch, corrupt_message):
-    control, harness, handle_message = SweepHarness(), SweepHarness(), Session.handle_message
-    control.run_script(control.finish_sweep)
+def corrupt_messages(monkeypatch, loop_id, corrupt_message):
+    handle_message = Session.handle_message
 
     def handle_corrupt_message(session, message):
-        if message := corrupt_message(message) if session.hello.loop == "c" else message:
+        if message := corrupt_message(message) if session.hello.loop == loop_id else message:
             handle_message(session, message)
 
     monkeypatch.setattr(Session, "handle_message", handle_corrupt_message)
+
+
+@pytest.mark.parametrize("corrupt_message", [drop_observation, empty_observation, extend_rest])
+def test_faulty_agent_is_named_and_costs_its_neighbors_little(monkeypatch, corrupt_message):
+    control, harness = SweepHarness(), SweepHarness()
+    control.run_script(control.finish_sweep)
+    corrupt_messages(monkeypatch, "c", corrupt_message)
 
     @harness.run_script
     async def run_test():
@@ -50,6 +55,24 @@ def test_faulty_agent_is_named_and_costs_its_neighbors_little(monkeypatch, corru
         await harness.finish_sweep(sweep, timeout=1.5 * DAY)
         assert all("c" in name for name in await harness.read_reasons())
         assert harness.sum_held_seconds("a") < 4 * control.sum_held_seconds("a")
+
+
+def test_verdict_that_names_a_faulty_agent_is_measured_again_after_its_recovery(monkeypatch):
+    harness = SweepHarness()
+    corrupt_messages(
+        monkeypatch, "c", lambda x: drop_observation(x) if harness.event_loop.now < 6 * HOUR else x
+    )
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(6 * HOUR)
+        assert (await harness.read_verdicts())["ab"].unheld_loops == ("c",)
+        await harness.finish_sweep(sweep)
+        await asyncio.sleep(120)
+        await harness.finish_sweep(await harness.read_last_sweep())
+        await harness.assert_complete_map()
+        assert (await harness.read_verdicts())["ab"].unheld_loops == ()
 
 
 async def wait_for_void_count(harness, reason, count):

@@ -11,6 +11,7 @@ from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.operations import build_started_control
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.planning.sweeps.blocking import TRANSIENT_TIMEOUT_SECONDS
+from vantra.planning.sweeps.ledger import SweepLedger
 from vantra.planning.sweeps.rules import GRACE_TRIALS
 from vantra.protocol.sweeps import RETURN_ACTOR, PairScope, Sweep, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
@@ -73,7 +74,7 @@ class LoopAbsences:
             },
         )
 
-    async def close_sweep(self, context: SweepContext, sweep: Sweep) -> None:
+    async def close_sweep(self, context: SweepContext, sweep: Sweep, ledger: SweepLedger) -> None:
         """No push follows a cancelled sweep, or one whose pushes a reviewed plan has bounded."""
         if sweep.kind == "full":
             self._return_counts.clear()
@@ -81,6 +82,10 @@ class LoopAbsences:
             loop_ids = [x for x, absence in self._records.items() if absence.sweep_id == sweep.id]
             loop_ids += self._list_retested_loops(sweep)
             await self._save_records(context, dict.fromkeys(loop_ids))
+        elif sweep.kind == "full":
+            # A backoff or a duplicate process has no record, but verdicts may name the loop.
+            loop_ids = [x for x in ledger.list_recovered_loops() if x not in self._records]
+            await self._save_records(context, dict.fromkeys(loop_ids, Absence(sweep.id, has_returned=True)))
 
     def list_returned_loops(self, context: SweepContext) -> list[str]:
         """Return the loops for `measure_returned_loops`. A return during a retest waits for its end."""
@@ -136,6 +141,7 @@ class LoopAbsences:
         return loop_id not in context.fleet.topology.loops or (
             loop_id not in context.excluded_loops
             and presence.is_online(loop_id)
+            and loop_id not in presence.duplicated_loops
             and presence.get_available_at(loop_id) <= now + context.fleet.topology.settings.min_rest_seconds
             and self._reconnected_at.get(loop_id, self._started_at) + delay_seconds <= now
         )

@@ -129,7 +129,14 @@ class SweepRounds:
                 await self.amplitudes.wait_for_revision(revision)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._cluster.service_clock.get_time()
         usage = RoundUsage(
-            plan.id, plan.sweep_id, now, len(plan.experiments), loops, voids, outcome.receiver_voids
+            plan.id,
+            plan.sweep_id,
+            now,
+            len(plan.experiments),
+            loops,
+            voids,
+            outcome.receiver_voids,
+            tuple(sorted({x for hold in plan.holds for x in hold.unavailable_loops})),
         )
         if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
             usage = require_commit(await self._repository.load_usage(plan.id))

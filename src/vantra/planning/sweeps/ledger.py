@@ -43,6 +43,7 @@ class RoundUsage(msgspec.Struct, frozen=True):
     loops: dict[str, LoopUsage] = {}
     voids: dict[VoidReason, int] = {}
     receiver_voids: dict[VoidReason, int] = {}
+    unavailable_loops: tuple[str, ...] = ()  # Those that any hold names.
 
 
 def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
@@ -150,6 +151,7 @@ class SweepLedger:
         self.accounts: dict[str, SweepAccount] = {}
         self.round_ids: set[int] = set()
         self.totals = SweepProgress()
+        self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).
         self._holds: dict[str, array[float]] = {}
 
@@ -166,6 +168,7 @@ class SweepLedger:
             return
         for loop_id, loop_usage in usage.loops.items():
             self.accounts.setdefault(loop_id, SweepAccount()).add_usage(loop_usage)
+        self._unavailable_loops.update(usage.unavailable_loops)
         totals, loops = self.totals, usage.loops.values()
         self.totals = SweepProgress(
             round_count=totals.round_count + 1,
@@ -175,6 +178,11 @@ class SweepLedger:
             voids=dict(Counter(totals.voids) + Counter(usage.voids)),
             receiver_voids=dict(Counter(totals.receiver_voids) + Counter(usage.receiver_voids)),
         )
+
+    def list_recovered_loops(self) -> list[str]:
+        """Return the loops that some round went without, unless their last hold failed."""
+        accounts = ((x, self.accounts.get(x)) for x in sorted(self._unavailable_loops))
+        return [loop_id for loop_id, account in accounts if not (account and account.hold_failures.count)]
 
     def list_loop_costs(self) -> dict[str, LoopCost]:
         return {
