@@ -26,8 +26,9 @@ from fixed_blocks import compute_rooflines, measure_fixed_blocks
 
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.estimate import estimate_sweep
+from vantra.planning.sweeps.review import build_sweep_plan
 from vantra.protocol.records import LeaseState
+from vantra.simulation.dry_run import estimate_sweep
 from vantra.simulation.fault_injector import FaultInjector
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.scenario import Scenario
@@ -170,7 +171,7 @@ def measure_fleet(arguments, seed, min_effect):
         scenario.traces,
     )
     topology, (first, snapshot) = Topology(scenario.fleet), measure_sweep(scenario, seed)
-    estimate = estimate_sweep(topology)
+    estimate = build_sweep_plan(topology, estimate_sweep(topology))
     first |= {"planned_loop_hours": estimate.held_loop_hours, "planned_sweep_hours": estimate.sweep_hours}
     first["largest_resource"] = max(map(len, topology.senders_by_resource.values()))
     results = {"first sweep": first | compute_rooflines(topology)}

@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from vantra.detection.cfar import Steps, evaluate_edges
+from vantra.detection.inference.cfar import Steps, evaluate_edges
 from vantra.experiment.demand import compute_held_limit
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from vantra.detection.analysis import analyze_hold
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.phases import has_complete_phases, list_pushes
+from vantra.detection.inference.phases import has_complete_phases, list_pushes
 from vantra.fleet.model import Settings
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.simulation.ideal_sweep import IdealSweep
@@ -107,7 +107,7 @@ def test_reading_within_its_time_error_of_an_edge_is_not_a_reading_of_the_push(d
     times = np.array([start - 10, start + delay, end + 10])
     observation = replace(hold.observation, times=times.tolist(), time_errors=[0.1] * 3)
     [push] = [push for push in list_pushes(observation, hold.context)[0] if push.start == start]
-    assert has_complete_phases(push, times, times[::2]) is expected
+    assert has_complete_phases(push, push.experiment.pulses[0].probe_index, times, times[::2]) is expected
 
 
 def test_missing_neutral_phase_yields_no_verdict(hold):
@@ -166,7 +166,7 @@ def test_train_voided_because_of_readings_or_edges_spends_its_level(reason, is_s
     ]
     analysis = analyze_hold(hold.state, hold.observation, replace(hold.context, leases=leases))
     before, after = (
-        next(pair for pair in decode_evidence(state.evidence)[0].pairs if pair.sender == hold.verdict.sender)
+        next(pair for pair in decode_evidence(state).pairs if pair.sender == hold.verdict.sender)
         for state in (hold.state, analysis.state)
     )
     assert (after.false_alarm_budget < before.false_alarm_budget) == is_spent

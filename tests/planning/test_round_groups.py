@@ -17,8 +17,10 @@ FLEET = FleetArrays(Topology(build_uniform_scenario(SignalKind(), Settings(), 60
 def build_requests(rows):
     """Each row is (sender, receiver, probe, cell count). Every loop has one channel."""
     senders, receivers, probes, cell_counts = np.array(rows).T
-    is_first = np.zeros(len(rows), bool)
-    return Requests(receivers, senders, receivers, probes, is_first, cell_counts, np.full(len(rows), 8.0))
+    flags, zeros, values = np.zeros(len(rows), bool), np.zeros(len(rows), int), np.full(len(rows), 8.0)
+    widths = (cell_counts > 0).astype(int)
+    shapes = cell_counts, cell_counts, widths, zeros, zeros, values, zeros
+    return Requests(receivers, senders, receivers, probes, flags, flags, values, *shapes)
 
 
 @pytest.mark.parametrize(
@@ -37,6 +39,6 @@ def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
     demand = RoundDemand(FLEET, RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands={}))
     demand.lag_cells[4] = 5.0
     requests = build_requests([(0, 1, 0, 8), (0, 2, 0, 0), (0, 3, 1, 0), (0, 4, 0, 0)])
-    train, same_probe, other_probe, slower = group_requests(FLEET, demand, requests)[1]
+    train, same_probe, other_probe, slower = group_requests(FLEET, demand, requests)
     assert train == same_probe
     assert len({train, other_probe, slower}) == 3

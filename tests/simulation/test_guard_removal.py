@@ -15,7 +15,7 @@ from tests.simulation.schedules import (
     run_faults,
 )
 from vantra.agent.hold import LocalHold
-from vantra.detection import cfar, phases
+from vantra.detection.inference import cfar, phases
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Channel

@@ -1,145 +1,282 @@
-"""Close pairs: build verdicts, and stop work on pairs that cannot be decided."""
+"""Turn tests into verdicts, reopen pairs whose clearance was withdrawn, and bound the effort per pair."""
 
+import itertools
 import math
+from collections import defaultdict
+from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
 
-from vantra.detection import screening
-from vantra.detection.budget import transfer_unused_budget
-from vantra.detection.cfar import EdgeResult
-from vantra.detection.lag_model import compute_settling_seconds, get_screened_lag_seconds, is_lag_provisional
-from vantra.detection.ledger import Ledger
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.inference.budget import transfer_unused_budget
+from vantra.detection.inference.cfar import EdgeResult
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.requests import estimate_hold_count, select_unsized_tests, update_gains
 from vantra.experiment.demand import compute_held_limit
-from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
+from vantra.protocol.verdicts import (
+    ChannelBound,
+    Effect,
+    EvidenceTrace,
+    ReceiverState,
+    UndecidedReason,
+    Verdict,
+)
 
-MAX_EXPERIMENT_COUNT = 60
-# Under a lag that is only bounded, each experiment yields less evidence.
-MAX_BOUNDED_LAG_EXPERIMENT_COUNT = 120
+MAX_EXPERIMENT_COUNT = 150
 MAX_EMPTY_COUNT = 10
 MAX_FAILURE_COUNT = 8
+# Whole holds that one test may take on a channel whose lag is only bounded by default.
+MAX_UNKNOWN_LAG_HOLD_COUNT = 8
+
+
+def _join_traces(traces: Sequence[EvidenceTrace]) -> EvidenceTrace:
+    names = ("times", "readings", "push_windows", "adjusted_readings", "fitted_readings")
+    fields = {name: [item for trace in traces for item in getattr(trace, name)] for name in names}
+    starts = itertools.accumulate((len(trace.times) for trace in traces[:-1]), initial=0)
+    return replace(traces[-1], train_start_indexes=list(starts), **fields)
+
+
+def list_bounds(
+    ledger: Ledger, is_selected: NDArray[np.bool_]
+) -> dict[int, list[tuple[ChannelBound, Suspect]]]:
+    """Return, by selected sender, the bound on each channel that has one, and the test that sets it."""
+    bounds = defaultdict(list)
+    for index, channel in enumerate(ledger.channels):
+        rows = is_selected[channel.tests["sender"]].nonzero()[0]
+        if not len(rows):
+            continue
+        lag_seconds = channel.compute_lag_bound(channel.planned_ranges)
+        weakest: dict[int, tuple[float, int]] = {}
+        for row, (sender, probe, _, _, _, bound, *_) in zip(
+            rows.tolist(), channel.tests[rows].tolist(), strict=True
+        ):
+            factors = channel.list_probe_factors(sender)
+            bound /= factors[probe] if probe < len(factors) else 1.0
+            weakest[sender] = max(weakest.get(sender, (0.0, row)), (bound, row))
+        for sender, (bound, row) in weakest.items():
+            if bound < math.inf:
+                bounds[sender].append(
+                    (ChannelBound(channel.model.id, bound, lag_seconds), Suspect(index, row))
+                )
+    return bounds
 
 
 class Decisions:
-    """The pairs that one hold closes."""
+    """The changes to a receiver's pairs from one hold, or from a new lag policy."""
 
     def __init__(self, ledger: Ledger, state: ReceiverState, time: float) -> None:
         self._ledger = ledger
         self._state = state
         self._time = time
-        self.verdicts: list[Verdict] = []
+        self._known = {verdict.sender: verdict for verdict in state.verdicts}
+        self.verdicts: dict[str, Verdict] = {}
+        self.traces: list[EvidenceTrace] = []
         self.undecided: dict[str, UndecidedReason] = {}
 
-    def add_verdict(
-        self, index: int, tokens: list[int], edges: EdgeResult | None, margin: float = 0.0
-    ) -> None:
-        """Close the pair of test `index`: coupled with `edges`, else uncoupled with a confidence `margin`."""
-        ledger = self._ledger
-        sender, channel, probe, effect, error = ledger.tests[index].item()[:5]
-        pair, model = ledger.evidence.pairs[sender], ledger.evidence.channels[channel]
-        # While a channel's noise is measured again, its clearances stand against the earlier value.
-        min_effect = float(ledger.min_effects[index])
-        min_effect = model.cleared_min_effect if math.isnan(min_effect) else min_effect
+    def _add_verdict(self, suspect: Suspect, tokens: Sequence[int], **fields: object) -> None:
+        channel = self._ledger.channels[suspect.channel]
+        sender, probe, effect, error = channel.tests[suspect.test].item()[:4]
+        pair = self._ledger.pairs[sender]
         verdict = Verdict(
             pair.sender,
-            ledger.loop.id,
-            coupled=edges is not None,
-            channel=model.configuration.id,
+            self._ledger.loop.id,
+            coupled=False,
+            channel=channel.model.id,
             probe_index=probe,
-            rise=edges.rise if edges else effect,
-            fall=edges.fall if edges else -effect,
-            threshold=edges.threshold if edges else max(min_effect - margin, abs(effect)),
+            rise=effect,
+            fall=-effect,
+            threshold=abs(effect),
             effect=effect,
             effect_error=error,
-            ruled_out_effect=0.0 if edges else abs(effect) + margin,
-            baseline=model.baseline,
+            ruled_out_effect=0.0,
+            baseline=channel.model.baseline,
             amplitude=pair.amplitude,
-            p_value=edges.p_value if edges else None,
+            p_value=None,
             tokens=tuple(tokens),
             version=self._state.version + 1,
             sweep_id=self._state.sweep_id,
             decided_at=self._time,
-            ruled_out_lag_seconds=None if edges else get_screened_lag_seconds(model),
+            probe_count=len(channel.list_probe_factors(sender)),
+            unheld_loops=tuple(pair.unheld_loops),
         )
-        self.verdicts.append(verdict)
-        ledger.is_open[sender] = False
+        self.verdicts[pair.sender] = replace(verdict, **fields)
+
+    def add_coupling(self, suspect: Suspect, edges: EdgeResult, traces: Sequence[EvidenceTrace]) -> None:
+        """Record a confirmation. The pair stays open until all of its effects are known."""
+        trace = _join_traces(traces)
+        self.traces.append(trace)
+        pair = self._ledger.pairs[self._ledger.sender_indexes[trace.sender]]
+        pair.is_confirmed = True
+        self._add_verdict(
+            suspect,
+            [x.token for x in traces],
+            coupled=True,
+            rise=edges.rise,
+            fall=edges.fall,
+            threshold=edges.threshold,
+            p_value=edges.p_value,
+            baseline=traces[-1].fitted_readings[0],
+        )
+
+    def _list_effects(self, sender: int, verdict: Verdict) -> list[Effect]:
+        """Return the confirmed effect, and then the pair's other visible effects."""
+        effects = {(verdict.channel, verdict.probe_index): verdict.list_effects()[0]}
+        for channel in self._ledger.channels:
+            model, tests = channel.model, channel.tests
+            for test in tests[(tests["sender"] == sender) & (tests["score"] > VISIBLE_SCORE)]:
+                _, probe, effect, error = test.item()[:4]
+                baseline = verdict.baseline if model.id == verdict.channel else model.baseline
+                lag_seconds = channel.build_signal_model().get_lag(sender).total_seconds
+                effects[model.id, probe] = Effect(
+                    model.id,
+                    probe,
+                    effect,
+                    error,
+                    baseline,
+                    lag_seconds,
+                    "variance" if test["is_variance"] else "mean",
+                )
+        return list(effects.values())
+
+    def _complete_couplings(self, is_selected: NDArray[np.bool_]) -> None:
+        """Give the selected confirmed pairs' verdicts their current effects and bounds."""
+        bounds = list_bounds(self._ledger, is_selected)
+        for sender in is_selected.nonzero()[0].tolist():
+            sender_id = self._ledger.pairs[sender].sender
+            verdict = self.verdicts.get(sender_id) or self._known[sender_id]
+            effects = self._list_effects(sender, verdict)
+            self.verdicts[sender_id] = replace(
+                verdict,
+                effect=effects[0].effect,
+                effect_error=effects[0].effect_error,
+                effects=tuple(effects),
+                bounds=tuple(x for x, _ in bounds[sender] if all(x.channel != y.channel for y in effects)),
+                version=self._state.version + 1,
+            )
+
+    def update_pairs(self) -> None:
+        """Close the pairs whose tests are all decided, and reopen those with a test that no longer is."""
+        ledger = self._ledger
+        is_confirmed = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
+        is_pending, is_waiting = np.zeros((2, len(ledger.pairs)), bool)
+        for channel in ledger.channels:
+            senders = channel.tests["sender"]
+            is_pending[senders[channel.mark_unresolved(channel.required_ranges, is_confirmed)]] = True
+            is_waiting[senders] |= not channel.is_lag_known
+        is_waiting[list(select_unsized_tests(ledger))] = True
+        for sender in (is_pending & ~ledger.is_open & ~is_confirmed).nonzero()[0].tolist():
+            verdict = self._known.get(ledger.pairs[sender].sender)
+            is_cleared = verdict and not verdict.coupled and verdict.sweep_id == self._state.sweep_id
+            if verdict and is_cleared and verdict.sender not in self._state.undecided:
+                ledger.is_open[sender], ledger.pairs[sender].tokens = True, list(verdict.tokens)
+        is_closed = ledger.is_open & ~is_pending & ~is_waiting
+        for sender, bounds in list_bounds(ledger, is_closed & ~is_confirmed).items():
+            self._add_clearance(sender, bounds)
+        ledger.is_open &= ~is_closed
+        is_closed[[ledger.sender_indexes[trace.sender] for trace in self.traces]] = True
+        self._complete_couplings(is_closed & is_confirmed)
+
+    def _add_clearance(self, sender: int, bounds: list[tuple[ChannelBound, Suspect]]) -> None:
+        ledger, pair = self._ledger, self._ledger.pairs[sender]
+        by_channel = {bound.channel: bound for bound, _ in bounds}
+        if (earlier := self._known.get(pair.sender)) and earlier.token in pair.tokens:
+            # The pair was reopened, and only its earlier verdict still has the other tests' bounds.
+            for old in earlier.bounds:
+                new = by_channel.get(old.channel, old)
+                by_channel[old.channel] = replace(
+                    new, ruled_out_effect=max(old.ruled_out_effect, new.ruled_out_effect)
+                )
+        weakest, suspect = max(
+            bounds, key=lambda x: x[0].ruled_out_effect / ledger.channels[x[1].channel].min_effect
+        )
+        channel, weakest = ledger.channels[suspect.channel], by_channel[weakest.channel]
+        effect = abs(float(channel.tests["effect"][suspect.test]))
+        self._add_verdict(
+            suspect,
+            pair.tokens,
+            threshold=effect + max(channel.min_effect - weakest.ruled_out_effect, 0.0),
+            ruled_out_effect=weakest.ruled_out_effect,
+            ruled_out_lag_seconds=weakest.lag_seconds,
+            bounds=tuple(by_channel.values()),
+        )
         pair.tokens = []
-
-    def reopen_pairs(self, senders: list[int], channel_id: str | None = None) -> None:
-        """Resume work on pairs that this sweep cleared, or found coupled through `channel_id`.
-
-        Each verdict stands until it is replaced.
-        """
-        for sender in senders:
-            pair = self._ledger.evidence.pairs[sender]
-            verdict = next((v for v in self._state.verdicts if v.sender == pair.sender), None)
-            is_closed = not self._ledger.is_open[sender] and pair.sender not in self._state.undecided
-            is_replaced = any(v.sender == pair.sender for v in self.verdicts)
-            if (
-                is_closed
-                and verdict
-                and not is_replaced
-                and (not verdict.coupled or verdict.channel == channel_id)
-                and verdict.sweep_id == self._state.sweep_id
-            ):
-                self._ledger.is_open[sender] = True
-                pair.tokens = list(verdict.tokens)
-
-    def close_cleared_pairs(self) -> None:
-        """Give an uncoupled verdict to each pair whose tests are all cleared, citing the weakest one."""
-        ledger, tests = self._ledger, self._ledger.tests
-        is_cleared = ledger.is_open.copy()
-        is_provisional = np.array([is_lag_provisional(model) for model in ledger.evidence.channels], bool)
-        is_cleared[tests["sender"][~tests["is_cleared"] | is_provisional[tests["channel"]]]] = False
-        margins = screening.compute_boundaries(tests["look_count"], ledger.settings) * tests["error"]
-        bounds = (np.abs(tests["effect"]) + margins) / ledger.min_effects
-        indexes = np.flatnonzero(is_cleared[tests["sender"]])
-        indexes = indexes[np.argsort(bounds[indexes], kind="stable")]
-        for sender, index in dict(
-            zip(tests["sender"][indexes].tolist(), indexes.tolist(), strict=True)
-        ).items():
-            pair = ledger.evidence.pairs[sender]
-            self.add_verdict(index, pair.tokens, None, float(margins[index]))
-            transfer_unused_budget(ledger.evidence, pair)
+        transfer_unused_budget(ledger.evidence, pair)
 
     def abandon_pair(self, sender: int, reason: UndecidedReason) -> None:
         if self._ledger.is_open[sender]:
             self._ledger.is_open[sender] = False
-            self.undecided[self._ledger.evidence.pairs[sender].sender] = reason
+            if not self._ledger.pairs[sender].is_confirmed:
+                self.undecided[self._ledger.pairs[sender].sender] = reason
 
     def abandon_exhausted_pairs(self, empty_reason: UndecidedReason) -> None:
         """Bound the effort per pair. `empty_reason` explains experiments without usable readings."""
-        ledger, tests = self._ledger, self._ledger.tests
-        exhausted = set(tests["sender"][tests["failure_count"] >= MAX_FAILURE_COUNT].tolist())
-        for sender in np.flatnonzero(ledger.is_open).tolist():
-            pair = ledger.evidence.pairs[sender]
+        ledger = self._ledger
+        is_exhausted = np.array(
+            [pair.experiment_count >= MAX_EXPERIMENT_COUNT for pair in ledger.pairs], bool
+        )
+        for sender, pair in enumerate(ledger.pairs):
             if pair.empty_count >= MAX_EMPTY_COUNT:
                 self.abandon_pair(sender, empty_reason)
-            elif sender in exhausted or self._has_reached_experiment_limit(sender):
-                self.abandon_pair(sender, self._explain_exhaustion(sender))
-        held_limit = compute_held_limit(ledger.topology)
-        if held_limit <= len(ledger.is_open):
-            # Closed pairs that are not cleared must hold during every later confirmation.
-            required_counts = (ledger.mark_senders(~tests["is_cleared"]) & ~ledger.is_open).sum(axis=1)
-            suspects = ledger.select_suspects()
-            is_screening_done = len(suspects) == ledger.is_open.sum()
-            if is_screening_done:
-                required_counts = ledger.mark_senders(~tests["is_cleared"]).sum(axis=1) - 1
-            for sender, index in suspects.items():
-                if required_counts[tests["channel"][index]] + 2 > held_limit:
+        for channel in ledger.channels:
+            tests, is_uncleared = channel.tests, channel.mark_uncleared(channel.required_ranges)
+            is_spent = is_exhausted[tests["sender"]] | (tests["failure_count"] >= MAX_FAILURE_COUNT)
+            for sender in tests["sender"][is_spent & is_uncleared].tolist():
+                self.abandon_pair(sender, self._explain_exhaustion(channel))
+            is_unbounded = channel.model.own_lag.is_absent and channel.configuration.max_lag_seconds is None
+            if (
+                is_unbounded
+                and channel.is_calibrated
+                and estimate_hold_count(channel) > MAX_UNKNOWN_LAG_HOLD_COUNT
+            ):
+                # Drift hides an effect at the bound. A faster coupling is still confirmed.
+                is_promising = ledger.mark_senders(channel, np.isinf(tests["error"]) | (tests["score"] > 2))
+                for sender in (
+                    (ledger.mark_senders(channel, is_uncleared) & ~is_promising).nonzero()[0].tolist()
+                ):
+                    if ledger.pairs[sender].experiment_count >= MAX_EMPTY_COUNT:
+                        self.abandon_pair(sender, UndecidedReason.UNKNOWN_LAG)
+        self._abandon_unconfirmable_pairs()
+
+    def _abandon_unconfirmable_pairs(self) -> None:
+        """Give up the suspects whose confirmation needs more loops than may hold at once."""
+        ledger, held_limit = self._ledger, compute_held_limit(self._ledger.topology)
+        if held_limit > len(ledger.pairs) or not (suspects := ledger.select_suspects()):
+            return
+        if all(x in suspects or ledger.pairs[x].is_confirmed for x in ledger.is_open.nonzero()[0].tolist()):
+            for sender, suspect in suspects.items():
+                channel = ledger.channels[suspect.channel]
+                if (
+                    ledger.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges)).sum()
+                    >= held_limit
+                ):
                     self.abandon_pair(sender, UndecidedReason.HELD_FRACTION)
 
-    def _has_reached_experiment_limit(self, sender: int) -> bool:
-        evidence, tests = self._ledger.evidence, self._ledger.tests
-        count = evidence.pairs[sender].experiment_count
-        if count < MAX_EXPERIMENT_COUNT:
-            return False
-        channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
-        is_measured = all(evidence.channels[channel].is_lag_verified for channel in channels)
-        return is_measured or count >= MAX_BOUNDED_LAG_EXPERIMENT_COUNT
-
-    def _explain_exhaustion(self, sender: int) -> UndecidedReason:
-        ledger, tests = self._ledger, self._ledger.tests
-        channels = tests["channel"][(tests["sender"] == sender) & ~tests["is_cleared"]]
-        settling = max((compute_settling_seconds(ledger.evidence.channels[c]) for c in channels), default=0.0)
-        is_slow = settling + 8 * ledger.trial_seconds > ledger.loop.get_max_hold_seconds(ledger.settings) / 2
+    def _explain_exhaustion(self, channel: ChannelState) -> UndecidedReason:
+        if channel.model.sensor.is_coarse:
+            return UndecidedReason.COARSE_SENSOR
+        if not channel.is_calibrated and self._ledger.settings.max_held_fraction < 1:
+            return UndecidedReason.HELD_FRACTION
+        is_slow = 8 * channel.compute_lag_bound(channel.planned_ranges) > channel.max_hold_seconds
         return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE
+
+    def build_state(self) -> ReceiverState:
+        ledger, state = self._ledger, self._state
+        for channel in ledger.channels if ledger.is_open.any() else ():
+            update_gains(channel)
+        verdicts, bounds = self._known | self.verdicts, dict(state.undecided_bounds)
+        if self.undecided:
+            reached = list_bounds(ledger, np.array([pair.sender in self.undecided for pair in ledger.pairs]))
+            bounds |= {
+                ledger.pairs[sender].sender: tuple(x for x, _ in rows) for sender, rows in reached.items()
+            }
+        state = replace(
+            state,
+            version=state.version + 1,
+            verdicts=tuple(verdicts[sender] for sender in sorted(verdicts)),
+            open_senders=ledger.list_open_senders(),
+            undecided=state.undecided | self.undecided,
+            undecided_bounds=bounds,
+        )
+        return ledger.store_evidence(state)

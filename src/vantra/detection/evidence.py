@@ -1,92 +1,115 @@
-"""The stored form of a receiver's pooled evidence: `ReceiverState.evidence`."""
+"""The stored form of a receiver's evidence: `ReceiverState.evidence` and `hold_evidence`.
 
-import math
+The readings of a sweep are the evidence. Estimates are a cache that is computed from them again whenever
+the channel's model changes, so no measurement is ever discarded.
+"""
+
 from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from vantra.experiment.lag import Lag
-from vantra.fleet.model import Channel
+from vantra.detection.signal.own_lag import OwnLag
+from vantra.detection.signal.sensor import Sensor
+from vantra.experiment.demand import LagPolicy
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.protocol.verdicts import EvidenceTrace, ReceiverState
 
-# One test per sender, channel and probe, sorted by sender.
+Table = NDArray[Any]
+# A channel has one test per sender and probe, sorted. An absent test is cleared under every lag policy.
 TEST_DTYPE = np.dtype(
     [
         ("sender", "<u2"),
-        ("channel", "<u2"),
         ("probe", "<u2"),
-        ("effect", "<f4"),  # Pooled estimate, in the channel's unit.
-        ("error", "<f4"),  # Its standard error; infinite without evidence.
-        ("look_error", "<f4"),  # `error` at the last comparison with the clearing boundary.
-        ("look_count", "u1"),  # See `screening.LOOK_STEP`.
+        ("effect", "<f4"),  # In the channel's unit.
+        ("error", "<f4"),  # Standard error of `effect`; infinite without evidence.
+        ("score", "<f4"),  # Size of the fitted response, in standard errors.
+        ("bound", "<f4"),  # The smallest effect that the evidence excludes.
+        ("first_deflection", "<f4"),  # See `screening.compute_margins`; 0 before the first look.
+        ("deficit", "<f4"),  # The squared deflection that the next measurement should add.
+        ("cleared", "u1"),  # The `LagRange` flags under which the test is cleared.
+        ("is_variance", "?"),  # `effect` is a change of the standard deviation.
+        ("is_suspect", "?"),
         ("failure_count", "u1"),  # Failed confirmations.
-        ("is_cleared", "?"),
-        ("was_coupled", "?"),  # By the pair's previous verdict, or suspected before the lag was bounded.
     ]
 )
-Tests = NDArray[Any]
-INITIAL_LAG_ERROR = 0.12
-MIN_DEFAULT_BOUND_SECONDS = 120.0
+# A look is the pulses of one probe in one experiment. One that is not valid is only a nuisance term.
+LOOK_DTYPE = np.dtype([("sender", "<u2"), ("probe", "<u2"), ("is_valid", "?")])
+PULSE_DTYPE = np.dtype([("look", "<u2"), ("start", "<f4"), ("end", "<f4")])
+# A neighbor that optimized during a segment, except from `start` to `end`.
+EXPLORER_DTYPE = np.dtype(
+    [("sender", "<u2"), ("start", "<f4"), ("end", "<f4"), ("has_log", "?"), ("is_unavailable", "?")]
+)
+
+
+class ParameterLog(msgspec.Struct, array_like=True, frozen=True):
+    sender: int
+    parameter: str
+    times: bytes  # float32
+    positions: bytes  # float16
+
+
+class Segment(msgspec.Struct, array_like=True):
+    """One channel's usable readings in one hold. Times count from `start`, and values from `baseline`."""
+
+    start: float
+    baseline: float
+    times: bytes  # float32
+    values: bytes  # float32
+    looks: bytes
+    pulses: bytes
+    transient_starts: list[float]  # When the loop's own parameters, or an unknown push, returned to neutral.
+    explorers: bytes
+    logs: list[ParameterLog]
+    # The largest variance that the explorers add: as expected from their sizes, and as fitted.
+    exposure: tuple[float, float] | None = None
+
+    def get_readings(self) -> tuple[FloatArray, FloatArray]:
+        return np.frombuffer(self.times, "<f4").astype(float), np.frombuffer(self.values, "<f4").astype(float)
+
+
+class Neighbor(msgspec.Struct, array_like=True):
+    """What a channel has shown of one sender, beyond its tests."""
+
+    lag: Lag | None = None  # None for the channel's own lag.
+    size: float = 0.0  # Of its largest response; 0 unless it is likely to disturb the channel.
+    parameter_sizes: dict[str, float] = {}  # Of the responses to its reported trials.
+    must_hold: bool = False  # Subtracting its trials leaves too much noise.
+    is_slower: bool | None = None  # Than the own lag, if the readings tell.
+    is_confirmed: bool = False  # Through this channel.
+    previous_effects: dict[int, float] = {}  # By probe, from the verdict of an earlier sweep.
+
+    @property
+    def largest_size(self) -> float:
+        return max([self.size, *self.parameter_sizes.values()])
 
 
 class NoiseModel(msgspec.Struct, array_like=True):
-    log_likelihoods: list[float] = []  # By noise shape, including the prior.
-    unit_variance: float = 0.0  # The squared noise unit; 0 until it is calibrated.
-    unit_lower_bound: float = 0.0
-    # Half the mean squared change between trials, per block of trials, as float32 values.
-    block_variances: bytes = b""
-    # Pairs of consecutive changes, and the sum of their correlations. White noise has -0.5 each.
-    change_pair_count: int = 0
-    change_correlation_sum: float = 0.0
-
-
-class QuantizerCounts(msgspec.Struct, array_like=True):
-    """What a quantized sensor has shown in this sweep."""
-
-    reading_count: int = 0
-    repeat_count: int = 0  # Readings that equal the previous one.
-    change_count: int = 0  # Changes that only noise can have caused.
-    swing_count: int = 0  # Quick reversals across two quanta or more among those.
-    is_often_stuck: bool = False
+    spectrum: list[float] = []  # See `signal.kalman`; empty until it is fitted.
+    lines: list[float] = []  # See `signal.lines`.
+    scale: float = 0.0  # The noise unit between spikes and level shifts.
+    unit: float = 0.0
+    difference_count: int = 0  # Undisturbed changes between readings behind `unit`.
+    fitted_count: int = 0  # Readings at the last fit.
+    disturbance_rate: float = 0.0  # Spikes and level shifts per reading.
+    response_rate: float = 0.0  # The fraction of looks with a visible response.
+    placebo_factor: float = 1.0  # On variances, from pulses that did not take place.
+    is_exposed: bool = False  # Most changes behind `unit` are from times when some neighbor optimized.
+    unexplained_count: int = 0  # Holds that were noisier than any known neighbor explains.
 
 
 class ChannelModel(msgspec.Struct, array_like=True):
-    configuration: Channel
+    id: str
+    tests: bytes = b""
+    segments: list[Segment] = []
+    neighbors: dict[int, Neighbor] = {}
     noise: NoiseModel = msgspec.field(default_factory=NoiseModel)
-    measured_lag: Lag | None = None
-    is_delay_known: bool = False
-    lag_error: float = INITIAL_LAG_ERROR  # Relative standard error of the time constant.
-    quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
-    is_dithered: bool = False
-    baseline: float = 0.0
-    baseline_count: int = 0  # Holds whose baseline differed from the previous hold's.
-    stalled_hold_count: int = 0  # Consecutive holds that screened no sender for the first time.
-    is_noise_provisional: bool = False  # It was measured while an unscreened neighbor optimized.
-    cleared_min_effect: float = 0.0  # The largest `min_effect` against which a test was cleared.
-    has_own_response: bool = True  # False if the loop's parameters do not move the channel.
-    # The range of the coupling lags that the pooled evidence assumed.
-    min_lag_seconds: float = math.inf
-    max_lag_seconds: float = 0.0
-    is_lag_verified: bool = False  # An own pulse has shown that `measured_lag` is the loop's.
-    neighbor_lag: Lag | None = None  # Fitted to a neighbor's effect, if the coupling lag is only a bound.
-    is_bound_infeasible: bool = False  # Drift or the hold cap hides an effect at the bound on the lag.
-    # Holds in which a push's effect did not have the own lag, by "sender/probe".
-    lag_mismatch_counts: dict[str, int] = {}
-    is_continuous: bool = False  # Some hold's readings lay on no lattice.
-    quantizer: QuantizerCounts = msgspec.field(default_factory=QuantizerCounts)
-    observed_lag_bound: float | None = None  # Set once such a mismatch has repeated.
-    lacks_quiet_hold: bool = False  # `max_held_fraction` kept the neighbors from holding all at once.
-    default_lag_bound: float = MIN_DEFAULT_BOUND_SECONDS  # Applies without an own response or a declared one.
-    bound_retry_count: int = 0  # Returns to the bound after it seemed infeasible.
-    has_strong_neighbor: bool = False  # Only tracked if the channel lags.
-    unheld_variance: float = 0.0  # The part of the squared noise unit that weakly coupled neighbors add.
-    # Without a time constant, the delays that fit all own pulses, because no reading fell in between.
-    delay_range: tuple[float, float] | None = None
-
-    def invalidate_evidence(self) -> None:
-        """Have the channel's tests restarted, as after an increase of its lag."""
-        self.min_lag_seconds = -math.inf
+    own_lag: OwnLag = msgspec.field(default_factory=OwnLag)
+    sensor: Sensor = msgspec.field(default_factory=Sensor)
+    baseline: float = 0.0  # Of the newest segment.
+    gains: bytes = b""  # A cache of `signal.pulse_gains.compute_pulse_gains`.
 
 
 class Attempt(msgspec.Struct, array_like=True):
@@ -98,7 +121,7 @@ class Attempt(msgspec.Struct, array_like=True):
     level: float  # For the next train, given the earlier ones.
     initial_level: float
     pool_debit: float
-    tokens: list[int] = []
+    traces: list[EvidenceTrace] = []  # One per train.
 
 
 class PairEvidence(msgspec.Struct, array_like=True):
@@ -109,24 +132,41 @@ class PairEvidence(msgspec.Struct, array_like=True):
     experiment_count: int = 0
     empty_count: int = 0  # Consecutive experiments in which an open test got no usable reading.
     attempt: Attempt | None = None
-    exposed_channels: int = 0  # Bit mask of the channels that were measured while it explored unscreened.
+    is_confirmed: bool = False
+    is_silent: bool = False  # Its agent did not report its trials when it was last asked.
+    sizing_count: int = 0  # Trains since the confirmation.
+    unheld_loops: list[str] = []
 
 
-class Evidence(msgspec.Struct, array_like=True):
+class Evidence(msgspec.Struct):
     channels: list[ChannelModel] = []
     pairs: list[PairEvidence] = []
-    tests: bytes = b""
     false_alarm_pool: float = 0.0  # Budget that cleared pairs did not use.
+    lag_policies: dict[str, LagPolicy] = {}  # By resource kind.
 
 
-_decode_evidence = msgspec.msgpack.Decoder(Evidence).decode
+_decode_evidence = msgspec.msgpack.Decoder(Evidence | list[Any]).decode
+_decode_hold = msgspec.msgpack.Decoder(list[tuple[int, Segment]]).decode
 
 
-def decode_evidence(data: bytes) -> tuple[Evidence, Tests]:
-    """Return a mutable copy of the evidence and its tests."""
-    evidence = _decode_evidence(data) if data else Evidence()
-    return evidence, np.frombuffer(bytearray(evidence.tests), TEST_DTYPE)
+def decode_evidence(state: ReceiverState) -> Evidence:
+    """Return a mutable copy. Of format 1, which has no readings, only the false-alarm budgets remain."""
+    evidence: Evidence | list[Any] = _decode_evidence(state.evidence) if state.evidence else Evidence()
+    if not isinstance(evidence, Evidence):
+        _, pairs, _, pool = evidence[:4]
+        return Evidence([], [PairEvidence(*pair[:3]) for pair in pairs], pool)
+    for item in state.hold_evidence:
+        for channel, segment in _decode_hold(item):
+            evidence.channels[channel].segments.append(segment)
+    return evidence
 
 
-def encode_evidence(evidence: Evidence, tests: Tests) -> bytes:
-    return msgspec.msgpack.encode(msgspec.structs.replace(evidence, tests=tests.tobytes()))
+def store_evidence(state: ReceiverState, evidence: Evidence) -> ReceiverState:
+    """Return `state` with `evidence`. Each hold's segments are one item, which the store writes once."""
+    holds: dict[float, list[tuple[int, Segment]]] = {}
+    for channel, model in enumerate(evidence.channels):
+        for segment in model.segments:
+            holds.setdefault(segment.start, []).append((channel, segment))
+    rest = replace(evidence, channels=[replace(model, segments=[]) for model in evidence.channels])
+    items = tuple(msgspec.msgpack.encode(holds[start]) for start in sorted(holds))
+    return replace(state, evidence=msgspec.msgpack.encode(rest), hold_evidence=items)

@@ -1,93 +1,103 @@
 """A mutable working copy of one receiver's evidence."""
 
-from typing import Any
+import functools
+import itertools
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection import screening
-from vantra.detection.evidence import decode_evidence
-from vantra.experiment.demand import NEIGHBOR_DTYPE
-from vantra.experiment.lag import FloatArray
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import Evidence, decode_evidence, store_evidence
+from vantra.detection.signal.responses import LagRange
+from vantra.experiment.demand import LagPolicy, list_probe_factors
+from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState
 
-MAX_STALLED_SENDERS = 2
 HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
-# After this many failed confirmations, a harmful test loses its priority over the pair's other tests.
-HARMFUL_ATTEMPTS = 2
+
+
+class Suspect(NamedTuple):
+    channel: int
+    test: int
 
 
 class Ledger:
-    def __init__(self, topology: Topology, state: ReceiverState) -> None:
+    def __init__(self, topology: Topology, state: ReceiverState, evidence: Evidence | None = None) -> None:
         self.topology = topology
         self.settings = topology.settings
         self.loop = topology.loops[state.receiver]
-        self.trial_seconds = self.loop.get_trial_seconds(self.settings)
-        self.evidence, self.tests = decode_evidence(state.evidence)
-        self.sender_indexes = {pair.sender: index for index, pair in enumerate(self.evidence.pairs)}
-        self.is_open = np.zeros(len(self.sender_indexes), bool)
+        self.evidence = evidence or decode_evidence(state)
+        self.pairs = self.evidence.pairs
+        self.sender_indexes = {pair.sender: index for index, pair in enumerate(self.pairs)}
+        self.is_open = np.zeros(len(self.pairs), bool)
         self.is_open[[self.sender_indexes[sender] for sender in state.open_senders]] = True
-        self.update_min_effects()
+        pairs = self.pairs
+        list_factors = functools.cache(lambda x: list_probe_factors(topology.loops[pairs[x].sender]))
+        # False for evidence of format 1 or of another fleet version, which `open_pairs` converts.
+        self.is_current = [x.id for x in self.evidence.channels] == [x.id for x in self.loop.channels]
+        self.is_current &= self.sender_indexes.keys() <= topology.loops.keys()
+        self.channels = [
+            ChannelState(model, x, self.loop, self.settings, self._combine_policies(x), list_factors)
+            for model, x in zip(self.evidence.channels, self.loop.channels, strict=False)
+        ]
 
-    def update_min_effects(self) -> None:
-        self.min_effects = screening.compute_min_effects(self.evidence, self.tests, self.settings)
+    def list_resource_kinds(self, channel: Channel, sender: int | None = None) -> set[str]:
+        """Return the kinds of the resources through which `sender`, or any loop, reaches `channel`."""
+        resources = set(self.loop.get_channel_resources(channel))
+        if sender is not None:
+            resources.intersection_update(self.topology.loops[self.pairs[sender].sender].resources)
+        return {self.topology.resource_kinds[resource] for resource in resources}
 
-    def select_suspects(self) -> dict[int, int]:
-        """Return, by sender index, the one test through which an open pair is to be confirmed."""
-        tests = self.tests
-        indexes = np.flatnonzero(
-            screening.find_suspects(tests, self.min_effects) & self.is_open[tests["sender"]]
-        )
-        suspects = tests[indexes]
-        scores = np.abs(suspects["effect"]) / suspects["error"] / (1.0 + suspects["failure_count"])
-        # A sender's receivers share one train if they agree on the probe, so the first is preferred.
-        scores *= np.where(suspects["probe"] == 0, 1.5, 1.0)
-        # A verdict names one push, and a monotonic coupling helps at one extreme and harms at the other.
-        signs = np.array([HARMFUL_SIGNS[model.configuration.goal] for model in self.evidence.channels])
-        harms = signs[suspects["channel"]] * suspects["effect"]
-        is_small = harms + suspects["error"] < self.min_effects[indexes]  # False while it is NaN.
-        is_harmful = (harms > 0) & ~is_small & (suspects["failure_count"] < HARMFUL_ATTEMPTS)
-        attempts = (self.evidence.pairs[sender].attempt for sender in suspects["sender"].tolist())
-        keys = suspects[["channel", "probe"]].tolist()
-        is_started = [bool(x and (x.channel, x.probe) == key) for x, key in zip(attempts, keys, strict=True)]
-        order = np.lexsort((scores, is_harmful, is_started))
-        return dict(zip(suspects["sender"][order].tolist(), indexes[order].tolist(), strict=True))
+    def _combine_policies(self, channel: Channel) -> LagPolicy:
+        policies = [self.evidence.lag_policies.get(x, LagPolicy()) for x in self.list_resource_kinds(channel)]
+        answers = {policy.are_neighbors_slower for policy in policies}
+        strictest = next((answer for answer in (True, None) if answer in answers), False)
+        return LagPolicy(strictest, any(policy.has_long_delays for policy in policies))
 
-    def compute_neighbor_effects(self) -> FloatArray:
-        """Return the size of each suspected or confirmed effect, by channel and sender; else 0."""
-        is_restarted = self.tests["was_coupled"] & np.isinf(self.tests["error"])
-        suspects = self.tests[is_restarted | screening.find_suspects(self.tests, self.min_effects)]
-        effects = np.zeros((len(self.evidence.channels), len(self.is_open)))
-        np.maximum.at(effects, (suspects["channel"], suspects["sender"]), np.abs(suspects["effect"]))
-        return effects
-
-    def mark_senders(self, selection: NDArray[np.bool_]) -> NDArray[np.bool_]:
-        """Return, by channel and sender, whether `selection` contains one of their tests."""
-        marks = np.zeros((len(self.evidence.channels), len(self.is_open)), bool)
-        marks[self.tests["channel"][selection], self.tests["sender"][selection]] = True
+    def mark_senders(self, channel: ChannelState, selection: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Return, by sender, whether `selection` contains one of its tests on `channel`."""
+        marks = np.zeros(len(self.pairs), bool)
+        marks[channel.tests["sender"][selection]] = True
         return marks
 
-    def list_neighbors(self) -> NDArray[Any]:
-        """Return the senders that are not cleared on a channel, and so could relay a push to it."""
-        channels, senders = np.nonzero(self.mark_senders(~self.tests["is_cleared"]))
-        neighbors = np.zeros(len(senders), NEIGHBOR_DTYPE)
-        neighbors["channel"], neighbors["sender"] = channels, senders
-        tests = self.tests
-        # A sender that stays unscreened while the others are retested may be what disturbs them.
-        is_stalled = np.array([model.stalled_hold_count > 1 for model in self.evidence.channels])
-        if self.settings.max_held_fraction == 1:  # Otherwise the limit bounds how many of them hold.
-            is_unknown = self.mark_senders(np.isinf(tests["error"]))
-            is_unknown &= ~self.mark_senders(tests["was_coupled"])
-            is_stalled &= is_unknown.sum(axis=1) <= MAX_STALLED_SENDERS
-        # So may any unscreened sender on a channel that has shown a strong one.
-        is_disturbed = is_stalled | [model.has_strong_neighbor for model in self.evidence.channels]
-        is_likely = np.isinf(tests["error"]) & (tests["was_coupled"] | is_disturbed[tests["channel"]])
-        is_searching = np.array([model.is_bound_infeasible for model in self.evidence.channels], bool)
-        is_likely |= is_searching[tests["channel"]]
-        # That search for fast couplings skips a sender that is a suspect on another channel.
-        has_searched = np.array([model.bound_retry_count for model in self.evidence.channels], bool)
-        is_likely |= has_searched[tests["channel"]] & np.isfinite(tests["error"])
-        is_noisy = self.mark_senders(is_likely | screening.find_suspects(tests, self.min_effects))
-        neighbors["is_noisy"] = is_noisy[channels, senders]
-        return neighbors
+    def select_suspects(self) -> dict[int, Suspect]:
+        """Return, by sender index, the one test through which an open pair is to be confirmed."""
+        ranked, has_suspect = [], np.zeros(len(self.pairs), bool)
+        for channel in self.channels:
+            has_suspect |= self.mark_senders(channel, channel.tests["is_suspect"]) & self.is_open
+        for index, channel in enumerate(self.channels if has_suspect.any() else ()):
+            tests, sign = channel.tests, HARMFUL_SIGNS[channel.configuration.goal]
+            is_candidate = tests["is_suspect"] | (tests["score"] > VISIBLE_SCORE)
+            for row in (is_candidate & has_suspect[tests["sender"]]).nonzero()[0].tolist():
+                test = tests[row]
+                sender, probe, effect, error, score = test.item()[:5]
+                pair, failure_count = self.pairs[sender], int(test["failure_count"])
+                if not pair.is_confirmed:
+                    is_started = bool(
+                        pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe)
+                    )
+                    # A monotonic coupling helps at one extreme and harms at the other, and the harm is shown.
+                    is_harmful = sign * effect > max(channel.min_effect - error, 0.0) and failure_count < 2
+                    score /= (1 + failure_count) * channel.list_probe_factors(sender)[probe]
+                    ranked.append((is_started, is_harmful, score, sender, Suspect(index, row)))
+        return {sender: suspect for *_, sender, suspect in sorted(ranked)}
+
+    def mark_screened_tests(self, channel: ChannelState, is_coupled: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Mark the tests that need more pulses. A visible effect of a sender in `is_coupled` needs none."""
+        is_open = self.is_open[channel.tests["sender"]]
+        return np.asarray(is_open & channel.mark_unresolved(channel.planned_ranges, is_coupled))
+
+    def list_open_senders(self) -> tuple[str, ...]:
+        return tuple(itertools.compress(self.sender_indexes, self.is_open.tolist()))
+
+    def store_evidence(self, state: ReceiverState) -> ReceiverState:
+        """Return `state` with the evidence. A channel without open pairs drops its readings."""
+        for channel in self.channels:
+            tests = channel.tests
+            if not self.is_open[tests["sender"]].any():
+                channel.model.segments, channel.model.noise.fitted_count = [], 0
+                tests = tests[channel.mark_uncleared(int(~LagRange(0)))]
+            channel.model.tests = tests.tobytes()
+        return store_evidence(state, self.evidence)

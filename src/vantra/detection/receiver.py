@@ -1,69 +1,21 @@
 """Open, abandon and summarize the pairs of one receiver."""
 
-import math
 from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
-import numpy as np
 from msgspec.structs import replace
 
-from vantra.detection.evidence import (
-    TEST_DTYPE,
-    ChannelModel,
-    Evidence,
-    PairEvidence,
-    Tests,
-    decode_evidence,
-    encode_evidence,
-)
-from vantra.detection.lag_model import create_channel_model, get_own_lag
+from vantra.detection.decisions import Decisions
+from vantra.detection.evidence import decode_evidence
+from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.ledger import Ledger
-from vantra.detection.noise import carry_over_noise
+from vantra.detection.opening import rebuild_evidence
 from vantra.detection.requests import build_payload
-from vantra.detection.sensor import compute_min_effect
+from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
-
-
-def _build_empty_tests(topology: Topology, loop: Loop, sender_indexes: Mapping[str, int]) -> Tests:
-    probe_counts = np.array([topology.loops[sender].probe_count for sender in sender_indexes], int)
-    reaches = np.zeros((len(sender_indexes), len(loop.channels), 1), bool)
-    for index, channel in enumerate(loop.channels):
-        for resource in loop.get_channel_resources(channel):
-            senders = topology.senders_by_resource[resource]
-            reaches[[sender_indexes[sender] for sender in senders if sender != loop.id], index] = True
-    keys = np.nonzero(reaches & (np.arange(probe_counts.max(initial=0)) < probe_counts[:, None, None]))
-    tests = np.zeros(len(keys[0]), TEST_DTYPE)
-    tests["sender"], tests["channel"], tests["probe"] = keys
-    tests["error"] = tests["look_error"] = math.inf
-    return tests
-
-
-def _index_tests(evidence: Evidence, tests: Tests) -> dict[str, dict[tuple[str, int], int]]:
-    """Return test indexes by sender id, then by channel id and probe."""
-    indexes: dict[str, dict[tuple[str, int], int]] = {pair.sender: {} for pair in evidence.pairs}
-    for index, (sender, channel, probe) in enumerate(tests[["sender", "channel", "probe"]].tolist()):
-        indexes[evidence.pairs[sender].sender][evidence.channels[channel].configuration.id, probe] = index
-    return indexes
-
-
-def _carry_over_channel(empty: ChannelModel, model: ChannelModel | None, is_new_sweep: bool) -> ChannelModel:
-    if model is None:
-        return empty
-    if not is_new_sweep:
-        return replace(model, configuration=empty.configuration)
-    # The old lag applies until the loop's first own pulse measures it again.
-    return replace(
-        empty,
-        noise=carry_over_noise(model.noise),
-        measured_lag=model.measured_lag,
-        lag_error=model.lag_error,
-        quantum=model.quantum,
-        has_own_response=model.has_own_response,
-        is_lag_verified=model.is_lag_verified,
-    )
 
 
 def open_pairs(
@@ -78,66 +30,62 @@ def open_pairs(
     Verdicts stay until they are replaced. Pairs that `topology` no longer has are removed.
     """
     state = state or ReceiverState(receiver_id, sweep_id, 0, -1, (), (), {}, b"")
-    loop, is_new_sweep = topology.loops[receiver_id], state.sweep_id != sweep_id
-    sender_indexes = {sender: index for index, sender in enumerate(topology.list_senders(receiver_id))}
-    opened = set(sender_indexes if senders is None else senders)
-    old_evidence, old_tests = decode_evidence(state.evidence)
-    models = {model.configuration.id: model for model in old_evidence.channels}
-    evidence = Evidence(
-        [
-            _carry_over_channel(
-                create_channel_model(loop, channel, topology.settings), models.get(channel.id), is_new_sweep
-            )
-            for channel in loop.channels
-        ],
-        [PairEvidence(sender, topology.settings.false_alarm_rate) for sender in sender_indexes],
-        false_alarm_pool=0.0 if is_new_sweep or senders is None else old_evidence.false_alarm_pool,
-    )
-    tests = _build_empty_tests(topology, loop, sender_indexes)
-    if kept := [p for p in old_evidence.pairs if p.sender in sender_indexes and p.sender not in opened]:
-        old_indexes, new_indexes = _index_tests(old_evidence, old_tests), _index_tests(evidence, tests)
-        for pair in kept:
-            evidence.pairs[sender_indexes[pair.sender]] = replace(pair, attempt=None)
-            for key, index in new_indexes[pair.sender].items():
-                if key in old_indexes[pair.sender]:
-                    tests[index] = (
-                        tests[index].item()[:3] + old_tests[old_indexes[pair.sender][key]].item()[3:]
-                    )
-
-    channel_indexes = {channel.id: index for index, channel in enumerate(loop.channels)}
-    verdicts = tuple(verdict for verdict in state.verdicts if verdict.sender in sender_indexes)
-    for verdict in verdicts:
-        if verdict.coupled and verdict.sender in opened and verdict.channel in channel_indexes:
-            tests["was_coupled"] |= (
-                (tests["sender"] == sender_indexes[verdict.sender])
-                & (tests["channel"] == channel_indexes[verdict.channel])
-                & (tests["probe"] == verdict.probe_index)
-            )
-    opened.update(() if is_new_sweep else state.open_senders)
-    return replace(
+    all_senders, is_new_sweep = topology.list_senders(receiver_id), state.sweep_id != sweep_id
+    opened = set(all_senders).intersection(all_senders if senders is None else senders)
+    kept, still_open = set(all_senders) - opened, set(() if is_new_sweep else state.open_senders)
+    state = replace(
         state,
         sweep_id=sweep_id,
         version=state.version + 1,
-        verdicts=verdicts,
-        open_senders=tuple(sender for sender in sender_indexes if sender in opened),
-        undecided={
-            s: reason for s, reason in state.undecided.items() if s in sender_indexes and s not in opened
-        },
-        evidence=encode_evidence(evidence, tests),
+        verdicts=tuple(x for x in state.verdicts if x.sender in kept or x.sender in opened),
+        open_senders=tuple(x for x in all_senders if x in opened or x in still_open),
+        undecided={x: reason for x, reason in state.undecided.items() if x in kept},
+        undecided_bounds={x: bounds for x, bounds in state.undecided_bounds.items() if x in kept},
     )
+    return rebuild_evidence(topology, state, opened, is_new_sweep)
 
 
 def abandon_pairs(
     topology: Topology, state: ReceiverState, reasons: Mapping[str, UndecidedReason]
 ) -> ReceiverState:
-    """Stop working on the open pairs whose senders are in `reasons`."""
-    abandoned = {s: reasons[s] for s in state.open_senders if s in reasons and s in topology.loops}
-    return replace(
-        state,
-        version=state.version + 1,
-        open_senders=tuple(sender for sender in state.open_senders if sender not in reasons),
-        undecided=state.undecided | abandoned,
+    """Stop working on the open pairs whose senders are in `reasons`, and record the bounds reached."""
+    ledger = Ledger(topology, state)
+    if not ledger.is_current:
+        state = open_pairs(topology, state.receiver, state, state.sweep_id, ())
+        ledger = Ledger(topology, state)
+    decisions = Decisions(ledger, state, 0.0)
+    for sender in state.open_senders:
+        if sender in reasons:
+            decisions.abandon_pair(ledger.sender_indexes[sender], reasons[sender])
+    return decisions.build_state()
+
+
+def apply_lag_policies(
+    topology: Topology, state: ReceiverState, policies: Mapping[str, LagPolicy], is_final: bool, time: float
+) -> ReceiverState:
+    """Close the pairs that `policies`, by resource kind, clear, and reopen those that they no longer do.
+
+    If `is_final`, no push of the loop is awaited any more, so a lag that none has shown is unmeasurable.
+    """
+    old, evidence = Ledger(topology, state), decode_evidence(state)
+    evidence.lag_policies.update(policies)
+    ledger = Ledger(topology, state, evidence)
+    decisions, deficit = (
+        Decisions(ledger, state, time),
+        compute_first_deficit(1 - topology.settings.detection_probability),
     )
+    for channel, old_channel in zip(ledger.channels, old.channels, strict=True):
+        model, tests = channel.model, channel.tests
+        if is_unmeasurable := is_final and channel.is_waiting_for_lag:
+            model.own_lag, model.noise.fitted_count = replace(model.own_lag, is_absent=True), 0
+            tests["cleared"] = tests["first_deflection"] = 0
+        if is_unmeasurable or channel.planned_ranges != old_channel.planned_ranges:
+            was_cleared = ~old_channel.mark_uncleared(old_channel.planned_ranges)
+            tests["deficit"][was_cleared & channel.mark_uncleared(channel.planned_ranges)] = deficit / 2
+            model.gains = b""
+    if ledger.is_current:
+        decisions.update_pairs()
+    return decisions.build_state()
 
 
 def summarize_demand(
@@ -152,6 +100,8 @@ def summarize_demand(
         and verdict.sender not in open_senders
         and verdict.sender not in state.undecided
     ]
+    if ledger is None and state.receiver in topology.loops and (state.evidence or open_senders):
+        ledger = Ledger(topology, state)
     return ReceiverDemand(
         state.receiver,
         state.sweep_id,
@@ -160,7 +110,7 @@ def summarize_demand(
         coupled_count=sum(results),
         uncoupled_count=len(results) - sum(results),
         undecided_count=len(state.undecided),
-        payload=build_payload(ledger or Ledger(topology, state)) if open_senders else b"",
+        payload=build_payload(ledger) if ledger and ledger.is_current else b"",
     )
 
 
@@ -172,11 +122,13 @@ class ChannelSummary(NamedTuple):
 
 def summarize_channels(state: ReceiverState, loop: Loop, settings: Settings) -> dict[str, ChannelSummary]:
     """Return what is known about each of the loop's channels whose noise was measured, by channel id."""
-    channel_ids = {channel.id for channel in loop.channels}
+    models = {model.id: model for model in decode_evidence(state).channels if model.noise.unit}
     return {
-        model.configuration.id: ChannelSummary(
-            model.noise.unit_variance**0.5, compute_min_effect(model, settings), get_own_lag(model)
+        channel.id: ChannelSummary(
+            model.noise.unit,
+            channel.min_effect_absolute or settings.min_effect * model.noise.unit,
+            model.own_lag.lag or Lag(channel.lag_seconds),
         )
-        for model in decode_evidence(state.evidence)[0].channels
-        if model.configuration.id in channel_ids and model.noise.unit_variance
+        for channel in loop.channels
+        if (model := models.get(channel.id))
     }

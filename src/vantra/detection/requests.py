@@ -1,181 +1,281 @@
 """Choose the next measurement for each open pair."""
 
-import functools
 import math
+from collections import defaultdict
+from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from vantra.detection import noise, screening, sensor
-from vantra.detection.budget import compute_next_level
-from vantra.detection.evidence import ChannelModel
-from vantra.detection.lag_model import (
-    compute_settling_seconds,
-    get_coupling_lag,
-    get_lag_bound,
-    get_likely_lag,
-    get_own_lag,
-)
-from vantra.detection.ledger import Ledger
-from vantra.detection.regression import FREE_PRECISION, SHAPE_MARGINS, SHAPE_UNIT_VARIANCES, fit_regression
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import Table
+from vantra.detection.inference.budget import compute_next_level
+from vantra.detection.inference.calibration import MIN_DIFFERENCE_COUNT
+from vantra.detection.inference.screening import compute_first_deficit
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.signal import kalman, responses
+from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
 from vantra.experiment import demand
+from vantra.experiment.demand import PULSE_CELLS, LagPolicy, LagReport
 from vantra.experiment.lag import FloatArray, Lag
-from vantra.experiment.trains import MIN_CELL_COUNT, count_schedules
+from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT, count_schedules
 
-# Standard deviations by which an uncoupled test should pass its first look, and a later one.
-FIRST_LOOK_MARGIN = 1.7
-LATER_LOOK_MARGIN = 1.5
-# The same for a coupled pair's confirmation.
-CONFIRMATION_MARGIN = 1.3
-LATER_CONFIRMATION_MARGIN = 2.0
-# A screening pulse lasts this many trials plus this many time constants.
-PULSE_TRIALS = 4.0
-PULSE_TIME_CONSTANTS = 2.0
-# A retest adds at least this fraction of the information already pooled.
-MIN_GROWTH = 0.5
-# With fewer blocks, the error of the noise unit alone can keep a late look from clearing.
-CALIBRATION_BLOCK_COUNT = 10
-
-# A train's duration relative to a screening pulse with the same information, and its excess under lag.
-TRAIN_FACTOR = 2.1
-TRAIN_LAG_FACTOR = 1.0
+# Standard deviations by which a coupled pair should pass its train.
+CONFIRMATION_MARGIN = 1.5
 # A train has enough cells for this many schedules to lie above the threshold.
-MIN_TAIL_SCHEDULES = 5
-# A confirmation waits until at most this many senders on its channel are still being screened.
-MAX_OPEN_NEIGHBORS = 1
-# Each pair beyond this count raises that limit by a fraction, because the last retests come very late.
-CROWDED_PAIR_COUNT = 100
+MIN_TAIL_SCHEDULES = 4
+# A confirmation waits until at most this fraction of its channel's senders, or one, are still screened.
 MAX_OPEN_FRACTION = 0.1
-# Candidate values of (min_effect / standard error) squared for one more experiment.
-_INFORMATION_GRID = np.geomspace(2.0, 100.0, 60)[:, None]
-TYPICAL_INFORMATION = 20.0  # At which a test is cleared.
+MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
+# After this many time constants, the rest of the loop's own transient is fitted.
+SETTLING_TIME_CONSTANTS = 1.5
+# Per trial, in noise units. Subtracting a larger response leaves more than the noise, unless it is linear.
+MAX_COVARIATE_SIZE = 30.0
+# Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
+MAX_RELATIVE_ERROR = 0.11
+MAX_SIZING_COUNT = 3
 
 
-@functools.cache
-def _compute_pulse_variances(pulse_trials: int, time_constant_trials: float) -> FloatArray:
-    """Return the variance of one pulse's estimate per noise shape, in squared noise units."""
-    trials = np.arange(0.5 - pulse_trials, 2 * pulse_trials, dtype=np.float64)
-    steps = Lag(time_constant_trials).compute_step_responses(trials, np.array([0.0, pulse_trials]))
-    zeros = np.zeros((2, len(trials)))
-    fit = fit_regression(trials, zeros[0], steps[:1] - steps[1:], np.array([FREE_PRECISION]), zeros)
-    return np.asarray(fit.variances[:, 0] * SHAPE_MARGINS / SHAPE_UNIT_VARIANCES)
-
-
-def _describe_pulse(ledger: Ledger, model: ChannelModel, lag: Lag) -> tuple[float, float, float]:
-    """Return a pulse's width, the part of it lost to lag, and the information per further second."""
-    trial_seconds = ledger.trial_seconds
-    # The hold that is being planned will measure an unknown lag, so it needs no safety factor.
-    if model.has_own_response and not model.measured_lag and get_lag_bound(model) is None:
-        lag = get_own_lag(model)
-    time_constant = min(lag.time_constant, 1000 * trial_seconds)
-    trials = round(PULSE_TRIALS + PULSE_TIME_CONSTANTS * time_constant / trial_seconds)
-    variances = _compute_pulse_variances(trials, round(time_constant / trial_seconds, 1))
-    min_effect = ledger.settings.min_effect
-    if model.configuration.min_effect_absolute and noise.is_calibrated(model.noise):
-        min_effect = model.configuration.min_effect_absolute / sensor.compute_unit_lower_bound(model)
-    information = min_effect**2 * float(noise.compute_shape_weights(model.noise) @ (1 / variances))
-    return trials * trial_seconds, time_constant, information / (trials * trial_seconds - time_constant)
-
-
-def estimate_hold_count(ledger: Ledger, model: ChannelModel) -> float:
-    """Return how many whole holds it takes to clear one test of the channel."""
-    _, lost_seconds, rate = _describe_pulse(ledger, model, get_coupling_lag(model))
-    push_seconds = ledger.loop.get_max_hold_seconds(ledger.settings) / 3  # The rest are references.
-    return TYPICAL_INFORMATION / rate / max(push_seconds - lost_seconds, 1.0)
-
-
-def _compute_screening_information(ledger: Ledger, indexes: NDArray[np.intp]) -> FloatArray:
-    """Return the information after which each test, if uncoupled, is likely to be cleared."""
-    tests, min_effects = ledger.tests[indexes], ledger.min_effects[indexes]
-    known = np.nan_to_num((min_effects / tests["error"]) ** 2)
-    sizes = np.nan_to_num(np.abs(tests["effect"]) / min_effects)
-    margins = np.where(tests["look_count"] == 0, FIRST_LOOK_MARGIN, LATER_LOOK_MARGIN)
-    total = known + _INFORMATION_GRID
-    # A significant estimate is a weak coupling, which more data does not pull toward zero.
-    persistent = np.where(sizes**2 * known > screening.SUSPECT_SCORE**2, 0.8 * _INFORMATION_GRID, 0.0)
-    bounds = (sizes * (known + persistent) + margins * np.sqrt(_INFORMATION_GRID)) / total
-    growths = total * (tests["look_error"] / min_effects) ** 2
-    look_counts = screening.advance_look_counts(tests["look_count"], growths)
-    bounds += screening.compute_boundaries(look_counts, ledger.settings) / np.sqrt(total)
-    information = _INFORMATION_GRID[np.minimum((bounds > 1).sum(axis=0), len(_INFORMATION_GRID) - 1), 0]
-    return np.asarray(np.clip(information, MIN_GROWTH * known, np.maximum(30.0, MIN_GROWTH * known)))
-
-
-def _size_train(
-    ledger: Ledger, index: int, time_constant: float, information_rate: float
-) -> tuple[int, float]:
-    """Return the least cell count and the duration of a train that is likely to confirm the test."""
-    test = ledger.tests[index]
-    pair = ledger.evidence.pairs[test["sender"]]
-    level = compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate)
-    cell_count = MIN_CELL_COUNT
-    while count_schedules(cell_count) * level < MIN_TAIL_SCHEDULES:
-        cell_count += 2
-    size = (abs(float(test["effect"])) - 0.5 * float(test["error"])) / float(ledger.min_effects[index])
-    size = 1.0 if math.isnan(size) else max(size, screening.SUSPECT_EFFECT)
-    margin = LATER_CONFIRMATION_MARGIN if pair.attempt else CONFIRMATION_MARGIN
-    information = ((margin - ndtri(level)) / size) ** 2 * 1.3 ** int(test["failure_count"])
-    seconds = TRAIN_FACTOR * information / information_rate
-    # Short cells are attenuated by the lag, so a lagged train shrinks slowly as the effect grows.
-    seconds += (
-        TRAIN_LAG_FACTOR * (seconds * (cell_count * time_constant) ** 2) ** (1 / 3) + 4 * ledger.trial_seconds
+def _describe_sampling(channel: ChannelState) -> tuple[FloatArray, Sampling, float]:
+    """Return the arguments of the gain functions, and the squared size of `min_effect` in their unit."""
+    sensor, noise, spectrum = channel.model.sensor, channel.model.noise, channel.build_spectrum()
+    # Missing readings act like more white noise.
+    spectrum[kalman.WHITE] *= max(
+        (sensor.sampled_seconds / channel.period_seconds + 20) / (sensor.reading_count + 20), 1
     )
-    return cell_count, max(seconds, cell_count * ledger.trial_seconds)
+    sampling = Sampling(
+        channel.settings.trial_seconds,
+        channel.trial_seconds,
+        channel.period_seconds,
+        channel.max_hold_seconds,
+    )
+    size = channel.min_effect / noise.scale if noise.scale else channel.settings.min_effect
+    return spectrum, sampling, size**2 / noise.placebo_factor
+
+
+def update_gains(channel: ChannelState) -> NDArray[np.float16]:
+    """Return the gains of `demand.CHANNEL_DTYPE`, which the model keeps until it changes."""
+    if not channel.model.gains:
+        spectrum, sampling, factor = _describe_sampling(channel)
+        bound = channel.compute_lag_bound(channel.planned_ranges)
+        gains = factor * compute_pulse_gains(tuple(spectrum.tolist()), bound, sampling)
+        channel.model.gains = gains.clip(1e-4, 1e4).astype("<f2").tobytes()
+    return np.frombuffer(channel.model.gains, "<f2").reshape(3, 2, -1)
+
+
+def _compute_gain_rate(channel: ChannelState) -> float:
+    """Return the squared deflection per second of the receiver's hold, at the best pulse width."""
+    rates = update_gains(channel)[0] / np.array([1.5 * PULSE_CELLS + 1, 2.0 * PULSE_CELLS])
+    return float(rates.max()) / channel.settings.trial_seconds
+
+
+def estimate_hold_count(channel: ChannelState) -> float:
+    """Return how many whole holds it takes to clear one test of the channel."""
+    deficit = compute_first_deficit(1 - channel.settings.detection_probability)
+    return deficit / _compute_gain_rate(channel) / channel.max_hold_seconds
+
+
+def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
+    """Return, by confirmed sender, a test whose response is too slow for its pulses to have sized it."""
+    unsized = {}
+    for index, channel in enumerate(ledger.channels):
+        for sender, neighbor in channel.model.neighbors.items():
+            pair, tests = ledger.pairs[sender], channel.tests
+            is_due = pair.is_confirmed and ledger.is_open[sender] and pair.sizing_count < MAX_SIZING_COUNT
+            limit = 2 * channel.own_lag.total_seconds + channel.trial_seconds
+            if is_due and neighbor.lag and neighbor.lag.time_constant > limit and len(tests):
+                row = int((tests["score"] * (tests["sender"] == sender)).argmax())
+                owner, _, effect, error, score = tests[row].item()[:5]
+                if owner == sender and score > 2 * VISIBLE_SCORE and error > MAX_RELATIVE_ERROR * abs(effect):
+                    unsized[sender] = Suspect(index, row)
+    return unsized
+
+
+def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
+    """Return the request for the shortest train that is likely to confirm a test, or to size it."""
+    channel, cell_seconds = ledger.channels[suspect.channel], ledger.settings.trial_seconds
+    test = channel.tests[suspect.test]
+    sender, probe, effect, _, score = test.item()[:5]
+    pair, lag = ledger.pairs[sender], channel.build_signal_model().get_lag(sender)
+    min_count = count = MIN_CELL_COUNT
+    if pair.is_confirmed:
+        width = math.ceil((1 + pair.sizing_count) * lag.time_constant / cell_seconds)
+    else:
+        level = max(compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate), 1e-12)
+        while count_schedules(min_count) * level < MIN_TAIL_SCHEDULES:
+            min_count += 2
+        spectrum, sampling, factor = _describe_sampling(channel)
+        # A suspect was selected for its large estimate, which therefore exceeds its effect.
+        size = max(abs(effect) * (1 - 0.5 / score) / channel.min_effect, 0.5)
+        gains = factor * size**2 * compute_cell_gains(spectrum, lag.time_constant, sampling) + 1e-9
+        if test["is_variance"]:  # However large it is, a deviation is as noisy as its mean.
+            gains = np.minimum(gains, PULSE_CELLS * cell_seconds / channel.period_seconds / 2)
+        needed = (CONFIRMATION_MARGIN - ndtri(level)) ** 2 * 1.3 ** int(test["failure_count"])
+        counts = np.maximum(needed / gains + 2, min_count)  # A level and two edges are fitted.
+        best = int((counts * PULSE_CELLS * np.maximum(counts / MAX_CELL_COUNT, 1) ** 0.25).argmin())
+        count, width = min(math.ceil(counts[best]), MAX_CELL_COUNT), int(PULSE_CELLS[best])
+    lag_cells = round(min(lag.total_seconds, channel.max_hold_seconds / 4 + lag.delay) / cell_seconds)
+    return (
+        sender,
+        suspect.channel,
+        probe,
+        False,
+        False,
+        0.0,
+        count,
+        min_count,
+        min(width, 60_000),
+        min(lag_cells, 60_000),
+    )
+
+
+def _request_screening(channel: ChannelState, index: int, is_screened: NDArray[np.bool_]) -> Table:
+    tests = channel.tests[is_screened]
+    is_first = np.isinf(tests["error"])
+    if (is_needed := is_first | (tests["deficit"] > 0)).any():
+        tests, is_first = tests[is_needed], is_first[is_needed]
+    else:  # They wait for the noise unit, which any hold can supply.
+        tests, is_first = tests[:1], is_first[:1]
+    keys = zip(tests["sender"].tolist(), tests["probe"].tolist(), strict=True)
+    factors = np.array(
+        [channel.list_probe_factors(sender)[probe] if probe > 1 else 1.0 for sender, probe in keys]
+    )
+    requests = np.zeros(len(tests), demand.REQUEST_DTYPE)
+    requests["sender"], requests["channel"], requests["probe"] = tests["sender"], index, tests["probe"]
+    requests["is_first"], requests["is_partial"] = is_first, factors > 1
+    first_deficits = compute_first_deficit(1 - channel.settings.detection_probability) / factors**2
+    requests["deficit"] = np.where(is_first, first_deficits, tests["deficit"].clip(0.1, 1e3))
+    for sender, neighbor in channel.model.neighbors.items():
+        if neighbor.lag:  # The hold must last until a late response has shown.
+            delay = min(neighbor.lag.delay / channel.settings.trial_seconds, 60_000)
+            requests["lag_cells"][requests["sender"] == sender] = round(delay)
+    return requests
+
+
+def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
+    model, resources = channel.model, ledger.loop.get_channel_resources(channel.configuration)
+    rows = np.zeros(len(ledger.pairs), demand.NEIGHBOR_DTYPE)
+    rows["sender"], rows["channel"] = np.arange(len(rows)), index
+    rows["is_required"] = ledger.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges))
+    # The members of one resource hold together as its receivers, which usually calibrates their channels.
+    is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
+    if is_uncalibrated or model.noise.unexplained_count:
+        members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
+        for sender, pair in enumerate(ledger.pairs):
+            if pair.sender in members:
+                rows["is_surveyed"][sender] = True
+                rows["is_noisy"][sender] = pair.is_silent or model.noise.unexplained_count > 2
+    for sender, neighbor in model.neighbors.items():
+        if neighbor.largest_size:
+            trials = 1 + (neighbor.lag or channel.own_lag).time_constant / channel.trial_seconds
+            is_strong = neighbor.largest_size > MAX_COVARIATE_SIZE * model.noise.unit * trials / (
+                1 + channel.own_lag.time_constant / channel.trial_seconds
+            )
+            must_hold = neighbor.must_hold or ledger.pairs[sender].is_silent or not channel.is_calibrated
+            rows["is_noisy"][sender] |= is_strong or must_hold
+            rows["is_covariate"][sender] = rows["is_required"][sender] = True
+    return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
+
+
+def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
+    lag = channel.own_lag if not channel.model.own_lag.is_absent else Lag(0.0)
+    settling_seconds = lag.delay + SETTLING_TIME_CONSTANTS * lag.time_constant
+    delays = (x.lag.delay for x in channel.model.neighbors.values() if x.size and x.lag)
+    settling_seconds = max([settling_seconds, *delays])
+    if not channel.is_calibrated and len(channel.model.segments) > 1:
+        settling_seconds += MIN_DIFFERENCE_COUNT * channel.period_seconds / 2
+    delay_trials = (
+        responses.MAX_LONG_DELAY_TRIALS
+        if channel.policy.has_long_delays
+        else responses.MAX_EXCESS_DELAY_TRIALS
+    )
+    bound = channel.compute_lag_bound(channel.planned_ranges)
+    delay_seconds = bound + delay_trials * channel.trial_seconds
+    projected_seconds = deficit / _compute_gain_rate(channel)
+    return (
+        settling_seconds,
+        bound,
+        channel.period_seconds,
+        delay_seconds,
+        projected_seconds,
+        update_gains(channel),
+    )
+
+
+def _report_lags(ledger: Ledger, suspects: dict[int, Suspect]) -> dict[str, LagReport]:
+    reports: dict[str, LagReport] = {}
+    for channel in ledger.channels:
+        tests = channel.tests
+        unscreened_count = int((np.isinf(tests["error"]) & ledger.is_open[tests["sender"]]).sum())
+        for kind in ledger.list_resource_kinds(channel.configuration):
+            report = reports.setdefault(kind, LagReport(ledger.evidence.lag_policies.get(kind, LagPolicy())))
+            report.lagged_count += channel.is_lagged
+            report.unmeasured_count += channel.is_waiting_for_lag
+            report.pending_count += channel.is_lagged * unscreened_count
+        max_delay = (
+            2 * channel.own_lag.total_seconds
+            + (responses.MAX_EXCESS_DELAY_TRIALS + 1) * channel.trial_seconds
+        )
+        for sender, neighbor in channel.model.neighbors.items():
+            if neighbor.is_slower is None:
+                continue
+            is_confirmed = ledger.pairs[sender].is_confirmed or bool(neighbor.previous_effects)
+            for kind in ledger.list_resource_kinds(channel.configuration, sender):
+                report = reports[kind]
+                report.delayed_count += neighbor.is_confirmed and (neighbor.lag or Lag(0.0)).delay > max_delay
+                if channel.is_lagged and channel.model.own_lag.is_verified:
+                    report.slower_count += is_confirmed and neighbor.is_slower
+                    report.not_slower_count += is_confirmed and not neighbor.is_slower
+                    report.suspected_slower_count += not is_confirmed and neighbor.is_slower
+                    report.suspected_not_slower_count += not is_confirmed and not neighbor.is_slower
+        for sender in (suspects.keys() & channel.model.neighbors.keys()) if channel.is_lagged else ():
+            for kind in ledger.list_resource_kinds(channel.configuration, sender):
+                reports[kind].pending_count += 1
+    return dict(sorted(reports.items()))
+
+
+def _is_screening_over(ledger: Ledger, channel: ChannelState, senders: set[int]) -> bool:
+    """Return whether a train should no longer wait for `senders`, which would have to hold for it."""
+    if len(senders) <= max(1, MAX_OPEN_FRACTION * len(set(channel.tests["sender"].tolist()))):
+        return True
+    return sum(ledger.pairs[sender].experiment_count for sender in senders) > MAX_AWAITED_COUNT * len(senders)
 
 
 def build_payload(ledger: Ledger) -> bytes:
-    """Return the encoded `DemandPayload` of the ledger's open pairs."""
-    tests, models = ledger.tests, ledger.evidence.channels
-    pulses = np.array([_describe_pulse(ledger, model, get_coupling_lag(model)) for model in models])
-    suspects = ledger.select_suspects()
-    is_screened_pair = ledger.is_open.copy()
-    is_screened_pair[list(suspects)] = False
-    screened = np.flatnonzero(is_screened_pair[tests["sender"]] & ~tests["is_cleared"])
-    neighbors = ledger.list_neighbors()
-    open_counts = np.bincount(neighbors["channel"], is_screened_pair[neighbors["sender"]], len(models))
-    max_open_count = max(MAX_OPEN_NEIGHBORS, MAX_OPEN_FRACTION * (len(ledger.is_open) - CROWDED_PAIR_COUNT))
-    confirmed = [i for i in suspects.values() if open_counts[tests["channel"][i]] <= max_open_count]
-
-    selected = tests[np.concatenate([screened, np.array(confirmed, np.intp)])]
-    requests = np.zeros(len(selected), demand.REQUEST_DTYPE)
-    for name in ("sender", "channel", "probe"):
-        requests[name] = selected[name]
-    requests["is_first"][: len(screened)] = (
-        np.isinf(tests["error"]) | (tests["error"] > 0.6 * ledger.min_effects)
-    )[screened]
-    _, lost_seconds, rates = pulses[tests["channel"][screened]].T
-    requests["seconds"][: len(screened)] = (
-        lost_seconds + _compute_screening_information(ledger, screened) / rates
-    )
-    for request, index in zip(requests[len(screened) :], confirmed, strict=True):
-        model = models[request["channel"]]
-        pulse = pulses[request["channel"]]
-        if model.neighbor_lag:
-            pulse = _describe_pulse(ledger, model, get_likely_lag(model))
-        request["cell_count"], request["seconds"] = _size_train(ledger, index, *pulse[1:])
-
-    channels = np.zeros(len(models), demand.CHANNEL_DTYPE)
-    for index, model in enumerate(models):
-        settling_seconds = compute_settling_seconds(model)
-        errors = tests["error"][tests["channel"] == index]
-        is_screened = 2 * np.isfinite(errors).sum() > len(errors)
-        is_calibrated = noise.count_blocks(model.noise) >= CALIBRATION_BLOCK_COUNT
-        if is_screened and model.baseline_count > 1 and not is_calibrated:
-            # The holds so far were too short to show the noise after the transient.
-            settling_seconds += (
-                2 * pulses[index, 1] + noise.MIN_BLOCK_COUNT * noise.BLOCK_TRIALS * ledger.trial_seconds
+    """Return the encoded `DemandPayload`. Without open pairs, it only reports lags."""
+    suspects, trains = ledger.select_suspects(), defaultdict(list)
+    for suspect in (suspects | select_unsized_tests(ledger)).values():
+        trains[suspect.channel].append(suspect)
+    is_coupled = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
+    is_coupled[list(suspects)] = True
+    requests, neighbors = [], []
+    channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
+    for index, channel in enumerate(ledger.channels[: len(channels)]):
+        is_screened = ledger.mark_screened_tests(channel, is_coupled)
+        if not (is_screened.any() or trains[index]):
+            continue
+        requests.append(screening := _request_screening(channel, index, is_screened))
+        if trains[index] and _is_screening_over(
+            ledger, channel, set(screening["sender"].tolist()) - suspects.keys()
+        ):
+            requests.append(
+                np.array([_request_train(ledger, x) for x in trains[index]], demand.REQUEST_DTYPE)
             )
-        lag_seconds = get_coupling_lag(model).delay + pulses[index, 1]
-        if model.neighbor_lag and index in tests["channel"][confirmed]:
-            lag_seconds = get_likely_lag(model).effective_seconds
-        channels[index] = (
-            settling_seconds,
-            lag_seconds,
-            pulses[index, 0],
-            is_calibrated,
+        neighbors.append(_list_neighbors(ledger, channel, index))
+        # A train pushes half of the time, and needs about as large a deflection as a first look.
+        train_deficit = (
+            2 * len(trains[index]) * compute_first_deficit(1 - ledger.settings.detection_probability)
         )
-    checksum = demand.compute_layout_checksum(ledger.sender_indexes, (m.configuration.id for m in models))
-    payload = demand.DemandPayload(checksum, requests.tobytes(), channels.tobytes(), neighbors.tobytes())
+        channels[index] = _describe_channel(
+            channel, float(screening["deficit"].sum(dtype=float)) + train_deficit
+        )
+    payload = demand.DemandPayload(
+        demand.compute_layout_checksum(ledger.sender_indexes, (x.model.id for x in ledger.channels)),
+        b"".join(table.tobytes() for table in requests),
+        channels.tobytes(),
+        b"".join(table.tobytes() for table in neighbors),
+        _report_lags(ledger, suspects),
+    )
     return msgspec.msgpack.encode(payload)

@@ -5,7 +5,7 @@ from collections.abc import Sequence
 import msgspec
 import numpy as np
 
-from vantra.detection import phases
+from vantra.detection.inference import phases
 from vantra.diagnosis.directions import Direction, convert_values
 from vantra.protocol.records import Observation, VoidReason
 

@@ -1,35 +1,84 @@
-"""The measurements that a receiver still needs: the payload of a `ReceiverDemand`."""
+"""The measurements that a receiver still needs: the payload of a `ReceiverDemand`.
+
+Need is measured in squared deflections: (the effect to exclude / its standard error) squared. They add up
+over pulses. A cell is the fleet-wide `trial_seconds`.
+"""
 
 import math
 import zlib
 from collections.abc import Iterable
+from typing import Any
 
 import msgspec
 import numpy as np
 
+from vantra.fleet.model import Loop
+from vantra.fleet.probes import design_probes
 from vantra.fleet.topology import Topology
 
+LAYOUT_VERSION = 2
+# The widths of pulses and train cells.
+PULSE_CELLS = np.array([1, 2, 3, 4, 5, 6, 8, 10, 13, 17, 22, 30, 42, 60, 90, 150, 300, 600])
 # `sender` indexes `Topology.list_senders(receiver)`, and `channel` the receiver's channels.
 REQUEST_DTYPE = np.dtype(
     [
         ("sender", "<u2"),
-        ("channel", "<u2"),
-        ("probe", "<u2"),
-        ("is_first", "?"),  # No useful evidence exists yet.
-        ("cell_count", "u1"),  # Least cells of a confirmation train; 0 requests screening.
-        ("seconds", "<f4"),  # Screening: total push time. Confirmation: duration of the train.
+        ("channel", "u1"),
+        ("probe", "u1"),
+        ("is_first", "?"),  # No evidence exists yet.
+        ("is_partial", "?"),  # The probe moves only some parameters, and need not exclude slower responses.
+        ("deficit", "<f2"),  # Screening: the squared deflection to add, for an effect of `min_effect`.
+        ("cell_count", "u1"),  # Of a train; 0 requests screening.
+        ("min_cell_count", "u1"),  # If the cells are wider than requested.
+        ("width_cells", "<u2"),
+        ("lag_cells", "<u2"),  # Of the response to the train.
     ]
 )
 CHANNEL_DTYPE = np.dtype(
     [
         ("settling_seconds", "<f4"),
         ("lag_seconds", "<f4"),
-        ("pulse_seconds", "<f4"),  # Efficient width of a screening pulse.
-        ("is_calibrated", "?"),  # The noise unit is known; until then, all neighbors should hold.
+        ("period_seconds", "<f4"),  # Between readings.
+        ("max_delay_seconds", "<f4"),  # Of the responses to exclude.
+        ("projected_seconds", "<f4"),  # The receiver's hold time that all open tests still need.
+        # The squared deflection that a pulse adds: in a first look, a retest and a partial probe; as the
+        # first and as a repeated pulse; by width.
+        ("gains", "<f2", (3, 2, len(PULSE_CELLS))),
     ]
 )
-# A neighbor that must hold while the channel confirms, and if `is_noisy` also while it screens.
-NEIGHBOR_DTYPE = np.dtype([("sender", "<u2"), ("channel", "<u2"), ("is_noisy", "?")])
+NEIGHBOR_DTYPE = np.dtype(
+    [
+        ("sender", "<u2"),
+        ("channel", "u1"),
+        ("is_required", "?"),  # It could relay a push, and must hold during a train.
+        ("is_noisy", "?"),  # It should hold while the channel is measured.
+        ("is_covariate", "?"),  # Its trials are subtracted whenever it does not hold.
+        ("is_surveyed", "?"),  # Its trials are examined if it optimizes during most of a hold.
+    ]
+)
+
+
+class LagPolicy(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The lags that screening excludes on the resources of one kind."""
+
+    # Whether neighbors may be slower than a channel's own loop. Until that is known, pulses are sized
+    # as if they were not, and verdicts wait as if they were.
+    are_neighbors_slower: bool | None = None
+    has_long_delays: bool = False
+
+
+class LagReport(msgspec.Struct, array_like=True, gc=False):
+    """What one receiver's couplings through the resources of one kind have shown."""
+
+    policy: LagPolicy  # The one in force at the receiver.
+    lagged_count: int = 0  # Channels with an own lag.
+    unmeasured_count: int = 0  # Measured channels whose lag no own push has shown.
+    pending_count: int = 0  # Tests of those channels that may yet show a neighbor's lag.
+    suspected_slower_count: int = 0
+    suspected_not_slower_count: int = 0
+    slower_count: int = 0  # Confirmed couplings, as are the next two.
+    not_slower_count: int = 0
+    delayed_count: int = 0
 
 
 class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -37,16 +86,30 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     requests: bytes
     channels: bytes
     neighbors: bytes  # Sorted by channel.
+    lag_reports: dict[str, LagReport] = msgspec.field(default_factory=dict)  # By resource kind.
 
 
 decode_payload = msgspec.msgpack.Decoder(DemandPayload).decode
 
 
 def compute_layout_checksum(senders: Iterable[str], channel_ids: Iterable[str]) -> int:
-    """Identify the lists that a payload indexes, so that one of another fleet version is ignored."""
-    return zlib.crc32("\n".join([*senders, "", *channel_ids]).encode())
+    """Identify a payload's layout and the lists that it indexes, so that any other payload is ignored."""
+    return zlib.crc32("\n".join([*senders, "", *channel_ids]).encode(), LAYOUT_VERSION)
 
 
 def compute_held_limit(topology: Topology) -> int:
     """Return how many loops `max_held_fraction` allows to hold at once."""
     return math.floor(topology.settings.max_held_fraction * len(topology.loops) + 1e-9)
+
+
+def compute_reference_cells(width_cells: Any, period_cells: Any) -> Any:
+    """Return how long the gains assume a receiver to hold before and after pulses of `width_cells`."""
+    return np.maximum(0.75 * width_cells, 3 * period_cells)
+
+
+def list_probe_factors(loop: Loop) -> tuple[float, ...]:
+    """Return the multiple of `min_effect` that screening excludes under each of the loop's probes."""
+    if loop.probes or not loop.parameters:
+        return (1.0,) * len(loop.probes)
+    sides = tuple((name, x.high != x.neutral, x.low != x.neutral) for name, x in loop.parameters.items())
+    return design_probes(sides)[1]

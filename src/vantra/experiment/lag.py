@@ -12,6 +12,10 @@ class Lag(msgspec.Struct, frozen=True, array_like=True):
     delay: float = 0.0
 
     @property
+    def total_seconds(self) -> float:
+        return self.time_constant + self.delay
+
+    @property
     def effective_seconds(self) -> float:
         """A delay well below the time constant shifts a response, but hardly attenuates it."""
         return float(np.hypot(self.time_constant, self.delay))

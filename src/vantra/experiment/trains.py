@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from vantra.protocol.rounds import Pulse, TrainDesign
 
 MIN_CELL_COUNT = 4
+MAX_CELL_COUNT = 64
 
 
 def count_schedules(cell_count: int) -> int:

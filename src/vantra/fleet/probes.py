@@ -1,13 +1,46 @@
-"""The pushes of a loop that declares no `probes`."""
+"""The pushes of a loop that declares no `probes`.
+
+The first two move all parameters. Their effects can cancel, so further probes move only some parameters.
+"""
 
 import functools
 from typing import Literal
 
 Level = Literal["low", "neutral", "high"]
 
+FULL_PROBE_COUNT = 2
+# The multiple of `min_effect` from which one parameter's effect must be found although others cancel it.
+CANCELLED_EFFECT_FACTOR = 2.5
+MAX_SINGLE_PARAMETER_COUNT = 7  # With both sides, these are the 16 probes that a loop may have.
+
+
+def _list_subsets(names: list[str]) -> list[tuple[list[str], float]]:
+    """Return the subsets of `names` to push, each with the multiple of `min_effect` to exclude under it."""
+    if len(names) <= 2:
+        # Screening clears at most 3/4 of a size, so the second parameter is left with under 3/4 * (1 + 2).
+        return [(names[:1], 2.0)] * (len(names) - 1)
+    if len(names) <= MAX_SINGLE_PARAMETER_COUNT:
+        return [([name], CANCELLED_EFFECT_FACTOR) for name in names]
+    # One subset per binary digit of the index separates every two parameters.
+    digits = range((len(names) - 1).bit_length())
+    return [([name for index, name in enumerate(names) if index >> digit & 1], 1.0) for digit in digits]
+
 
 @functools.lru_cache(maxsize=4096)
+def design_probes(
+    parameters: tuple[tuple[str, bool, bool], ...],
+) -> tuple[tuple[dict[str, Level], ...], tuple[float, ...]]:
+    """Return the probes, and the multiple of `min_effect` that screening excludes under each.
+
+    `parameters` has each name, and whether its `high` and its `low` differ from neutral.
+    """
+    levels: tuple[Level, Level] = "high", "low"
+    rows = [(dict.fromkeys((name for name, _, _ in parameters), level), 1.0) for level in levels]
+    for side, level in enumerate(levels, 1):
+        subsets = _list_subsets(sorted(parameter[0] for parameter in parameters if parameter[side]))
+        rows += [(dict.fromkeys(names, level), factor) for names, factor in subsets]
+    return tuple(probe for probe, _ in rows), tuple(factor for _, factor in rows)
+
+
 def list_default_probes(parameters: tuple[tuple[str, bool, bool], ...]) -> tuple[dict[str, Level], ...]:
-    """Return the probes for `parameters`: each name, and whether `high` and `low` differ from neutral."""
-    names = [name for name, _, _ in parameters]
-    return dict.fromkeys(names, "high"), dict.fromkeys(names, "low")
+    return design_probes(parameters)[0]

@@ -11,14 +11,15 @@ from collections.abc import Callable, Sequence
 from functools import partial
 
 from vantra.detection.analysis import HoldContext, analyze_hold
-from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.detection.receiver import apply_lag_policies, open_pairs, summarize_demand
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
-from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation
+from vantra.planning.rounds.policies import list_policy_changes
+from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, TrialLog
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 from vantra.protocol.verdicts import ReceiverState, Verdict
-from vantra.simulation.plant import Plant
+from vantra.simulation.plant import Plant, compute_position
 from vantra.simulation.scenario import Scenario
 
 _Event = tuple[float, Callable[[float], None]]
@@ -31,13 +32,18 @@ class IdealSweep:
         self.topology = Topology(scenario.fleet)
         self.plant = Plant(scenario, seed)
         self.states: dict[str, ReceiverState] = {}
-        self.constraints: dict[str, LoopConstraint] = {}
+        self.constraints = dict.fromkeys(scenario.plant.unavailable_loops, LoopConstraint(is_available=False))
+        self.silent_loops = {
+            *scenario.plant.list_unavailable_loops("offline"),
+            *scenario.plant.non_reporting_loops,
+        }
+        self._hold_ends: dict[str, float] = {}
         self.held_seconds = 0.0
         self._planner = RoundPlanner(self.topology)
         self._rng = random.Random(seed)
         self._tokens = itertools.count(1)
         self._sweep_id = self._round_id = 0
-        self._round_end = 0.0
+        self.time = 0.0
         self.start_sweep()
 
     def start_sweep(self) -> None:
@@ -56,12 +62,27 @@ class IdealSweep:
 
     def plan_round(self) -> RoundPlan | None:
         self._round_id += 1
+        self._apply_lag_policies(is_final=False)
+        return self._plan_demands() or (
+            self._plan_demands() if self._apply_lag_policies(is_final=True) else None
+        )
+
+    def _apply_lag_policies(self, is_final: bool) -> bool:
+        changes = list_policy_changes(list(self._demands.values()), is_final)
+        for x, policies in changes.items():
+            self.states[x] = apply_lag_policies(self.topology, self.states[x], policies, is_final, self.time)
+            self._demands[x] = summarize_demand(self.topology, self.states[x])
+        return bool(changes)
+
+    def _plan_demands(self) -> RoundPlan | None:
+        rest_seconds = self.topology.settings.min_rest_seconds
+        rests = {x: LoopConstraint(available_at=end + rest_seconds) for x, end in self._hold_ends.items()}
         request = RoundRequest(
             round_id=self._round_id,
             sweep_id=self._sweep_id,
-            earliest_start=self._round_end + self.topology.settings.min_rest_seconds,
+            earliest_start=self.time + self.topology.settings.trial_seconds,
             demands=self._demands,
-            constraints=self.constraints,
+            constraints=rests | self.constraints,
             seed=self._rng.getrandbits(63),
         )
         return self._planner.plan_round(request)
@@ -72,15 +93,18 @@ class IdealSweep:
         leases = {
             x.id: self._schedule_experiment(x, observations[x.sender], events) for x in plan.experiments
         }
+        covariates = {x for hold in plan.holds for x in hold.covariate_loops} - self.silent_loops
+        logs = {x: self._schedule_log(x, plan.end, observations.get(x), events) for x in sorted(covariates)}
+        self._hold_ends.update((hold.loop, hold.end) for hold in plan.holds)
         for time, run_event in sorted(events, key=lambda event: event[0]):
             run_event(time)
-        self._round_end, index, results = plan.end, RoundIndex(self.topology, plan), []
+        self.time, index, results = plan.end, RoundIndex(self.topology, plan), []
         for hold in plan.holds:
             reaching = [
                 leases[x.id] for x in index.list_reaching_experiments(hold.loop) if x.start < hold.end
             ]
             required = filter(None, map(observations.get, hold.required_loops))
-            context = HoldContext(index, reaching, {x.loop: (x.start, x.end) for x in required})
+            context = HoldContext(index, reaching, {x.loop: (x.start, x.end) for x in required}, logs)
             results.append((observations[hold.loop], context))
         return results
 
@@ -110,6 +134,33 @@ class IdealSweep:
         events.append((hold.end, partial(self.plant.start_exploration, loop.id)))
         self.held_seconds += hold.end - start
         return Observation(loop.id, self._round_id, start, hold.end, times, [0.0] * count, readings)
+
+    def _schedule_log(
+        self, loop_id: str, end: float, hold: Observation | None, events: list[_Event]
+    ) -> TrialLog:
+        """Return the log of the loop's trials until `end`, whose entries are appended as `events` run."""
+        loop = self.topology.loops[loop_id]
+        log, step = (
+            TrialLog(loop_id, end, [], {x: [] for x in loop.parameters}),
+            loop.get_trial_seconds(self.topology.settings),
+        )
+
+        def list_trial_starts(origin: float, start: float, end: float) -> list[float]:
+            return [
+                origin + x * step
+                for x in range(math.ceil((start - origin) / step), math.ceil((end - origin) / step))
+            ]
+
+        def record_trial(time: float) -> None:
+            log.times.append(time)
+            for name, value in self.plant.read_parameters(loop_id, time).items():
+                log.positions[name].append(compute_position(loop.parameters[name], value))
+
+        origin = self._hold_ends.get(loop_id, self.plant.get_trial_offset(loop_id))
+        starts = list_trial_starts(origin, self.time, hold.start if hold else end)
+        starts += [hold.start, *list_trial_starts(hold.end, hold.end, end)] if hold else []
+        events += ((time + 1e-6, record_trial) for time in starts)
+        return log
 
     def _schedule_experiment(self, experiment: Experiment, hold: Observation, events: list[_Event]) -> Lease:
         loop = self.topology.loops[experiment.sender]

@@ -129,6 +129,10 @@ class DiagnosisWork:
                 counts.update(sender.list_open_receivers())
         return {x: ReceiverDemand(x, self._sweep_id, 0, counts[x], 0, 0, 0, b"") for x in sorted(counts)}
 
+    async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
+        """Lag policies only concern screening, so nothing changes."""
+        return False
+
     async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
         """Assess the senders of `topology` that may have new recordings, and save those that are finished."""
         amplitudes = self._get_amplitudes(topology)

@@ -16,8 +16,8 @@ from vantra.coordinator.safety.amplitudes import select_amplitudes
 from vantra.coordinator.sweeps.absences import LoopAbsences
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ComponentProgress, ProgressPublisher
-from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds, compute_report_timeout
+from vantra.coordinator.sweeps.work import PairWork, Planner, Workloads
 from vantra.coordinator.tasks import wait_for_event
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import RoundPlanner, RoundRequest, shift_round
@@ -59,8 +59,8 @@ class Component:
         loops, settings = topology.loops.values(), topology.settings
         self.id = next(iter(topology.loops))
         self.topology = topology
-        self.planner = RoundPlanner(topology)
-        self.workloads = WorkloadModel(topology)
+        self.planner: Planner = RoundPlanner(topology)
+        self.workloads: Workloads = WorkloadModel(topology)
         self.replan_seconds = REPLAN_INTERVAL_TRIALS * settings.trial_seconds
         self.guardrail_loops = [loop for loop in loops if any(x.has_guardrail for x in loop.channels)]
         self.round_limit = compute_round_limit(topology)
@@ -75,7 +75,7 @@ class ComponentRunner:
     cluster: ClusterState
     context: SweepContext
     rules: SweepRules
-    receivers: SweepReceivers
+    receivers: PairWork
     rounds: SweepRounds
     absences: LoopAbsences
     publisher: ProgressPublisher
@@ -89,7 +89,7 @@ class ComponentRunner:
 
     async def run(self) -> None:
         clock, topology = self.cluster.service_clock, self.component.topology
-        while demands := self.receivers.select_open_demands(topology):
+        while demands := await self._update_demands():
             workload = await self._update_forecast(demands)
             if receiver_ids := [x for x in workload.outdated_receivers if x not in self._rebuilt_receivers]:
                 self._rebuilt_receivers.update(receiver_ids)
@@ -118,6 +118,11 @@ class ComponentRunner:
             await self._update_constraints()  # The component has finished in an earlier step.
         self._progress.end_seconds, self._progress.remaining_held_seconds = None, 0.0
         self._publish_wait(())
+
+    async def _update_demands(self) -> dict[str, ReceiverDemand]:
+        """Return the open demands under the lag policies that the last round's couplings call for."""
+        await self.receivers.update_lag_policies(self.component.topology, is_final=False)
+        return self.receivers.select_open_demands(self.component.topology)
 
     async def restore_progress(self) -> None:
         """Report the forecast and the blocking loops during a round that an earlier step has planned."""
@@ -328,6 +333,10 @@ class ComponentRunner:
                 return
         conditions = (await self._load_open_pairs(demands)).list_conditions(constraints.conditions)
         timeout_seconds = compute_stall_timeout(conditions)
+        is_final = all(x.is_final for x in conditions) or self.effort.stalled_seconds >= timeout_seconds
+        if is_final and await self.receivers.update_lag_policies(topology, is_final):
+            self._open_pairs = None
+            return
         round_seconds = topology.settings.min_rest_seconds + self.component.max_hold_seconds
         if self.effort.stalled_seconds >= timeout_seconds:
             default = UndecidedReason.TOO_SLOW_FOR_CAP

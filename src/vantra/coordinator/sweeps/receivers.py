@@ -8,9 +8,10 @@ from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import BATCH_SIZE, ReceiverUpdater, Transform
-from vantra.detection.receiver import abandon_pairs, open_pairs
+from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.topology import Topology
+from vantra.planning.rounds.policies import list_policy_changes
 from vantra.planning.sweeps.returns import ReturnedLoops
 from vantra.planning.sweeps.scope import expand_scope, list_changed_pairs
 from vantra.protocol.sweeps import Sweep, SweepProgress
@@ -90,6 +91,19 @@ class SweepReceivers:
             receiver_ids,
             lambda x, state: state and open_pairs(topology, x, state, state.sweep_id, ()),
         )
+
+    async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
+        """Apply what the couplings show of each kind of resource. Return whether anything changed."""
+        demands = [demand for x in topology.loops if (demand := self.demands.get(x))]
+        changes = await self._cluster.run_blocking(list_policy_changes, demands, is_final)
+        if changes:
+            now = self._cluster.service_clock.get_time()
+            await self._update_receivers(
+                topology,
+                list(changes),
+                lambda x, state: state and apply_lag_policies(topology, state, changes[x], is_final, now),
+            )
+        return bool(changes)
 
     async def open_all_pairs(self, topology: Topology, sweep_id: int) -> None:
         await self._updater.open_unclaimed_shards(topology, sweep_id)

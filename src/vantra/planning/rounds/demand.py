@@ -6,8 +6,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.experiment import demand
+from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
-from vantra.planning.rounds.arrays import IntArray, gather_rows, group_values, round_nearest
+from vantra.planning.rounds.arrays import IntArray, RaggedArray, gather_rows, group_values, round_nearest
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 
@@ -24,11 +25,31 @@ class Requests(NamedTuple):
     channels: IntArray
     probes: IntArray
     is_first: NDArray[np.bool_]
+    is_partial: NDArray[np.bool_]
+    deficits: FloatArray
     cell_counts: IntArray
-    cells: FloatArray
+    min_cell_counts: IntArray
+    width_cells: IntArray
+    lag_cells: IntArray
+    gain_rows: IntArray  # In `RoundDemand.gains`.
+    cells: FloatArray  # About how long it takes if it is served alone.
+    resources: IntArray  # One through which the sender reaches the channel.
 
     def select_rows(self, selection: NDArray[np.bool_]) -> "Requests":
         return self if selection.all() else Requests._make(column[selection] for column in self)
+
+
+@compile_kernel
+def _find_shared_resources(
+    locks: RaggedArray, resources: RaggedArray, senders: IntArray, channels: IntArray
+) -> IntArray:
+    shared = np.zeros(len(senders), np.int64)
+    for row in range(len(senders)):
+        for lock in range(locks.offsets[senders[row]], locks.offsets[senders[row] + 1]):
+            for entry in range(resources.offsets[channels[row]], resources.offsets[channels[row] + 1]):
+                if resources.values[entry] == locks.values[lock]:
+                    shared[row] = locks.values[lock]
+    return shared
 
 
 class RoundDemand:
@@ -39,11 +60,6 @@ class RoundDemand:
         self.void_fraction = request.void_fraction
         self._read_constraints(request)
         self._read_payloads(request)
-        self.lag_cells, self.pulse_cells, settling_cells = (
-            np.minimum(self.channels[name] / fleet.cell_seconds, MAX_CELLS, dtype=float)
-            for name in ("lag_seconds", "pulse_seconds", "settling_seconds")
-        )
-        self.settling_cells = round_nearest(settling_cells)
 
     def list_unavailable_neighbors(self, loops: IntArray) -> dict[int, tuple[str, ...]]:
         """Return `Hold.unavailable_loops` by loop index, for those of `loops` that have any."""
@@ -104,6 +120,8 @@ class RoundDemand:
             b"".join(p.channels for p in payloads), demand.CHANNEL_DTYPE
         )
 
+        self._describe_channels()
+
         def read_table(
             parts: list[bytes], dtype: np.dtype[np.void]
         ) -> tuple[NDArray[np.void], IntArray, IntArray, IntArray]:
@@ -113,9 +131,14 @@ class RoundDemand:
             return rows, receivers, senders, fleet.channel_offsets[receivers] + rows["channel"]
 
         rows, _, senders, channels = read_table([p.neighbors for p in payloads], demand.NEIGHBOR_DTYPE)
-        is_required = ~self.is_unavailable[senders]
-        rows, senders, channels = rows[is_required], senders[is_required], channels[is_required]
-        self.required_neighbors = group_values(channels, senders, channel_count)
+        self.covariates, self.surveyed_neighbors = (
+            group_values(channels[rows[name]], senders[rows[name]], channel_count)
+            for name in ("is_covariate", "is_surveyed")
+        )
+        is_available = ~self.is_unavailable[senders]
+        rows, senders, channels = rows[is_available], senders[is_available], channels[is_available]
+        is_required = rows["is_required"]
+        self.required_neighbors = group_values(channels[is_required], senders[is_required], channel_count)
         # A loop whose push violated a guardrail may also do so by exploring, and end another sender's push.
         reached_channels, resources = gather_rows(fleet.channel_resources, np.arange(channel_count))
         owners, violators = gather_rows(self._violators_by_lock, resources)
@@ -124,17 +147,51 @@ class RoundDemand:
             np.concatenate([senders[rows["is_noisy"]], violators]),
             channel_count,
         )
-        is_blocked = np.bincount(channels[self.cap_cells[senders] == 0], minlength=channel_count) > 0
+        is_blocked = (
+            np.bincount(channels[is_required & (self.cap_cells[senders] == 0)], minlength=channel_count) > 0
+        )
 
         rows, receivers, senders, channels = read_table([p.requests for p in payloads], demand.REQUEST_DTYPE)
-        cells = np.minimum(rows["seconds"] / fleet.cell_seconds, MAX_CELLS, dtype=float)
-        probes, cell_counts = rows["probe"].astype(np.int64), rows["cell_count"].astype(np.int64)
-        is_possible = (self.cap_cells[receivers] > 0) & ((self.cap_cells > 0) & (self.pulse_limits > 0))[
-            senders
-        ]
-        is_possible &= (cell_counts == 0) | ~is_blocked[channels]
-        # Retests clear nothing until the noise unit is known, which may take every neighbor's first look.
-        is_unscreened = np.bincount(channels, rows["is_first"] & is_possible, channel_count) > 0
-        is_possible &= rows["is_first"] | (self.channels["is_calibrated"] | ~is_unscreened)[channels]
-        requests = Requests(receivers, senders, channels, probes, rows["is_first"].copy(), cell_counts, cells)
+        can_send = (self.cap_cells > 0) & (self.pulse_limits > 0)
+        is_possible = (self.cap_cells[receivers] > 0) & can_send[senders]
+        is_possible &= (rows["cell_count"] == 0) | ~is_blocked[channels]
+        probes, counts, min_counts, widths, lags = (
+            rows[name].astype(np.int64)
+            for name in ("probe", "cell_count", "min_cell_count", "width_cells", "lag_cells")
+        )
+        deficits = rows["deficit"].astype(float)
+        gain_rows = 3 * channels + np.where(rows["is_partial"], 2, ~rows["is_first"])
+        rates = (self.gains / np.outer([1, 2], demand.PULSE_CELLS)).max(axis=2)[gain_rows]
+        # The first pulse needs no gap of its own.
+        first = np.minimum(deficits, self.gains[:, 0].max(axis=1)[gain_rows])
+        cells = np.maximum(first / rates[:, 0] + (deficits - first) / rates[:, 1], counts * widths).clip(
+            1, MAX_CELLS
+        )
+        requests = Requests(
+            receivers,
+            senders,
+            channels,
+            probes,
+            rows["is_first"].copy(),
+            rows["is_partial"].copy(),
+            deficits,
+            counts,
+            min_counts,
+            widths,
+            lags,
+            gain_rows,
+            cells,
+            _find_shared_resources(fleet.locks, fleet.channel_resources, senders, channels),
+        )
         self.requests = requests.select_rows(is_possible)
+
+    def _describe_channels(self) -> None:
+        channels, loops = self.channels, self._fleet.channel_loops
+        self.lag_cells, self.delay_cells, self.period_cells, settling_cells = (
+            np.minimum(channels[name] / self._fleet.cell_seconds, MAX_CELLS, dtype=float)
+            for name in ("lag_seconds", "max_delay_seconds", "period_seconds", "settling_seconds")
+        )
+        self.settling_cells = round_nearest(settling_cells)
+        self.gains = channels["gains"].astype(float).reshape(-1, 2, len(demand.PULSE_CELLS))
+        seconds = channels["projected_seconds"].astype(float)
+        self.hold_shares = seconds / np.bincount(loops, seconds + 1e-9)[loops]

@@ -6,6 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.experiment.trains import draw_pulses
+from vantra.fleet.probes import FULL_PROBE_COUNT
 from vantra.planning.rounds.arrays import IntArray
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import Jobs
@@ -24,6 +25,23 @@ def assign_experiment_ids(round_id: int, jobs: Jobs, starts: IntArray) -> dict[i
     }
 
 
+def _build_pulses(
+    blocks: list[list[int]], start: float, cell_seconds: float, rng: np.random.Generator
+) -> tuple[tuple[Pulse, ...], TrainDesign | None]:
+    """Each of `blocks` is a length, followed by a row of `Blocks`."""
+    pulses = []
+    for length, probe, width, pulse_count, cell_count, _ in blocks:
+        seconds = width * cell_seconds
+        if cell_count:
+            train = TrainDesign(start, seconds, cell_count, probe)
+            return draw_pulses(train, rng), train
+        pulses += [
+            Pulse(start + x * seconds, start + (x + 1) * seconds, probe) for x in range(0, 2 * pulse_count, 2)
+        ]
+        start += length * cell_seconds
+    return tuple(pulses), None
+
+
 def build_experiments(
     fleet: FleetArrays,
     request: RoundRequest,
@@ -37,26 +55,24 @@ def build_experiments(
     cell_seconds, selected = fleet.cell_seconds, np.array(list(experiment_ids))
     free_cells = [0] * min(fleet.settings.max_concurrent_pushes or 0, len(selected))
     experiments = []
-    columns = (selected, starts[selected], rng.integers(2, size=len(selected)), *(c[selected] for c in jobs))
-    for job, cell, rotation, *shape in np.column_stack(columns).tolist():
-        sender, probe_mask, lead, width, gap, pulse_count, cell_count, length, part_count = shape
-        probes = [probe for probe in range(probe_mask.bit_length()) if probe_mask >> probe & 1]
+    blocks: dict[int, list[list[int]]] = {job: [] for job in experiment_ids}
+    table = np.column_stack([jobs.block_jobs, jobs.blocks.lengths, *jobs.blocks])
+    for job, *block in table[
+        (starts[jobs.block_jobs] != UNSCHEDULED) & (jobs.blocks.pulse_counts > 0)
+    ].tolist():
+        blocks[job].append(block)
+    shapes = (x[selected] for x in (starts, jobs.senders, jobs.lead_cells, jobs.lengths, jobs.part_counts))
+    for job, cell, sender, lead, length, part_count in np.column_stack([selected, *shapes]).tolist():
+        # Partial probes come last, because they need the shortest time after them.
+        rows = sorted(blocks[job], key=lambda block: (block[1] >= FULL_PROBE_COUNT, rng.random()))
         concurrency_index = free_cells.index(min(free_cells)) if free_cells else None
         if concurrency_index is not None:
             free_cells[concurrency_index] = cell + length
         loop_id = fleet.loop_ids[sender]
         amplitude = request.constraints.get(loop_id, LoopConstraint()).amplitude
-        offsets = [index * (width + gap) * cell_seconds for index in range(pulse_count // part_count)]
         for part, experiment_id in enumerate(experiment_ids[job]):
             start = origin + (cell + part * length // part_count + lead) * cell_seconds
-            train = TrainDesign(start, width * cell_seconds, cell_count, probes[0]) if cell_count else None
-            if train:
-                pulses = draw_pulses(train, rng)
-            else:
-                pulses = tuple(
-                    Pulse(start + offset, start + offset + width * cell_seconds, probes[index % len(probes)])
-                    for index, offset in enumerate(offsets, rotation)
-                )
+            pulses, train = _build_pulses(rows, start, cell_seconds, rng)
             experiments.append(
                 Experiment(experiment_id, loop_id, pulses, amplitude, train, concurrency_index)
             )

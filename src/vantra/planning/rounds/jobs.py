@@ -3,25 +3,19 @@
 from typing import NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
-from vantra.experiment.trains import MIN_CELL_COUNT
+from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT
+from vantra.fleet.validation import MAX_PROBES_PER_LOOP
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.pulses import choose_pulses
 
-# A screening job's push time is this power mean of its requests: near the largest, but not ruled by one.
-SCREENING_MEAN_POWER = 3.0
-MAX_REQUEST_RATIO = 3.0  # To the geometric mean.
-# Neutral time between pulses, relative to their width.
-GAP_FRACTION = 0.1
-# Repeated pulses are too far from the job's outer references, and need their own; two probes share them.
-REPEATED_GAP_FRACTION = 0.8
-# A train's cell lasts at least this many time constants of its slowest receiver.
-CELL_TIME_CONSTANTS = 1.5
-MAX_TRAIN_CELLS = 64
-
-MAX_PULSES_PER_PROBE = 6
+PROBE_KEY_COUNT = MAX_PROBES_PER_LOOP
+# Probes share an experiment up to this fraction of a hold. Longer jobs leave more of a hold unused.
+MAX_JOB_FRACTION = 0.3
 
 # A fault voids a whole experiment. While that is frequent, a job repeats a part of about this length.
 MAX_PLAIN_VOID_FRACTION = 0.25
@@ -36,33 +30,53 @@ MIN_REDUNDANT_CELLS = 60
 MAX_REDUNDANT_LOAD_CELLS = 150
 
 
-class Jobs(NamedTuple):
-    """One row per job. Durations are in cells."""
+class Blocks(NamedTuple):
+    """One row per probe of a job: equal pulses with gaps as wide, or a train. Durations are in cells."""
 
-    senders: IntArray
-    probe_masks: IntArray
-    lead_cells: IntArray  # Neutral time before the first pulse or train cell.
-    width_cells: IntArray  # Of a screening pulse or a train cell.
-    gap_cells: IntArray  # After each screening pulse, or after the train.
-    pulse_counts: IntArray  # For a train, the largest possible number.
+    probes: IntArray
+    width_cells: IntArray
+    pulse_counts: IntArray  # For a train, the largest possible number. 0 if nothing fits.
     train_cell_counts: IntArray  # 0 for screening.
-    lengths: IntArray  # For which the job occupies its locks.
-    part_counts: IntArray  # Equal experiments that share the job's length and pulses.
+    gap_cells: IntArray  # After the block.
 
     @property
-    def probe_counts(self) -> IntArray:
-        return np.bitwise_count(self.probe_masks).astype(np.int64)
+    def lengths(self) -> IntArray:
+        counts = np.where(self.train_cell_counts > 0, self.train_cell_counts, 2 * self.pulse_counts - 1)
+        return np.asarray((counts * self.width_cells + self.gap_cells) * (self.pulse_counts > 0))
+
+
+class Jobs(NamedTuple):
+    """One row per job, ordered by sender. Durations are in cells."""
+
+    senders: IntArray
+    lead_cells: IntArray  # Neutral time before the first block.
+    width_cells: IntArray  # Of the widest pulse or train cell.
+    gap_cells: IntArray
+    pulse_counts: IntArray
+    is_train: NDArray[np.bool_]
+    lengths: IntArray  # For which the job occupies its locks.
+    part_counts: IntArray  # Equal experiments that share the job's length and pulses.
+    blocks: Blocks
+    block_jobs: IntArray
 
 
 def compute_settling_cells(demand: RoundDemand, requests: Requests) -> IntArray:
     """Return each request's wait for its own transient; under a tight cap, more of it is fitted."""
     return np.asarray(
-        np.minimum(demand.settling_cells[requests.channels], demand.cap_cells[requests.receivers] // 2)
+        np.minimum(demand.settling_cells[requests.channels], demand.cap_cells[requests.receivers] // 3)
     )
 
 
+def compute_tail_cells(demand: RoundDemand, requests: Requests) -> IntArray:
+    """Return for how long after the start of a pulse its latest response begins."""
+    cells = np.where(
+        requests.is_partial, demand.lag_cells[requests.channels], demand.delay_cells[requests.channels]
+    )
+    return round_up(np.maximum(cells * (requests.cell_counts == 0), requests.lag_cells))
+
+
 class _Limits(NamedTuple):
-    """What each job's shape must respect."""
+    """What each block must respect."""
 
     lead_cells: IntArray
     ramp_cells: IntArray
@@ -73,73 +87,65 @@ class _Limits(NamedTuple):
 
 
 def _compute_limits(
-    fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs: IntArray, senders: IntArray
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, blocks: IntArray, senders: IntArray
 ) -> _Limits:
-    trials = reduce_groups(
-        np.maximum, jobs, fleet.trial_cells[requests.receivers], fleet.trial_cells[senders]
+    periods = np.maximum(
+        fleet.trial_cells[requests.receivers], round_up(demand.period_cells)[requests.channels]
     )
+    trials = reduce_groups(np.maximum, blocks, periods, fleet.trial_cells[senders])
     phases = np.maximum(trials + fleet.ramp_cells[senders], fleet.dwell_cells[senders])
-    totals = demand.cap_cells[requests.receivers] - compute_settling_cells(demand, requests) - 1
+    caps = demand.cap_cells[requests.receivers]
+    totals = caps - compute_settling_cells(demand, requests) - 1
     trains = np.flatnonzero(requests.cell_counts)
     owners, neighbors = gather_rows(demand.required_neighbors, requests.channels[trains])
     totals = reduce_groups(np.minimum, trains[owners], demand.cap_cells[neighbors] - 1, totals)
-    # A request that cannot fit the shortest experiment is left out later, and does not shrink the job.
-    is_feasible = totals >= phases[jobs] * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
+    # A request that cannot fit the shortest experiment is left out later, and does not shrink the block.
+    shortest = phases[blocks] * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
+    is_feasible = totals >= shortest
+    totals = np.maximum(totals - np.minimum(compute_tail_cells(demand, requests), caps // 3), shortest)
     sender_totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
-    totals = reduce_groups(np.minimum, jobs[is_feasible], totals[is_feasible], sender_totals)
+    totals = reduce_groups(np.minimum, blocks[is_feasible], totals[is_feasible], sender_totals)
     totals -= trials - 1
     return _Limits(
         trials - 1, fleet.ramp_cells[senders], phases, totals, totals // 2, demand.pulse_limits[senders]
     )
 
 
-def _shape_screening(
-    demand: RoundDemand, requests: Requests, jobs: IntArray, limits: _Limits, probe_counts: IntArray
-) -> tuple[IntArray, ...]:
-    """Return the fields of `Jobs` from `width_cells` on, as if every job screened."""
-    counts, power = np.bincount(jobs), SCREENING_MEAN_POWER
-    outlier_limits = MAX_REQUEST_RATIO * np.exp(np.bincount(jobs, np.log(requests.cells)) / counts)
-    powers = np.minimum(requests.cells, outlier_limits[jobs]) ** power
-    push_cells = (np.bincount(jobs, powers) / counts) ** (1 / power)
-    max_widths = reduce_groups(
-        np.maximum, jobs, 1.5 * demand.pulse_cells[requests.channels], limits.phase_cells
+def _shape_trains(requests: Requests, blocks: IntArray, limits: _Limits) -> tuple[IntArray, IntArray]:
+    """Return each block's cell width and cell count. The count is -1 unless a train is requested."""
+    is_train = requests.cell_counts > 0
+    trains, zeros = requests.select_rows(is_train), np.zeros(len(limits.lead_cells), np.int64)
+    widths, min_counts, durations = (
+        reduce_groups(np.maximum, blocks[is_train], values, zeros)
+        for values in (trains.width_cells, trains.min_cell_counts, trains.cell_counts * trains.width_cells)
     )
-    repeats = round_up(push_cells / max_widths).clip(1, MAX_PULSES_PER_PROBE)
-    widths = round_nearest(push_cells / repeats) + limits.ramp_cells
-    widths = np.maximum(np.minimum(widths, limits.width_cells), limits.phase_cells)
-    gap_fractions = np.where(repeats > 1, REPEATED_GAP_FRACTION / probe_counts, GAP_FRACTION)
-    gaps = np.maximum(round_nearest(gap_fractions * widths), limits.phase_cells)
-    pulse_counts = np.minimum(repeats * probe_counts, limits.pulse_counts)
-    pulse_counts = np.minimum(pulse_counts, limits.total_cells // (widths + gaps))
-    return (
-        widths,
-        gaps,
-        pulse_counts,
-        np.zeros_like(widths),
-        limits.lead_cells + pulse_counts * (widths + gaps),
-    )
+    available = limits.total_cells - limits.phase_cells
+    max_widths = np.minimum(limits.width_cells, available // min_counts.clip(1, 2 * MIN_CELL_COUNT))
+    widths = np.maximum(np.minimum(widths + limits.ramp_cells, max_widths), limits.phase_cells)
+    counts = np.maximum(2 * round_up(durations / (widths - limits.ramp_cells) / 2), min_counts)
+    counts = np.minimum(counts, 2 * np.minimum(limits.pulse_counts, available // widths // 2))
+    counts = np.where(counts >= MIN_CELL_COUNT, np.minimum(counts, MAX_CELL_COUNT), 0)
+    return widths, np.where(min_counts > 0, counts, -1)
 
 
-def _shape_trains(
-    demand: RoundDemand, requests: Requests, jobs: IntArray, limits: _Limits, min_cell_counts: IntArray
-) -> tuple[IntArray, ...]:
-    """Return the fields of `Jobs` from `width_cells` on, as if every job confirmed."""
-    zeros, gaps = np.zeros(len(min_cell_counts)), limits.phase_cells
-    # A train pushes half of the time, and a screening request counts push time.
-    durations = reduce_groups(np.maximum, jobs, requests.cells * (1 + (requests.cell_counts == 0)), zeros)
-    lags = reduce_groups(np.maximum, jobs, demand.lag_cells[requests.channels], zeros)
-    preferred = np.maximum(CELL_TIME_CONSTANTS * lags, durations / MAX_TRAIN_CELLS)
-    widths = (
-        round_nearest(np.minimum(preferred, durations / np.maximum(min_cell_counts, 1))) + limits.ramp_cells
+def _shape_blocks(
+    demand: RoundDemand, requests: Requests, blocks: IntArray, probes: IntArray, limits: _Limits
+) -> Blocks:
+    ramps, phases = limits.ramp_cells, limits.phase_cells
+    cell_widths, cell_counts = _shape_trains(requests, blocks, limits)
+    is_train = cell_counts >= 0
+    bounds = (
+        phases - ramps,
+        limits.width_cells - ramps,
+        limits.total_cells - phases - ramps,
+        limits.pulse_counts * ~is_train,
     )
-    max_widths = np.minimum(limits.width_cells, limits.total_cells // (2 * MIN_CELL_COUNT + 2))
-    widths = np.maximum(np.minimum(widths, max_widths), limits.phase_cells)
-    counts = np.maximum(2 * round_up(durations / (widths - limits.ramp_cells) / 2), min_cell_counts)
-    counts = np.minimum(
-        counts, 2 * np.minimum(limits.pulse_counts, (limits.total_cells - gaps) // widths // 2)
+    widths, counts = choose_pulses(demand, requests, blocks, np.column_stack(bounds).astype(float)).T
+    widths = np.where(is_train, cell_widths, np.maximum(widths + ramps, 1))
+    counts = np.minimum(counts, ((limits.total_cells - phases) // widths + 1) // 2).clip(min=0)
+    return Blocks(
+        probes, widths, np.where(is_train, cell_counts // 2, counts), cell_counts.clip(min=0), phases
     )
-    counts = np.where(counts >= MIN_CELL_COUNT, np.minimum(counts, MAX_TRAIN_CELLS), 0)
-    return widths, gaps, counts // 2, counts, limits.lead_cells + counts * widths + gaps
 
 
 def compute_lock_loads(fleet: FleetArrays, senders: IntArray, lengths: IntArray) -> FloatArray:
@@ -153,43 +159,74 @@ def sum_lock_lengths(jobs: IntArray, locks: IntArray, lengths: IntArray, job_cou
     return reduce_groups(np.maximum, jobs, np.bincount(locks, lengths)[locks], np.zeros(job_count))
 
 
-def _repeat_parts(parts: Jobs, cells: FloatArray, limits: _Limits) -> Jobs:
-    """Return jobs that repeat `parts` for about `cells`, with references after each pulse or train."""
-    gaps = np.maximum(round_nearest(REPEATED_GAP_FRACTION * parts.width_cells), parts.gap_cells)
-    gap_counts = np.where(parts.train_cell_counts > 0, 1, parts.pulse_counts)
-    periods = (parts.lengths + gap_counts * (gaps - parts.gap_cells)).clip(min=1)
-    counts = np.minimum(round_nearest(cells / periods), limits.total_cells // periods)
-    counts = np.minimum(counts, limits.pulse_counts // parts.pulse_counts.clip(min=1))
-    repeated = parts._replace(
-        gap_cells=gaps, pulse_counts=counts * parts.pulse_counts, lengths=counts * periods, part_counts=counts
+def _assign_jobs(keys: IntArray, blocks: Blocks, limits: _Limits, max_lengths: FloatArray) -> IntArray:
+    """Return each block's job. Consecutive blocks with equal `keys` share one as far as they fit."""
+    jobs, job, last_key, total_length, total_count = [], -1, None, 0, 0
+    columns = keys, blocks.lengths, blocks.pulse_counts, max_lengths, limits.pulse_counts
+    for key, length, count, max_length, max_count in zip(*(x.tolist() for x in columns), strict=True):
+        total_length, total_count = total_length + length, total_count + count
+        if key != last_key or total_length > max_length or total_count > max_count or not count:
+            job, last_key, total_length, total_count = job + 1, key if count else None, length, count
+        jobs.append(job)
+    return np.array(jobs, np.int64)
+
+
+def shape_jobs(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, keys: IntArray
+) -> tuple[Jobs, IntArray]:
+    """Size jobs within their participants' caps and equipment limits. Return them, and each request's job."""
+    keys, first_rows, request_blocks = np.unique(keys, return_index=True, return_inverse=True)
+    senders, probes = requests.senders[first_rows], requests.probes[first_rows]
+    limits = _compute_limits(fleet, demand, requests, request_blocks, senders)
+    blocks = undivided = _shape_blocks(demand, requests, request_blocks, probes, limits)
+    max_lengths = np.minimum(
+        np.maximum(MAX_JOB_FRACTION * limits.total_cells, 2 * PART_CELLS), limits.total_cells
     )
-    return Jobs._make(np.where(counts > 1, repeated, parts))
-
-
-def shape_jobs(fleet: FleetArrays, demand: RoundDemand, requests: Requests, jobs: IntArray) -> Jobs:
-    """Size each job for its requests, within its participants' caps and its sender's equipment limits."""
-    zeros = np.zeros(jobs.max() + 1, np.int64)
-    senders = reduce_groups(np.maximum, jobs, requests.senders, zeros)
-    probe_masks = reduce_groups(np.bitwise_or, jobs, 1 << requests.probes, zeros)
-    min_cell_counts = reduce_groups(np.maximum, jobs, requests.cell_counts, zeros)
-    limits = _compute_limits(fleet, demand, requests, jobs, senders)
-    probe_counts = np.bitwise_count(probe_masks).astype(np.int64)
-
-    def shape_within(limits: _Limits) -> Jobs:
-        screening = _shape_screening(demand, requests, jobs, limits, probe_counts)
-        trains = _shape_trains(demand, requests, jobs, limits, min_cell_counts)
-        shapes = np.where(min_cell_counts > 0, trains, screening)
-        return Jobs._make((senders, probe_masks, limits.lead_cells, *shapes, zeros + 1))
-
-    undivided = shape_within(limits)
-    if demand.void_fraction <= MAX_PLAIN_VOID_FRACTION:
-        return undivided
-    min_pulse_counts = np.where(min_cell_counts > 0, MIN_CELL_COUNT // 2, probe_counts)
-    width_ratio = np.clip((1 - demand.void_fraction) / MIN_COMPLETED_FRACTION, MIN_WIDTH_RATIO, 1.0)
-    widths = round_up(width_ratio * undivided.width_cells)
-    pulse_counts = np.minimum(np.maximum(PART_CELLS // (2 * widths), min_pulse_counts), limits.pulse_counts)
-    parts = shape_within(limits._replace(width_cells=widths, pulse_counts=pulse_counts))
-    loads = compute_lock_loads(fleet, senders, undivided.lengths)
-    cells = undivided.lengths * np.maximum(MAX_REDUNDANT_LOAD_CELLS / loads, 1.0)
-    cells = np.minimum(cells, np.maximum(REDUNDANCY * undivided.lengths, MIN_REDUNDANT_CELLS))
-    return _repeat_parts(parts, cells, limits)
+    if is_faulty := demand.void_fraction > MAX_PLAIN_VOID_FRACTION:
+        width_ratio = np.clip((1 - demand.void_fraction) / MIN_COMPLETED_FRACTION, MIN_WIDTH_RATIO, 1.0)
+        widths = round_up(width_ratio * blocks.width_cells)
+        counts = np.maximum(
+            PART_CELLS // (2 * widths), np.where(blocks.train_cell_counts > 0, MIN_CELL_COUNT // 2, 1)
+        )
+        part_limits = limits._replace(
+            width_cells=widths, pulse_counts=np.minimum(counts, limits.pulse_counts)
+        )
+        blocks = _shape_blocks(demand, requests, request_blocks, probes, part_limits)
+        max_lengths = np.minimum(max_lengths, width_ratio * PART_CELLS)
+    block_jobs = _assign_jobs(keys // PROBE_KEY_COUNT, blocks, limits, max_lengths)
+    starts = np.flatnonzero(np.diff(block_jobs, prepend=-1))
+    leads, widths, gaps = (
+        np.maximum.reduceat(x, starts) for x in (limits.lead_cells, blocks.width_cells, blocks.gap_cells)
+    )
+    pulse_counts, lengths = (
+        np.add.reduceat(blocks.pulse_counts, starts),
+        leads + np.add.reduceat(blocks.lengths, starts),
+    )
+    part_counts = np.ones_like(lengths)
+    if is_faulty:
+        needed, periods = np.add.reduceat(undivided.lengths, starts), lengths + widths
+        cells = needed * np.maximum(
+            MAX_REDUNDANT_LOAD_CELLS / compute_lock_loads(fleet, senders[starts], needed), 1.0
+        )
+        cells = np.minimum(cells, np.maximum(REDUNDANCY * needed, MIN_REDUNDANT_CELLS))
+        part_counts = np.minimum(
+            round_nearest(cells / periods), np.minimum.reduceat(limits.total_cells, starts) // periods
+        )
+        part_counts = np.minimum(part_counts, limits.pulse_counts[starts] // pulse_counts.clip(min=1)).clip(
+            min=1
+        )
+        lengths = np.where(part_counts > 1, part_counts * periods, lengths)
+    is_train = blocks.train_cell_counts[starts] > 0
+    jobs = Jobs(
+        senders[starts],
+        leads,
+        widths,
+        gaps,
+        part_counts * pulse_counts,
+        is_train,
+        lengths,
+        part_counts,
+        blocks,
+        block_jobs,
+    )
+    return jobs, block_jobs[request_blocks]

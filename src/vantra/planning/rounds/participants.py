@@ -5,13 +5,14 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest
+from vantra.experiment.demand import compute_reference_cells
+from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
-from vantra.planning.rounds.jobs import Jobs, compute_settling_cells
+from vantra.planning.rounds.jobs import Jobs, compute_settling_cells, compute_tail_cells
 
-# A train contains its own references, so its receivers need shorter ones around it.
-TRAIN_REFERENCE_FRACTION = 0.5
+# Readings that show the latest response of the detection contract.
+LATE_READING_COUNT = 3
 
 
 class Participants(NamedTuple):
@@ -45,17 +46,23 @@ def _list_receivers(
 ) -> Participants:
     """Return one row per request, with reference windows as far as the receiver's cap allows."""
     lengths = jobs.lengths[request_jobs]
-    spare = np.maximum(demand.cap_cells[requests.receivers] - settling - lengths - 1, 0) // 2
-    # A request assumes references as long as its pulse; more push time lets them be shorter.
-    push_cells = (jobs.width_cells * jobs.pulse_counts / jobs.probe_counts).clip(min=1)
-    push_cells = push_cells[request_jobs]
-    needed = np.minimum(np.minimum(requests.cells, demand.pulse_cells[requests.channels]), push_cells)
-    fractions = np.where(jobs.train_cell_counts > 0, TRAIN_REFERENCE_FRACTION, 1.0)
-    references = round_nearest(fractions[request_jobs] / (3 / needed - 2 / push_cells))
-    references = np.maximum(references, fleet.trial_cells[requests.receivers])
-    lags = round_nearest(demand.lag_cells)[requests.channels]
-    befores = settling + 1 + (references - lags - jobs.lead_cells[request_jobs] - 1).clip(0, spare)
-    afters = lengths + (references + lags - jobs.gap_cells[request_jobs]).clip(0, spare)
+    spare = np.maximum(demand.cap_cells[requests.receivers] - settling - lengths - 1, 0)
+    widths, periods = jobs.width_cells[request_jobs], demand.period_cells[requests.channels]
+    # A request that the job serves with room to spare needs shorter references, and a train has its own.
+    references = compute_reference_cells(np.minimum(widths, requests.cells), periods)
+    references = np.where(
+        jobs.is_train[request_jobs], periods, references * np.minimum(1.5 * requests.cells / widths, 1)
+    )
+    references = np.maximum(round_nearest(references), round_up(periods))
+    lags = np.where(
+        requests.cell_counts > 0, requests.lag_cells, round_nearest(demand.lag_cells)[requests.channels]
+    )
+    late = compute_tail_cells(demand, requests) + round_up(LATE_READING_COUNT * periods) - widths
+    tails = np.maximum(references + lags, late * (requests.cell_counts == 0)) - jobs.gap_cells[request_jobs]
+    tails = np.minimum(tails, np.maximum(demand.cap_cells[requests.receivers] // 3, round_up(periods)))
+    leads = references - lags // 2 - jobs.lead_cells[request_jobs] - 1
+    leads = leads.clip(0, np.maximum(spare - tails, spare // 4))
+    befores, afters = settling + 1 + leads, lengths + tails.clip(0, spare - leads)
     return Participants(request_jobs, requests.receivers, befores, afters)
 
 

@@ -1,11 +1,13 @@
 """Plan the next round from the receivers' requests."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
 
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
+from vantra.planning.rounds.cohorts import select_cohort
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.experiments import assign_experiment_ids, build_experiments, shift_round
 from vantra.planning.rounds.fleet import FleetArrays
@@ -20,7 +22,14 @@ from vantra.protocol.rounds import Hold, RoundPlan
 __all__ = ["LoopConstraint", "RoundPlanner", "RoundRequest", "compile_planner", "shift_round"]
 
 
-CALIBRATION_CELLS = 60
+def _find_main_resources(requests: Requests, request_jobs: IntArray) -> IntArray:
+    """Return the resource of each job whose requests all have the same one, else -1."""
+    highest = reduce_groups(
+        np.maximum, request_jobs, requests.resources, np.zeros(request_jobs.max() + 1, np.int64)
+    )
+    return np.where(
+        reduce_groups(np.minimum, request_jobs, requests.resources, highest) == highest, highest, -1
+    )
 
 
 class RoundPlanner:
@@ -41,18 +50,18 @@ class RoundPlanner:
         self, request: RoundRequest, demand: RoundDemand, requests: Requests
     ) -> RoundPlan | None:
         fleet, rng = self._fleet, np.random.default_rng(request.seed)
-        requests, request_jobs = group_requests(fleet, demand, requests)
-        if not len(request_jobs):
+        requests = select_cohort(fleet, demand, requests, rng)
+        if not len(requests.senders):
             return None
-        jobs = shape_jobs(fleet, demand, requests, request_jobs)
+        jobs, request_jobs = shape_jobs(fleet, demand, requests, group_requests(fleet, demand, requests))
         problem = build_problem(fleet, demand, requests, request_jobs, jobs)
         if problem is None:
             return None
-        schedule = search_schedule(problem, rng)
+        schedule = search_schedule(problem, _find_main_resources(requests, request_jobs), rng)
         is_selected = schedule.starts != UNSCHEDULED
         is_served = is_selected[request_jobs]
         requests, request_jobs = requests.select_rows(is_served), request_jobs[is_served]
-        hold_cells = self._add_calibration_holds(demand, requests, schedule.holds)
+        hold_cells = schedule.holds
         loops = np.flatnonzero(hold_cells[:, 0] != NO_HOLD)
         times = hold_cells[loops] * fleet.cell_seconds
         origin = float(np.ceil((demand.ready_at[loops] - times[:, 0]).max()))
@@ -64,6 +73,7 @@ class RoundPlanner:
             experiment_ids, demand, requests, request_jobs
         )
         unavailable_loops = demand.list_unavailable_neighbors(loops)
+        covariates = self._list_covariates(demand, requests, hold_cells)
         holds = tuple(
             Hold(
                 fleet.loop_ids[loop],
@@ -71,7 +81,8 @@ class RoundPlanner:
                 end,
                 confirmations.get(loop, ()),
                 required_loops.get(loop, ()),
-                unavailable_loops=unavailable_loops.get(loop, ()),
+                tuple(sorted(covariates[loop].union(unavailable_loops.get(loop, ())))),
+                unavailable_loops.get(loop, ()),
             )
             for loop, (start, end) in zip(loops.tolist(), times.tolist(), strict=True)
         )
@@ -80,27 +91,21 @@ class RoundPlanner:
             request.round_id, request.sweep_id, float(times.min()), float(times.max()), holds, experiments
         )
 
-    def _add_calibration_holds(self, demand: RoundDemand, requests: Requests, holds: IntArray) -> IntArray:
-        """Hold the neighbors of channels whose noise unit is unknown, where the limits allow."""
-        channels, rows = np.unique(requests.channels, return_index=True)
-        is_uncalibrated = ~demand.channels["is_calibrated"][channels]
-        owners, neighbors = gather_rows(demand.required_neighbors, channels[is_uncalibrated])
-        receiver_holds = holds[requests.receivers[rows[is_uncalibrated]][owners]]
-        # On a single resource, neighbors that overlap this long do so during the same experiments.
-        is_mixed = np.diff(self._fleet.channel_resources.offsets)[channels[is_uncalibrated]] > 1
-        overlaps = np.minimum(holds[neighbors, 1], receiver_holds[:, 1]) - np.maximum(
-            holds[neighbors, 0], receiver_holds[:, 0]
-        )
-        is_needed = is_mixed[owners] | (overlaps < CALIBRATION_CELLS)
-        neighbors, receiver_holds = neighbors[is_needed], receiver_holds[is_needed]
-        starts = reduce_groups(np.minimum, neighbors, receiver_holds[:, 0], holds[:, 0])
-        ends = reduce_groups(np.maximum, neighbors, receiver_holds[:, 1], holds[:, 1])
-        is_extended = (starts != NO_HOLD) & (ends - starts <= demand.cap_cells)
-        was_held = holds[:, 0] != NO_HOLD
-        is_extended &= was_held | (
-            np.cumsum(is_extended & ~was_held) + was_held.sum() <= self._fleet.held_limit
-        )
-        return np.where(is_extended[:, None], np.column_stack([starts, ends]), holds)
+    def _list_covariates(
+        self, demand: RoundDemand, requests: Requests, holds: IntArray
+    ) -> dict[int, set[str]]:
+        """Return, by loop index, the neighbors whose trials it needs during its hold."""
+        channels, covariates = np.unique(requests.channels), defaultdict(set)
+        for neighbors, max_held_fraction in ((demand.covariates, 1.0), (demand.surveyed_neighbors, 0.6)):
+            owners, senders = gather_rows(neighbors, channels)
+            receivers = self._fleet.channel_loops[channels[owners]]
+            (starts, ends), (other_starts, other_ends) = holds[receivers].T, holds[senders].T
+            overlaps = np.minimum(ends, other_ends) - np.maximum(starts, other_starts)
+            for loop, sender in np.column_stack([receivers, senders])[
+                overlaps < max_held_fraction * (ends - starts)
+            ].tolist():
+                covariates[loop].add(self._fleet.loop_ids[sender])
+        return covariates
 
     def _list_confirmations(
         self,

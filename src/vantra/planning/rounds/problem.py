@@ -27,8 +27,8 @@ TRAIN_URGENCY_RATIO = 0.3
 # A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
 CROWDED_MEMBER_COUNT = 150
 # Neutral time on a lagged resource after a job.
-PADDING_TIME_CONSTANTS = 0.9
-PADDING_CELLS = 1.9
+PADDING_TIME_CONSTANTS = 0.0
+PADDING_CELLS = 0.0
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
 # A round is at most this long unless a job needs more, so that results guide the next one.
@@ -53,8 +53,8 @@ def _list_quiet_resources(
     owners, resources = gather_rows(fleet.channel_resources, requests.channels[mixed])
     rows, lock_count = mixed[owners], len(fleet.lock_indexes)
     keys, inverse = np.unique(request_jobs[rows] * lock_count + resources, return_inverse=True)
-    probe_counts = jobs.probe_counts[request_jobs[rows]]
-    ratios = np.where(probe_counts > 1, FIRST_COLLISION_COST, COLLISION_COST) / probe_counts
+    ratios = np.where(requests.is_first[rows], FIRST_COLLISION_COST, COLLISION_COST)
+    ratios /= np.bincount(jobs.block_jobs)[request_jobs[rows]]
     # A lost window also forfeits its share of the job's value, or a job that serves nobody could pay off.
     shares = (values / np.bincount(request_jobs))[request_jobs[rows]]
     # Whole numbers add and subtract without rounding errors.
@@ -124,10 +124,10 @@ def build_problem(
     loads = sum_lock_lengths(lock_jobs, locks, lock_lengths * is_counted, job_count)
     load_ratios = np.where(is_uncrowded, loads / max(loads.max(), 1.0), 1.0)
     urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
-    urgencies *= np.where(jobs.train_cell_counts > 0, TRAIN_URGENCY_RATIO, 1.0)
+    urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO, 1.0)
     urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)
-    probe_counts = jobs.probe_counts[is_uncrowded | ~is_uncrowded.any()]
-    is_sparse = (probe_counts > 1).mean() <= SPARSE_ROUND_FRACTION
+    is_first = np.bincount(request_jobs, requests.is_first, job_count) > 1
+    is_sparse = is_first[is_uncrowded | ~is_uncrowded.any()].mean() <= SPARSE_ROUND_FRACTION
     earliest_starts, latest_starts, horizon = _compute_start_ranges(
         fleet, demand, jobs, participants, is_sparse
     )

@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from vantra.planning.rounds.arrays import RaggedArray
+from vantra.planning.rounds.arrays import IntArray, RaggedArray, reduce_groups
 from vantra.planning.rounds.schedule import (
     UNSCHEDULED,
     Problem,
@@ -30,11 +30,16 @@ def _count_passes(problem: Problem, job_count: int, scheduled_count: int) -> int
     return min(int(move_count / job_count), MAX_SCAN_COUNT // scan_count, MAX_PASS_COUNT, 2 * job_count)
 
 
-def search_schedule(problem: Problem, rng: np.random.Generator) -> Schedule:
+def search_schedule(problem: Problem, resources: IntArray, rng: np.random.Generator) -> Schedule:
+    """Jobs with the same entry in `resources`, other than -1, share receivers and are inserted in turn."""
     schedule = create_schedule(problem)
     jobs = np.flatnonzero((problem.values > 0) & (problem.earliest_starts <= problem.latest_starts))
     by_urgency = rng.permutation(jobs)
-    by_urgency = by_urgency[np.argsort(-problem.delay_costs[by_urgency], kind="stable")]
+    shared = reduce_groups(np.maximum, resources, problem.delay_costs, np.zeros(problem.lock_count + 1))
+    urgencies = np.where(resources < 0, problem.delay_costs, shared[resources])
+    by_urgency = by_urgency[
+        np.lexsort((-problem.delay_costs[by_urgency], resources[by_urgency], -urgencies[by_urgency]))
+    ]
     insert_jobs(problem, schedule, by_urgency)
     moved = np.zeros((MAX_DISPLACED_JOBS + 2, 2), np.int64)
     pass_count = _count_passes(problem, len(jobs), int((schedule.starts != UNSCHEDULED).sum()))
@@ -50,4 +55,4 @@ def compile_planner() -> None:
     row = RaggedArray(np.arange(2), zero)
     value = 10 * cost  # Annealing runs only if a job is scheduled.
     by_job, by_entry = (one, zero, zero, value, cost, row, row, row), (one, cost, zero, zero, one)
-    search_schedule(Problem(*by_job, *by_entry, row, one, 1, 1, 1), np.random.default_rng(0))
+    search_schedule(Problem(*by_job, *by_entry, row, one, 1, 1, 1), zero, np.random.default_rng(0))

@@ -107,9 +107,7 @@ def compute_duty_cycle(loop: Loop, settings: Settings) -> float:
 
 def list_channel_seconds(payload: DemandPayload) -> list[float]:
     """Return the receiver's hold time that each channel's open tests need."""
-    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)
-    channel_count = len(payload.channels) // CHANNEL_DTYPE.itemsize
-    seconds = np.bincount(requests["channel"], requests["seconds"], channel_count)
+    seconds = np.frombuffer(payload.channels, CHANNEL_DTYPE)["projected_seconds"]
     return [min(MAX_PROJECTED_SECONDS, value) for value in seconds.tolist()]
 
 
@@ -128,7 +126,8 @@ def _select_excess_senders(payload: DemandPayload, limit_seconds: float) -> list
     is_excess = np.zeros(int(requests["sender"].max(initial=0)) + 1, bool)
     for channel in np.argsort(channel_seconds)[::-1]:
         rows = requests[requests["channel"] == channel]
-        weights = np.bincount(rows["sender"], rows["seconds"].clip(1, MAX_PROJECTED_SECONDS), len(is_excess))
+        # A train has no deficit, so suspects are given up last.
+        weights = np.bincount(rows["sender"], rows["deficit"].astype(float) + 1, len(is_excess))
         costs = channel_seconds[channel] * weights / max(weights.sum(), 1) * ~is_excess
         order = np.argsort(costs, kind="stable")
         is_excess[order] |= np.cumsum(costs[order]) > max(limit_seconds, 0.0)

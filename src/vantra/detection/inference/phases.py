@@ -154,10 +154,13 @@ def is_contaminated(push: Push, channel_pushes: Sequence[Push], margin: float = 
     return any(other.start < end and start < other.end for other in channel_pushes if other is not push)
 
 
-def has_complete_phases(push: CompletedPush, times: FloatArray, neutral_times: FloatArray) -> bool:
-    """Return whether each phase has a usable reading: neutral, every probe's push, and neutral."""
+def has_complete_phases(
+    push: CompletedPush, probe: int, times: FloatArray, neutral_times: FloatArray
+) -> bool:
+    """Return whether each phase has a usable reading: neutral, the push of `probe`, and neutral."""
     if not len(neutral_times) or neutral_times[0] > push.start or neutral_times[-1] < push.end:
         return False
-    probes = [pulse.probe_index for pulse in push.experiment.pulses]
-    ranges = times.searchsorted(push.reading_intervals).tolist()
-    return {probe for probe, (first, last) in zip(probes, ranges, strict=True) if last > first} == set(probes)
+    return any(
+        pulse.probe_index == probe and times.searchsorted(end) > times.searchsorted(start)
+        for pulse, (start, end) in zip(push.experiment.pulses, push.reading_intervals, strict=True)
+    )

@@ -14,10 +14,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.design import Design
-from vantra.detection.phases import CompletedPush
-from vantra.detection.regression import NOISE_SHAPES, SHAPE_UNIT_VARIANCES, whiten_series
-from vantra.experiment.lag import FloatArray, Lag
+from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import count_schedules, draw_schedules, list_schedules
 
 # Schedules expected above the threshold; fewer would make the threshold itself noisy.
@@ -49,34 +46,8 @@ class EdgeResult(NamedTuple):
     next_level: float  # For a further train, if this one is not a detection.
 
 
-def measure_steps(design: Design, push: CompletedPush, lag: Lag, shape: int, end_time: float) -> Steps:
-    """Summarize the readings before `end_time` without using the drawn schedule.
-
-    `shape` and `end_time` must not depend on the schedule either.
-    """
-    is_other = np.ones(len(design.regressors), bool)
-    is_other[: len(design.probes)] = [other is not push for other, _ in design.probes]
-    count, boundaries = design.times.searchsorted(end_time), push.possible_edges.mean(axis=1)
-    times, values = design.times[:count], design.values[:count]
-    steps = lag.compute_step_responses(times, boundaries)
-    series = np.column_stack([design.regressors[is_other, :count].T, steps.T, values - values[-1]])
-    whitened = whiten_series(
-        times / design.trial_seconds,
-        np.ascontiguousarray(series),
-        np.ascontiguousarray(design.extra_variances[:, :count]),
-        NOISE_SHAPES[[shape]],
-        SHAPE_UNIT_VARIANCES[[shape]],
-    )[0][0]
-    others, tested = np.split(whitened, [is_other.sum()], axis=1)
-    precisions = others.T @ others + np.diag(design.precisions[is_other])
-    residuals = tested - others @ np.linalg.solve(precisions, others.T @ tested)
-    products = tested.T @ residuals
-    first, last = times.searchsorted([boundaries[0], boundaries[-1] + lag.delay + lag.time_constant])
-    return Steps(products[:-1, :-1], products[:-1, -1], residuals[max(first - 1, 0) : last + 1, -1])
-
-
 def compute_edges(schedules: NDArray[np.bool_], steps: Steps) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return each schedule's rise, fall, and their standard error up to a common factor."""
+    """Return each schedule's rise, fall, and the root of the sum of their variances."""
     changes = np.diff(schedules.astype(np.int8), prepend=0, append=0)
     rises, falls = (changes > 0).astype(float), (changes < 0).astype(float)
     ridge = 1e-9 * (1 + abs(steps.information).max())
@@ -136,7 +107,10 @@ def evaluate_edges(
     ranks = count - ordered.searchsorted(statistics - tolerance)
     log_likelihoods = _compute_log_likelihoods(schedules, steps, effect)
     power = _compute_probabilities(log_likelihoods) @ (ranks <= level * count)
-    multiplier = max(0.0, ordered[-1 - int(min(power, MAX_SPENT_SHARE) * level * count)]) + tolerance
+    # At a large level the quantile can be 0, but an edge must still exceed its standard error.
+    multiplier = (
+        max(math.sqrt(0.5), ordered[-1 - int(min(power, MAX_SPENT_SHARE) * level * count)]) + tolerance
+    )
     is_detection, next_level = statistics > multiplier, 0.0
     if not is_detection[0]:
         probability = _compute_probabilities(log_likelihoods[~is_detection])[0]

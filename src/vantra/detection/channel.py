@@ -1,0 +1,169 @@
+"""A mutable working copy of one channel's evidence, and what follows from it and the fleet."""
+
+import math
+from collections.abc import Callable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.evidence import LOOK_DTYPE, TEST_DTYPE, ChannelModel, Segment, Table
+from vantra.detection.signal.design import Design, SignalModel, build_design
+from vantra.detection.signal.noise import INITIAL_SPECTRUM
+from vantra.detection.signal.responses import LagFamily, LagRange, build_lag_family
+from vantra.experiment.demand import LagPolicy
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.fleet.model import Channel, Loop, Settings
+
+# A response of more standard errors than this gets a free amplitude, and is listed if its pair is coupled.
+VISIBLE_SCORE = 3.0
+# The bound on the lag of a channel that its own loop does not move is a ninth of the hold cap, within
+# these limits: three time constants for a pulse, and two each for settling and both references.
+BOUNDS_PER_HOLD = 9
+DEFAULT_BOUND_RANGE_SECONDS = (120.0, 300.0)
+
+
+class ChannelState:
+    def __init__(
+        self,
+        model: ChannelModel,
+        configuration: Channel,
+        loop: Loop,
+        settings: Settings,
+        policy: LagPolicy,
+        list_probe_factors: Callable[[int], tuple[float, ...]],
+    ) -> None:
+        self.model, self.configuration, self.settings, self.policy = model, configuration, settings, policy
+        self.list_probe_factors = list_probe_factors  # By sender index.
+        self.trial_seconds = loop.get_trial_seconds(settings)
+        self.max_hold_seconds = loop.get_max_hold_seconds(settings)
+        self.tests: Table = np.frombuffer(bytearray(model.tests), TEST_DTYPE)
+        self._keys = self.tests["sender"].astype(np.int64) << 16 | self.tests["probe"]
+
+    def find_tests(self, looks: Table) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
+        """Return the index of each look's test, and whether that test exists."""
+        keys = looks["sender"].astype(np.int64) << 16 | looks["probe"]
+        indexes = np.minimum(self._keys.searchsorted(keys), len(self._keys) - 1)
+        return indexes, self._keys[indexes] == keys
+
+    @property
+    def is_calibrated(self) -> bool:
+        return self.model.noise.difference_count > 0
+
+    @property
+    def min_effect(self) -> float:
+        return self.configuration.min_effect_absolute or self.settings.min_effect * self.model.noise.unit
+
+    @property
+    def period_seconds(self) -> float:
+        return self.model.sensor.period_seconds or self.trial_seconds
+
+    @property
+    def own_lag(self) -> Lag:
+        return self.model.own_lag.lag or Lag(self.configuration.lag_seconds)
+
+    @property
+    def is_lagged(self) -> bool:
+        """Whether covering twice the own lag costs noticeably more than covering it once."""
+        return not self.model.own_lag.is_absent and self.own_lag.total_seconds > self.trial_seconds / 4
+
+    @property
+    def is_lag_known(self) -> bool:
+        """Whether the lag is measured or bounded, as an uncoupled verdict requires."""
+        own = self.model.own_lag
+        return own.is_verified or own.is_absent or self.configuration.max_lag_seconds is not None
+
+    @property
+    def is_waiting_for_lag(self) -> bool:
+        return not self.is_lag_known and bool(self.model.segments and self.tests["cleared"].any())
+
+    def _select_ranges(self, is_slower: bool) -> int:
+        return (
+            int(LagRange.SLOWER if is_slower else LagRange.OWN)
+            | int(LagRange.DELAYED) * self.policy.has_long_delays
+        )
+
+    @property
+    def planned_ranges(self) -> int:
+        """The `LagRange` flags for which pulses are sized."""
+        return self._select_ranges(self.policy.are_neighbors_slower is True)
+
+    @property
+    def required_ranges(self) -> int:
+        """The `LagRange` flags that an uncoupled verdict covers."""
+        return self._select_ranges(self.policy.are_neighbors_slower is not False)
+
+    def mark_uncleared(self, ranges: int) -> NDArray[np.bool_]:
+        return np.asarray(self.tests["cleared"] & ranges != ranges)
+
+    def mark_unresolved(self, ranges: int, is_coupled: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Mark the uncleared tests, except those of senders in `is_coupled` whose effect is known."""
+        tests = self.tests
+        is_known = (tests["score"] > VISIBLE_SCORE) | ((tests["deficit"] == 0) & np.isfinite(tests["error"]))
+        return np.asarray(self.mark_uncleared(ranges) & ~(is_coupled[tests["sender"]] & is_known))
+
+    def compute_lag_bound(self, ranges: int) -> float:
+        """Return the longest time constant plus delay at which `ranges` exclude an effect of `min_effect`."""
+        own, declared, bound = (
+            self.model.own_lag,
+            self.configuration.lag_seconds,
+            self.configuration.max_lag_seconds,
+        )
+        if own.is_absent:
+            low, high = DEFAULT_BOUND_RANGE_SECONDS
+            default = min(max(self.max_hold_seconds / BOUNDS_PER_HOLD, low), high)
+            return max(2 * declared, default) if bound is None else bound
+        seconds = self.own_lag.total_seconds
+        if bound is None:  # A declared lag far above the own one describes another path.
+            bound = declared * (declared > 3 * seconds)
+        factor = 2.0 if ranges & LagRange.SLOWER or not self.is_lagged else 1.0
+        return max(bound, factor * seconds * (1 + own.error * own.is_verified))
+
+    def build_lag_family(self) -> LagFamily:
+        bounds = self.compute_lag_bound(LagRange.OWN), self.compute_lag_bound(LagRange.SLOWER)
+        if self.policy.are_neighbors_slower:
+            bounds = bounds[1], bounds[1]
+        return build_lag_family(self.own_lag, *bounds, self.trial_seconds)
+
+    def build_spectrum(self) -> FloatArray:
+        # A neighbor's parameters last for a trial, which correlates its effect even without a lag.
+        exposure_seconds = self.own_lag.time_constant + self.settings.trial_seconds / 2
+        return np.array(
+            [*(self.model.noise.spectrum or INITIAL_SPECTRUM), exposure_seconds / self.trial_seconds]
+        )
+
+    def build_signal_model(self) -> SignalModel:
+        model, noise = self.model, self.model.noise
+        return SignalModel(
+            noise.scale,
+            self.min_effect,
+            self.build_spectrum(),
+            noise.lines,
+            self.trial_seconds,
+            self.own_lag,
+            min(model.own_lag.error, 0.3),
+            model.neighbors,
+            noise.disturbance_rate,
+            noise.response_rate,
+        )
+
+    def build_design(
+        self, segment: Segment, model: SignalModel, hidden_look: int | None = None
+    ) -> Design | None:
+        """The pulses of `hidden_look` do not affect the weights of the readings."""
+        indexes, is_found = self.find_tests(np.frombuffer(segment.looks, LOOK_DTYPE))
+        is_visible = is_found & (self.tests["score"][indexes] > VISIBLE_SCORE)
+        effects = (self.tests["effect"][indexes] * is_visible).astype(float)
+        if hidden_look is not None:
+            effects[hidden_look] = 0.0
+        spreads = effects * self.tests["is_variance"][indexes]
+        return build_design(segment, model, effects - spreads, spreads)
+
+    def reset_tests(self, selection: NDArray[np.bool_]) -> None:
+        """Forget the selected tests' evidence. Their looks remain as nuisance terms."""
+        for name in TEST_DTYPE.names[2:] if TEST_DTYPE.names else ():
+            self.tests[name][selection] = math.inf if name in ("error", "bound") else 0
+        for segment in self.model.segments if selection.any() else ():
+            looks = np.frombuffer(bytearray(segment.looks), LOOK_DTYPE)
+            indexes, is_found = self.find_tests(looks)
+            looks["is_valid"] &= ~(selection[indexes] & is_found)
+            segment.looks = looks.tobytes()

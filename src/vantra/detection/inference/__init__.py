@@ -1,0 +1,1 @@
+"""From readings to decisions: phase validation, screening, confirmation and error budgets."""

@@ -1,0 +1,161 @@
+"""Test a suspect's train on fresh readings (P6).
+
+Nothing that enters the test depends on the draw: the channel's model is that of earlier holds, and
+disturbances are selected with a free amplitude for every cell of the train.
+"""
+
+import math
+import zlib
+
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+from scipy.ndimage import median_filter
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import EXPLORER_DTYPE, Segment
+from vantra.detection.inference import budget, cfar
+from vantra.detection.inference.phases import CompletedPush
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.signal.design import NO_INDEX, Design, compute_median
+from vantra.detection.signal.regression import SegmentFit, share_covariates
+from vantra.detection.signal.sensor import BLOCK_LENGTH
+from vantra.experiment.lag import FloatArray
+from vantra.experiment.trains import recover_schedule
+from vantra.protocol.rounds import TrainDesign
+from vantra.protocol.verdicts import EvidenceTrace
+
+# An attempt fails when its level falls to this fraction of the initial one.
+MIN_LEVEL_FRACTION = 0.3
+
+
+def _replace_columns(
+    design: Design, is_kept: NDArray[np.bool_], added: FloatArray, deviation: float
+) -> Design:
+    """Return `design` with `added` first, and without looks."""
+    count = added.shape[1]
+    indexes = np.full(count + int(is_kept.sum()), NO_INDEX)
+    return design._replace(
+        looks=design.looks[:0],
+        columns=np.column_stack([added, design.columns[:, is_kept]]),
+        deviations=np.append(np.full(count, deviation), design.deviations[is_kept]),
+        owners=indexes,
+        sources=indexes,
+    )
+
+
+def _fit_without_draw(
+    channel: ChannelState, segment: Segment, look: int, test: int, boundaries: FloatArray
+) -> tuple[SegmentFit, FloatArray] | None:
+    """Return a fit of everything but the train, and the response to a step at each of its `boundaries`."""
+    sender, _, effect = channel.tests[test].item()[:3]
+    explorers, model = np.frombuffer(segment.explorers, EXPLORER_DTYPE), channel.build_signal_model()
+    # A covariate can react to the draw, so only loops that the verdict names as possible relays are
+    # subtracted. If their parameters follow the draw and explain the response, nothing is left to detect.
+    logs = [log for log in segment.logs if log.sender in explorers["sender"][explorers["is_unavailable"]]]
+    segment = replace(segment, logs=logs, exposure=None)
+    if not (design := channel.build_design(segment, model, look)):
+        return None
+    steps = model.get_lag(sender).compute_step_responses(design.times, boundaries).T
+    cells = steps[:, :-1] - steps[:, 1:]
+    fit = SegmentFit(
+        segment, _replace_columns(design, design.sources != look, cells, abs(effect) / design.scale), model
+    )
+    fit.fit_exposure()
+    fit.products[np.diag_indices(cells.shape[1])] += 1e12  # The cells only served to select disturbances.
+    fit.solve_equations(fit.products[:-1])
+    if design.covariates or model.lines:
+        designs = (
+            (x, channel.build_design(x, model)) for x in channel.model.segments if x.logs or model.lines
+        )
+        share_covariates([*(SegmentFit(x, y, model) for x, y in designs if y), fit])
+    return fit, steps
+
+
+def _measure_steps(fit: SegmentFit, steps: FloatArray, window: slice, is_variance: bool) -> cfar.Steps:
+    if is_variance:
+        values = fit.design.values - fit.design.columns @ fit.coefficients
+        deviations = np.abs(values - median_filter(values, BLOCK_LENGTH + 1, mode="mirror"))
+        tested = np.column_stack([steps, math.sqrt(math.pi / 2) * deviations])[window]
+        residuals, window = tested - tested.mean(axis=0), slice(None)
+    else:
+        tested, residuals = fit.project_series(steps)
+    products = tested.T @ residuals
+    return cfar.Steps(products[:-1, :-1], products[:-1, -1], residuals[window, -1])
+
+
+def _build_trace(
+    ledger: Ledger,
+    channel: ChannelState,
+    push: CompletedPush,
+    fit: SegmentFit,
+    response: FloatArray,
+    window: slice,
+) -> EvidenceTrace:
+    """`response` is that to the drawn pulses, or 0 for a change of the spread."""
+    design, segment = fit.design, fit.segment
+    whitened, residuals = fit.project_series(response[:, None])
+    effect = whitened[:, 0] @ residuals[:, 1] / (whitened[:, 0] @ residuals[:, 0] + 1e-12)
+    coefficients = fit.coefficients - effect * fit.covariance @ (fit.whitened[:, :-1].T @ whitened[:, 0])
+    fitted, values = effect * response[window], design.values[window]
+    noise = values - fitted - design.columns[window] @ coefficients
+    fitted += compute_median(values - fitted)
+    readings, adjusted, fitted = (
+        segment.baseline + design.scale * x for x in (values, fitted + noise - compute_median(noise), fitted)
+    )
+    return EvidenceTrace(
+        push.sender,
+        ledger.loop.id,
+        channel.model.id,
+        push.token,
+        (segment.start + design.times[window]).tolist(),
+        readings.tolist(),
+        [(start, end) for start, end in push.edges.tolist()],
+        adjusted.tolist(),
+        fitted.tolist(),
+        [0],
+    )
+
+
+def confirm_suspect(
+    ledger: Ledger, suspect: Suspect, segment: Segment, look: int, push: CompletedPush, train: TrainDesign
+) -> tuple[cfar.EdgeResult, list[EvidenceTrace]] | None:
+    """Spend the pair's level on one train. Return the edges and the attempt's traces if it is a detection."""
+    channel, evidence = ledger.channels[suspect.channel], ledger.evidence
+    sender, probe, effect = channel.tests[suspect.test].item()[:3]
+    boundaries, pair = push.possible_edges.mean(axis=1) - segment.start, ledger.pairs[sender]
+    if not (result := _fit_without_draw(channel, segment, look, suspect.test, boundaries)):
+        return None
+    (fit, steps), is_variance = result, bool(channel.tests["is_variance"][suspect.test])
+    attempt, pair.attempt = pair.attempt, None
+    if attempt is None or (attempt.channel, attempt.probe) != (suspect.channel, probe):
+        sign, rate = math.copysign(1.0, effect), ledger.settings.false_alarm_rate
+        attempt = budget.start_attempt(evidence, pair, suspect.channel, probe, sign, rate)
+    first, last = fit.design.times.searchsorted(
+        [boundaries[0], boundaries[-1] + fit.model.get_lag(sender).total_seconds]
+    )
+    window, scale = slice(max(first - 2, 0), last + 2), fit.design.scale
+    rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
+    schedule = recover_schedule(train, push.experiment.pulses)
+    edges = cfar.evaluate_edges(
+        schedule,
+        _measure_steps(fit, steps, window, is_variance),
+        attempt.sign * abs(effect) / scale,
+        attempt.level,
+        rng,
+    )
+    response = steps @ np.diff(schedule.astype(float), prepend=0, append=0) * (not is_variance)
+    attempt.traces.append(_build_trace(ledger, channel, push, fit, response, window))
+    if edges.is_detection:
+        budget.refund_attempt(evidence, attempt)
+        edges = edges._replace(
+            rise=edges.rise * scale, fall=edges.fall * scale, threshold=edges.threshold * scale
+        )
+        if len(attempt.traces) > 1:  # The last train's own p-value ignores the earlier trains.
+            edges = edges._replace(p_value=attempt.initial_level)
+        return edges, attempt.traces
+    if edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level:
+        attempt.level, pair.attempt = edges.next_level, attempt
+    else:
+        channel.tests["failure_count"][suspect.test] += 1
+    return None

@@ -1,0 +1,48 @@
+"""The sequential test that clears a sender, channel and probe.
+
+A deflection is the size to exclude, in standard errors. A response is excluded when its estimate lies
+below that size by a margin of standard errors.
+"""
+
+import numpy as np
+from scipy.special import ndtri
+
+from vantra.experiment.lag import FloatArray
+
+# With a smaller deflection, a look would fix a threshold that too few uncoupled tests pass.
+MIN_DEFLECTION = 2.5
+# The share of the miss budget that a late look may spend, so that a weak effect is cleared in the end.
+LATE_MISS_SHARE = 0.08
+# Standard deviations by which an uncoupled test should pass its next look.
+PASS_MARGIN = 1.6
+_ADDED = np.geomspace(1.5, 24.0, 16)[:, None]
+
+
+def compute_margins(deflections: FloatArray, first_deflections: FloatArray, miss_rate: float) -> FloatArray:
+    """Return the margins, given each test's deflection at its first look.
+
+    The first look fixes a threshold on the estimate. Later estimates of an effect follow a Brownian motion
+    in their variance. By the reflection principle, they ever cross the threshold with twice the
+    probability that the first one does, however the later looks are sized.
+    """
+    first, late = -ndtri(miss_rate / 2), -ndtri(LATE_MISS_SHARE * miss_rate)
+    margins = np.minimum(first * np.maximum(deflections / first_deflections, 1.0), late)
+    # A quarter of the size is left for responses between the members of the lag family.
+    return np.asarray(np.maximum(margins, deflections / 4))
+
+
+def compute_first_deficit(miss_rate: float) -> float:
+    """Return the squared deflection to request for a test without evidence."""
+    return float(max(PASS_MARGIN - ndtri(miss_rate / 2), MIN_DEFLECTION + 0.5) ** 2)
+
+
+def compute_deficits(
+    scores: FloatArray, deflections: FloatArray, first_deflections: FloatArray, miss_rate: float
+) -> FloatArray:
+    """Return the squared deflection to add so that each response, if it is absent, is likely excluded."""
+    added = _ADDED * compute_first_deficit(miss_rate) / 10
+    totals = np.sqrt(deflections**2 + added)
+    margins = compute_margins(totals, np.where(first_deflections > 0, first_deflections, totals), miss_rate)
+    is_short = (scores * deflections + PASS_MARGIN * np.sqrt(added)) / totals + margins > totals
+    counts = (is_short | (totals < MIN_DEFLECTION + 0.3)).sum(axis=0)
+    return np.asarray(np.maximum(added[np.minimum(counts, len(added) - 1), 0], deflections**2 / 4))

@@ -1,0 +1,188 @@
+"""Turn one channel's part of an observation into a segment, and validate its experiments (P5)."""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
+from vantra.detection.inference import phases
+from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
+from vantra.detection.ledger import Ledger
+from vantra.detection.signal import sensor
+from vantra.detection.signal.design import compute_median
+from vantra.detection.signal.own_lag import learn_own_lag
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.protocol.records import Observation, VoidReason
+
+# Larger readings are sensor error codes.
+MAX_READING = 1e18
+
+
+class Readings(NamedTuple):
+    times: FloatArray
+    values: FloatArray
+    is_stuck: bool  # Some readings were removed as stuck.
+
+
+class ValidatedSegment(NamedTuple):
+    segment: Segment
+    pushes: list[CompletedPush]  # By look.
+    voids: list[tuple[CompletedPush, VoidReason]]
+
+
+def _mark_intervals(times: FloatArray, pushes: Sequence[Push]) -> NDArray[np.bool_]:
+    bounds = np.array([(push.start, push.end) for push in pushes]).reshape(-1, 2)
+    return np.asarray(((times >= bounds[:, :1]) & (times <= bounds[:, 1:])).any(axis=0))
+
+
+def _mark_guard_cells(
+    times: FloatArray, errors: FloatArray, pushes: Sequence[Push], lag: Lag
+) -> NDArray[np.bool_]:
+    """Mark the readings whose position relative to an edge is too uncertain to model."""
+    parts = [push.possible_edges for push in pushes if isinstance(push, CompletedPush)]
+    edges = np.concatenate([np.empty((0, 2)), *parts]) + lag.delay
+    earliest, latest = edges[:, :1] - errors, edges[:, 1:] + errors
+    is_ambiguous = (times >= earliest) & (times <= latest) & (latest - earliest >= lag.time_constant / 2)
+    return np.asarray(is_ambiguous.any(axis=0))
+
+
+def _compute_offsets(pushes: Sequence[Push], origin: float) -> FloatArray:
+    edges = [push.edges for push in pushes if isinstance(push, CompletedPush)]
+    return np.concatenate([np.empty((0, 2)), *edges]) - origin
+
+
+class SegmentBuilder:
+    def __init__(self, ledger: Ledger, observation: Observation, context: HoldContext) -> None:
+        self._ledger, self._observation, self._context = ledger, observation, context
+        self._hold = context.round_index.holds[observation.loop]
+        self._times = np.maximum.accumulate(np.array(observation.times, float))
+        # Stored times have 24 bits.
+        self._errors = np.array(observation.time_errors) + 1e-6 * (observation.end - observation.start)
+        self._is_timely = np.diff(self._times, prepend=-np.inf) > 1e-6 * (observation.end - observation.start)
+        self._is_timely &= (self._times > observation.start) & (self._times <= observation.end)
+        self._logs: dict[int, list[ParameterLog]] = {}
+
+    def select_readings(self, channel: ChannelState, pushes: Sequence[Push]) -> Readings:
+        """Return the usable readings, and learn the sensor's resolution and sampling from them."""
+        times, model = self._times, channel.model.sensor
+        values = np.array(
+            self._observation.readings.get(channel.model.id) or np.full(len(times), np.nan), float
+        )
+        indexes = (self._is_timely & (np.abs(values) < MAX_READING)).nonzero()[0]
+        sensor.update_resolution(model, values[indexes])
+        is_stuck = sensor.find_stuck_readings(model, values[indexes])
+        indexes = indexes[~is_stuck]
+        if len(indexes) > 3 and (len(indexes) >= sensor.BLOCK_LENGTH or not model.period_seconds):
+            steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds
+            model.period_seconds = max(round(steps), 1) * channel.trial_seconds
+        indexes = indexes[~_mark_guard_cells(times[indexes], self._errors[indexes], pushes, channel.own_lag)]
+        model.reading_count += len(indexes)
+        model.sampled_seconds += max(self._observation.end - self._hold.start, 0.0)
+        if incomplete := [push for push in pushes if type(push) is Push]:
+            indexes = indexes[~_mark_intervals(times[indexes], incomplete)]
+        return Readings(times[indexes], values[indexes], bool(is_stuck.any()))
+
+    def update_own_lag(self, channel: ChannelState, pushes: Sequence[Push], readings: Readings) -> None:
+        own = [push for push in pushes if push.sender == self._observation.loop]
+        known, origin = channel.model.own_lag, self._observation.start
+        if known.is_final or any(type(push) is Push for push in own):
+            return
+        others = [push for push in pushes if push.sender != self._observation.loop]
+        pulses = _compute_offsets(own, origin), _compute_offsets(others, origin)
+        channel.model.own_lag = learn_own_lag(
+            known, readings.times - origin, readings.values, *pulses, channel.trial_seconds
+        )
+
+    def build_segment(
+        self, channel: ChannelState, pushes: Sequence[Push], readings: Readings
+    ) -> ValidatedSegment:
+        """`pushes` are those that reach the channel."""
+        ledger, origin = self._ledger, self._observation.start
+        unmodelled = [x for x in pushes if type(x) is Push or x.sender not in ledger.sender_indexes]
+        times, values, _ = readings
+        if unmodelled:
+            is_kept = ~_mark_intervals(times, unmodelled)
+            times, values = times[is_kept], values[is_kept]
+        neutral_times = times[~_mark_intervals(times, pushes)]
+        looks: list[tuple[int, int, bool]] = []
+        pulses, look_pushes, voids = [], [], []
+        for push in pushes:
+            sender = ledger.sender_indexes.get(push.sender)
+            if sender is None or not isinstance(push, CompletedPush):
+                continue
+            is_valid = ledger.is_open[sender] and phases.is_covered(
+                push, self._observation, channel.trial_seconds
+            )
+            probes = [pulse.probe_index for pulse in push.experiment.pulses]
+            indexes = {probe: index for index, probe in enumerate(sorted(set(probes)), len(looks))}
+            margin = phases.MIN_PHASE_TRIALS * channel.trial_seconds
+            if is_valid and (
+                phases.is_contaminated(push, pushes) or phases.is_contaminated(push, unmodelled, margin)
+            ):
+                voids.append((push, VoidReason.CONTAMINATED))
+                is_valid = False
+            is_long = is_valid and phases.is_long_enough(push, channel.trial_seconds)
+            flags = [is_long and phases.has_complete_phases(push, x, times, neutral_times) for x in indexes]
+            if is_valid and not any(flags):
+                voids.append((push, VoidReason.MISSING_PHASE))
+            looks += [(sender, probe, flag) for probe, flag in zip(indexes, flags, strict=True)]
+            look_pushes += [push] * len(indexes)
+            pulses += [
+                (indexes[x], *edges) for x, edges in zip(probes, (push.edges - origin).tolist(), strict=True)
+            ]
+        baseline = compute_median(values) if len(values) else 0.0
+        explorers, logs = self._list_explorers(channel)
+        segment = Segment(
+            origin,
+            baseline,
+            (times - origin).astype("<f4").tobytes(),
+            (values - baseline).astype("<f4").tobytes(),
+            np.array(looks, LOOK_DTYPE).tobytes(),
+            np.array(pulses, PULSE_DTYPE).tobytes(),
+            [0.0, *(push.end - origin for push in unmodelled)],
+            explorers,
+            logs,
+        )
+        return ValidatedSegment(segment, look_pushes, voids)
+
+    def _list_explorers(self, channel: ChannelState) -> tuple[bytes, list[ParameterLog]]:
+        ledger, hold, origin = self._ledger, self._hold, self._observation.start
+        resources = ledger.loop.get_channel_resources(channel.configuration)
+        holds, rows, logs = self._context.round_index.holds, [], []
+        first, last = hold.start + channel.trial_seconds / 2, hold.end - channel.trial_seconds / 2
+        for loop_id in sorted({x for r in resources for x in ledger.topology.senders_by_resource[r]}):
+            other = holds.get(loop_id)
+            if other and other.start <= first and other.end >= last:
+                continue
+            if (sender := ledger.sender_indexes.get(loop_id)) is not None:
+                own_logs = self._load_logs(sender) if loop_id in hold.covariate_loops else []
+                span = (other.start - origin, other.end - origin) if other else (0.0, 0.0)
+                rows.append((sender, *span, bool(own_logs), loop_id in hold.unavailable_loops))
+                logs += own_logs
+        return np.array(rows, EXPLORER_DTYPE).tobytes(), logs
+
+    def _load_logs(self, sender: int) -> list[ParameterLog]:
+        """Return the sender's reported trials, or nothing unless they are known for most of the hold."""
+        if sender not in self._logs:
+            pair, start, end = self._ledger.pairs[sender], self._observation.start, self._observation.end
+            log, self._logs[sender] = self._context.trial_logs.get(pair.sender), []
+            if log and log.times:
+                times = np.array(log.times)
+                positions = np.array(list(log.positions.values()), float).reshape(-1, len(times))
+                durations = np.diff(np.append(times, log.end).clip(start, end))
+                if durations @ np.isfinite(positions).all(axis=0) > 0.9 * (end - start):
+                    first, last = times.searchsorted([start - (end - start) / 4, end])
+                    kept = slice(max(first - 1, 0), last)
+                    offsets = (times[kept] - start).astype("<f4").tobytes()
+                    rows = (
+                        np.where(np.isnan(positions), 0.0, positions)[:, kept].clip(-100, 100).astype("<f2")
+                    )
+                    self._logs[sender] = [
+                        ParameterLog(sender, name, offsets, row.tobytes())
+                        for name, row in zip(log.positions, rows, strict=True)
+                    ]
+            pair.is_silent = not self._logs[sender]
+        return self._logs[sender]

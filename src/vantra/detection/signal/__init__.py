@@ -1,0 +1,1 @@
+"""The model of a channel: its readings, sensor, noise and responses."""

@@ -1,0 +1,279 @@
+"""The regression model of one segment: every term that can explain its readings, with its prior."""
+
+import math
+from collections.abc import Mapping
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.evidence import (
+    EXPLORER_DTYPE,
+    LOOK_DTYPE,
+    PULSE_DTYPE,
+    Neighbor,
+    ParameterLog,
+    Segment,
+    Table,
+)
+from vantra.detection.signal.responses import compute_responses
+from vantra.experiment.lag import FloatArray, Lag
+
+NO_INDEX = -1
+FREE_DEVIATION = 1e6
+# Prior deviation of a ramp, in noise units. A steeper one shows in the readings, and widens its own prior.
+DRIFT_PER_TRIAL = 0.04
+LINE_DEVIATION = 3.0
+# A parameter's response is piecewise linear, with this many pieces on each side of neutral.
+PIECE_COUNT = 5
+# Variance that uniform exploration adds through a one-sided linear response of size 1.
+EXPLORATION_VARIANCE = 5 / 48
+# The same for the error of `PIECE_COUNT` pieces at a discontinuity.
+MISFIT_VARIANCE = 1 / (12 * PIECE_COUNT)
+
+
+class SignalModel(NamedTuple):
+    """What a channel's earlier readings have shown. Sizes are in the channel's unit."""
+
+    scale: float
+    min_effect: float
+    spectrum: FloatArray
+    lines: list[float]
+    trial_seconds: float
+    own_lag: Lag
+    own_lag_error: float
+    neighbors: Mapping[int, Neighbor]
+    disturbance_rate: float
+    response_rate: float
+
+    def get_lag(self, sender: int) -> Lag:
+        neighbor = self.neighbors.get(sender)
+        return (neighbor and neighbor.lag) or self.own_lag
+
+
+class Design(NamedTuple):
+    """Values are in units of `scale`. The columns start with the looks and end with the covariates."""
+
+    scale: float
+    times: FloatArray
+    values: FloatArray
+    looks: Table
+    pulses: FloatArray  # For `compute_responses`, with the looks as inputs.
+    explorers: Table
+    columns: FloatArray
+    own_lag_responses: FloatArray  # To each look, with the channel's own lag.
+    deviations: FloatArray  # Of each coefficient's prior; 0 for a response that has not shown yet.
+    owners: NDArray[np.int64]  # The sender whose effect a column describes, or `NO_INDEX`.
+    sources: NDArray[np.int64]  # The look from whose pulses it is computed, or `NO_INDEX`.
+    covariates: list[ParameterLog]  # Each has `COVARIATE_SIZE` columns.
+    added_variances: FloatArray  # By reading: of the own transients' errors, and of known spreads.
+    explorer_variances: FloatArray  # By explorer: about the variance that it adds.
+
+
+_KNOTS = np.arange(PIECE_COUNT) / PIECE_COUNT
+# Per side: a line, and the departure of each piece from it.
+_COVARIATE_DEVIATIONS = np.tile([1.0] + [1 / math.sqrt(PIECE_COUNT)] * PIECE_COUNT, 2)
+COVARIATE_SIZE = len(_COVARIATE_DEVIATIONS)
+LINE_COUNT = COVARIATE_SIZE // 2  # All lines together are fitted like one covariate.
+
+
+def _filter_log(times: FloatArray, log: ParameterLog, lag: Lag) -> tuple[FloatArray, FloatArray]:
+    """Return the response to each entry of `log`, and how far each is toward the high and the low side."""
+    starts, positions = np.frombuffer(log.times, "<f4"), np.frombuffer(log.positions, "<f2")
+    pulses = np.ones((len(starts), 4))
+    pulses[:, 0], pulses[:, 1], pulses[:-1, 2] = np.arange(len(starts)), starts, starts[1:]
+    pulses[0, 1], pulses[-1, 2] = -np.inf, np.inf
+    lags = np.full((1, len(starts), 2), (lag.time_constant, lag.delay), float)
+    return compute_responses(times, pulses, lags), np.maximum(positions[:, None] * np.array([1.0, -1.0]), 0.0)
+
+
+def build_survey_columns(times: FloatArray, log: ParameterLog, lag: Lag) -> FloatArray:
+    """Return a few responses to `log`, one of which correlates well with any smooth response."""
+    responses, sides = _filter_log(times, log, lag)
+    shapes = np.stack([sides, np.maximum(2 * sides - 1, 0.0), 1 - np.abs(2 * sides - 1)], axis=1)
+    return np.asarray(
+        responses @ (shapes @ np.array([[1.0, 0, 1, 1], [0, 1, 1, -1]])).reshape(len(sides), -1)
+    )
+
+
+def _build_covariate_columns(times: FloatArray, log: ParameterLog, lag: Lag) -> FloatArray:
+    responses, sides = _filter_log(times, log, lag)
+    pieces = np.minimum(np.maximum((sides[..., None] - _KNOTS) * PIECE_COUNT, 0.0), 1.0)
+    return np.asarray(responses @ np.concatenate([sides[..., None], pieces], axis=2).reshape(len(sides), -1))
+
+
+class _Terms:
+    """Collects lagged responses, so that one kernel call computes them all."""
+
+    def __init__(self, pulses: FloatArray, rows: FloatArray) -> None:
+        self.pulses = [pulses]
+        self.rows = [rows]  # Time constant, delay, prior deviation, owner, source, and a column to subtract.
+        self.count = len(rows)
+
+    def add_term(self, edges: object, lag: Lag, deviation: float, *indexes: int) -> None:
+        pulses = np.ones((len(edges := np.asarray(edges)), 4))
+        pulses[:, 0], pulses[:, 1:3] = self.count, edges
+        self.pulses.append(pulses)
+        row = [lag.time_constant, lag.delay, deviation, *indexes, NO_INDEX, NO_INDEX, NO_INDEX]
+        self.rows.append(np.array([row[:6]]))
+        self.count += 1
+
+
+def _add_look_terms(terms: _Terms, model: SignalModel, looks: Table) -> list[int]:
+    """Give known neighbors their lags, and allow for the error of the lag where the response is strong.
+
+    Returns the column that has each look's response with the own lag.
+    """
+    pulses, rows, own_lag_columns = terms.pulses[0], terms.rows[0], list(range(len(looks)))
+    for index, sender in enumerate(looks["sender"].tolist()):
+        if sender not in model.neighbors:
+            continue
+        lag, edges = model.get_lag(sender), pulses[pulses[:, 0] == index, 1:3]
+        deviation, owner = rows[index, 2:4].tolist()
+        if lag != model.own_lag:
+            rows[index, :2] = lag.time_constant, lag.delay
+            own_lag_columns[index] = terms.count
+            terms.add_term(edges, model.own_lag, 0.0, owner, index)
+        if deviation > 20 and lag.time_constant:
+            step = (lag.time_constant + model.trial_seconds) / 10
+            for other in (
+                Lag(lag.time_constant + step, lag.delay),
+                Lag(lag.time_constant, lag.delay + step / 2),
+            ):
+                terms.add_term(edges, other, deviation / 2, owner, index, index)
+    return own_lag_columns
+
+
+def _compute_exploration_variance(model: SignalModel, sender: int, size: float) -> float:
+    return (
+        EXPLORATION_VARIANCE * size**2 / (1 + 2 * model.get_lag(sender).time_constant / model.trial_seconds)
+    )
+
+
+def _add_explorer_terms(
+    terms: _Terms, model: SignalModel, explorers: Table, subtracted: set[int], scale: float
+) -> FloatArray:
+    """Add each noisy explorer's mean effect and settling, and return `Design.explorer_variances`."""
+    variances = (MISFIT_VARIANCE * model.min_effect / scale) ** 2 * ~explorers["is_unavailable"]
+    for index, (sender, start, end, has_log, is_unavailable) in enumerate(explorers.tolist()):
+        neighbor = model.neighbors.get(sender)
+        if (
+            neighbor is None
+            or not (size := neighbor.largest_size / scale)
+            or (is_unavailable and not has_log)
+        ):
+            continue
+        lag = model.get_lag(sender)
+        variances[index] = _compute_exploration_variance(model, sender, size)
+        variances[index] *= MISFIT_VARIANCE / EXPLORATION_VARIANCE if sender in subtracted else 1.0
+        if start < end:
+            terms.add_term([(-np.inf, start), (end, np.inf)], lag, size / 2, sender)
+        if lag.time_constant and (start < end or sender in subtracted):
+            terms.add_term([(-np.inf, max(start, 0.0))], lag, size / 2)
+    return np.asarray(variances)
+
+
+def _select_settled_readings(segment: Segment, model: SignalModel) -> tuple[FloatArray, FloatArray]:
+    times, values = segment.get_readings()
+    if delay := model.own_lag.delay:
+        # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
+        elapsed = times - np.array(segment.transient_starts)[:, None]
+        is_settled = ((elapsed < 0) | (elapsed > delay + min(delay, model.trial_seconds / 2))).all(axis=0)
+        return times[is_settled], values[is_settled]
+    return times, values
+
+
+def _build_drift_columns(
+    segment: Segment, model: SignalModel, times: FloatArray, values: FloatArray
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return a ramp and the own loop's transients, their prior deviations, and `Design.added_variances`."""
+    trials, half = (times - times[-1]) / model.trial_seconds, len(times) // 2
+    slope = compute_median((values[-half:] - values[:half]) / (trials[-half:] - trials[:half]))
+    columns, deviations, variances = [trials], [math.hypot(slope, DRIFT_PER_TRIAL)], np.zeros(len(times))
+    if time_constant := model.own_lag.time_constant:
+        for first in set(times.searchsorted(segment.transient_starts).tolist()) - {len(times)}:
+            elapsed = np.minimum(np.abs(times - times[first]) / time_constant, 40.0)
+            decay, error = np.exp(-elapsed), model.own_lag_error * (1 + abs(values[first]))
+            decay[:first] = 0.0
+            columns += [decay, elapsed * decay]
+            deviations += [FREE_DEVIATION, 2 * error]
+            variances += (error / 3 * decay) ** 2  # A plant is not exactly of first order.
+    return np.array(columns).T, np.array(deviations), variances
+
+
+def compute_median(values: FloatArray) -> float:
+    """Return the upper median, which is one of `values`."""
+    return float(np.sort(values)[len(values) // 2])
+
+
+def build_design(
+    segment: Segment, model: SignalModel, look_effects: FloatArray, look_spreads: FloatArray
+) -> Design | None:
+    """Return None if too few readings remain. The effects and spreads are 0 unless they are visible."""
+    times, values = _select_settled_readings(segment, model)
+    if len(times) < 3:
+        return None
+    scale = max(model.scale, 1e-7 * float(np.abs(values).max()))  # Above the error of float32.
+    values /= scale
+    looks, stored = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
+    pulses, rows, own_lag = np.ones((len(stored), 4)), np.empty((len(looks), 6)), model.own_lag
+    pulses[:, 0], pulses[:, 1], pulses[:, 2] = stored["look"], stored["start"], stored["end"]
+    rows[:] = own_lag.time_constant, own_lag.delay, 0, 0, 0, NO_INDEX
+    rows[:, 2], rows[:, 4] = 2 / scale * np.abs(look_effects), np.arange(len(looks))
+    rows[:, 3] = np.where(looks["is_valid"], looks["sender"].astype(int), NO_INDEX)
+    terms, explorers = _Terms(pulses, rows), np.frombuffer(segment.explorers, EXPLORER_DTYPE)
+    own_lag_columns = _add_look_terms(terms, model, looks)
+    sizes = {
+        x: model.neighbors.get(x.sender, Neighbor()).parameter_sizes.get(x.parameter) for x in segment.logs
+    }
+    covariates = {log: size / scale for log, size in sizes.items() if size}
+    explorer_variances = _add_explorer_terms(terms, model, explorers, {x.sender for x in covariates}, scale)
+    for neighbor in model.neighbors.values():
+        if neighbor.size and neighbor.lag:  # Its exploration before the hold settles at its own rate.
+            terms.add_term([(-np.inf, 0.0)], neighbor.lag, neighbor.size / scale / 2)
+    rows = np.concatenate(terms.rows)
+    columns = compute_responses(times, np.concatenate(terms.pulses), rows[None, :, :2].copy())
+    if len(derivatives := (rows[:, 5] != NO_INDEX).nonzero()[0]):
+        columns[:, derivatives] -= columns[:, rows[derivatives, 5].astype(int)]
+    drifts, drift_deviations, added_variances = _build_drift_columns(segment, model, times, values)
+    own_lag_responses = columns.take(own_lag_columns, axis=1)
+    added_variances += own_lag_responses**2 @ (look_spreads / scale) ** 2
+    for sender, neighbor in model.neighbors.items():
+        if (
+            neighbor.size and neighbor.lag and neighbor.lag.delay
+        ):  # Its last trials arrive after its hold starts.
+            start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
+            is_exposed = (times > start) & (times < start + neighbor.lag.delay)
+            added_variances += is_exposed * _compute_exploration_variance(
+                model, sender, neighbor.size / scale
+            )
+    parts = [_build_covariate_columns(times, log, model.get_lag(log.sender)) for log in covariates]
+    deviations = [
+        rows[:, 2],
+        drift_deviations,
+        *(size * _COVARIATE_DEVIATIONS for size in covariates.values()),
+    ]
+    if model.lines:
+        waves = np.zeros((len(times), LINE_COUNT), complex)
+        waves[:, : len(model.lines)] = np.exp(2j * np.pi * np.outer(segment.start + times, model.lines))
+        parts.insert(0, waves.view(float))
+        deviations.insert(2, np.full(COVARIATE_SIZE, LINE_DEVIATION))
+    columns = np.concatenate([columns, drifts, *parts], axis=1)
+    indexes = np.full((2, columns.shape[1]), NO_INDEX)
+    indexes[:, : len(rows)] = rows[:, 3:5].T
+    return Design(
+        scale,
+        times,
+        values,
+        looks,
+        pulses,
+        explorers,
+        columns,
+        own_lag_responses,
+        np.concatenate(deviations),
+        indexes[0],
+        indexes[1],
+        list(covariates),
+        added_variances,
+        explorer_variances,
+    )

@@ -1,0 +1,172 @@
+"""Learn a channel's lag from the loop's own transients, which far exceed the noise.
+
+An own pulse proves that a transient is the loop's. The decay at the start of a hold only gives a
+provisional lag, because a burst of noise looks the same.
+"""
+
+import math
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+
+from vantra.detection.signal.kalman import MEDIAN_DEVIATION
+from vantra.detection.signal.responses import compute_responses, list_unit_pulses, repeat_lags
+from vantra.experiment.lag import FloatArray, Lag
+
+# Near-differencing keeps drift and level shifts from resembling a slow transient.
+PREWHITENING = 0.75
+# The norm of a transient, in standard deviations of the residuals, from which it is not noise.
+MIN_QUALITY = 10.0
+# Log-likelihood that a delay must gain for each reading that it excludes at the start of the hold.
+EXCLUSION_PENALTY = 4.0
+FINAL_ERROR = 0.02
+MAX_PULSE_COUNT = 6  # More add little precision.
+
+
+class OwnLag(msgspec.Struct, array_like=True, frozen=True):
+    lag: Lag | None = None
+    error: float = 1.0  # Relative, of the time constant.
+    is_verified: bool = False  # An own pulse has shown `lag`.
+    is_absent: bool = False  # Own pulses showed no response, or the loop does not push.
+    is_outdated: bool = False  # It is from an earlier sweep.
+
+    @property
+    def is_final(self) -> bool:
+        return self.is_verified and not self.is_outdated and self.error < FINAL_ERROR
+
+
+class _Fit(NamedTuple):
+    lag: Lag
+    residual_sum: float
+    quality: float
+    residuals: FloatArray
+
+
+def _prewhiten(series: FloatArray) -> FloatArray:
+    return np.asarray(series[1:] - PREWHITENING * series[:-1])
+
+
+class _Transients:
+    """A line, a decay from the start of the hold, own `pulses` and `others`, fitted to `values`."""
+
+    def __init__(self, times: FloatArray, values: FloatArray, pulses: FloatArray, others: FloatArray) -> None:
+        self.times = times
+        self.pulses = list_unit_pulses(np.vstack([[-np.inf, 0.0], pulses]))
+        self.fixed = _prewhiten(np.column_stack([others, np.ones(len(times)), times / times[-1], values])).T
+
+    def fit_grid(self, time_constants: FloatArray, delays: FloatArray) -> _Fit:
+        lags = np.array([(x, y) for y in delays.tolist() for x in time_constants.tolist()])
+        count, size = len(self.pulses), len(self.times) - 1
+        responses = _prewhiten(compute_responses(self.times, self.pulses, repeat_lags(lags, count)))
+        series = np.empty((len(lags), count + len(self.fixed), size))
+        series[:, :count], series[:, count:] = responses.reshape(size, count, -1).T, self.fixed
+        # Until the delay has passed, the readings show the tuner's last trials.
+        excluded_counts = self.times.searchsorted(lags[:, 1], "right")
+        if excluded_counts.any():
+            series *= (np.arange(size) >= excluded_counts[:, None])[:, None]
+        products = series @ series.transpose(0, 2, 1) + 1e-12 * np.eye(series.shape[1])
+        coefficients = np.linalg.solve(products[:, :-1, :-1], products[:, :-1, -1:])
+        residuals = series[:, -1] - (coefficients.transpose(0, 2, 1) @ series[:, :-1])[:, 0]
+        sums = (residuals**2).sum(axis=1) + 1e-14 * products[:, -1, -1]
+        variances = sums / np.maximum(size - excluded_counts - series.shape[1] - 1, 1e-9)
+        scores = size / 2 * np.log(variances) + EXCLUSION_PENALTY * excluded_counts
+        best = int((scores < scores.min() + 0.1).argmax())  # A tie goes to the shorter lag.
+        tested = slice(min(1, count - 1), count)
+        covariance, sizes = (
+            np.linalg.inv(products[best, :-1, :-1])[tested, tested],
+            coefficients[best, tested, 0],
+        )
+        quality = math.sqrt(abs(sizes @ np.linalg.solve(covariance, sizes)) / variances[best])
+        return _Fit(Lag(*lags[best].tolist()), float(sums[best]), quality, residuals[best])
+
+    def refine_fit(self, fit: _Fit, trial_seconds: float, delay_step: float) -> _Fit:
+        offsets, ratio, floor = np.arange(-1.0, 2.0), 1.6, trial_seconds / 8
+        for _ in range(40):
+            if fit.quality < MIN_QUALITY / 2 or (ratio - 1) * fit.quality < 2:
+                break
+            time_constants = np.maximum((fit.lag.time_constant + floor) * ratio**offsets - floor, 0.0)
+            delays = np.maximum(fit.lag.delay + delay_step * offsets, 0.0)
+            previous, fit = fit, self.fit_grid(time_constants, delays)
+            if fit.residual_sum > 0.8 * previous.residual_sum:
+                ratio, delay_step = math.sqrt(ratio), delay_step / 2
+        return fit
+
+    def search_lag(self, trial_seconds: float, max_delay: float) -> _Fit:
+        """Return the fit without a delay, unless a delay explains the readings clearly better."""
+        longest = math.ceil(math.log(2 * self.times[-1] / trial_seconds, 2.5))
+        time_constants = np.append(0.0, trial_seconds / 6 * 2.5 ** np.arange(max(longest, 1)))
+        fit = self.fit_grid(time_constants, np.zeros(1))
+        if fit.lag.time_constant or _has_misfit(fit):
+            immediate = self.fit_grid(np.zeros(1), np.zeros(1))
+            fit = self.refine_fit(fit, trial_seconds, trial_seconds / 2 + fit.lag.time_constant / 8)
+            fit = (
+                fit
+                if len(self.times) * math.log(immediate.residual_sum / fit.residual_sum) > MIN_QUALITY
+                else immediate
+            )
+        if _has_misfit(fit) or fit.quality < 3 * MIN_QUALITY:
+            step = max(trial_seconds, max_delay / 16)
+            delayed = self.fit_grid(time_constants, np.arange(step, max_delay + step, step))
+            delayed = self.refine_fit(delayed, trial_seconds, step / 2)
+            explains_more = delayed.quality**2 * delayed.residual_sum > fit.quality**2 * fit.residual_sum
+            if delayed.residual_sum < 0.7 * fit.residual_sum and (explains_more or len(self.pulses) == 1):
+                return delayed
+        return fit
+
+
+def _has_misfit(fit: _Fit) -> bool:
+    deviation = np.sort(np.abs(fit.residuals))[len(fit.residuals) // 2] / MEDIAN_DEVIATION
+    return bool(fit.residual_sum > 3 * len(fit.residuals) * deviation**2)
+
+
+def _select_neighbor_responses(
+    times: FloatArray, pulses: FloatArray, fit: _Fit, values: FloatArray
+) -> FloatArray:
+    """Return the responses to the neighbors' `pulses` that could distort `fit`, or pass for it."""
+    time_constant, delay = fit.lag.time_constant, fit.lag.delay
+    lags = np.array([(time_constant, 0.0), (time_constant, delay), (2 * time_constant, delay)])
+    responses = compute_responses(times, list_unit_pulses(pulses), repeat_lags(lags, len(pulses)))
+    series = _prewhiten(responses)
+    series -= series.mean(axis=0)
+    scores = (np.array([fit.residuals, _prewhiten(values)]) @ series) ** 2 / ((series**2).sum(axis=0) + 1e-9)
+    ranks = np.argsort(-scores.reshape(2, -1, len(lags)).max(axis=2))
+    chosen = np.unique(ranks[:, : min(MAX_PULSE_COUNT, len(times) // 16)])
+    return responses.reshape(len(times), -1, len(lags))[:, chosen].reshape(len(times), -1)
+
+
+def learn_own_lag(
+    known: OwnLag,
+    times: FloatArray,
+    values: FloatArray,
+    pulses: FloatArray,
+    neighbor_pulses: FloatArray,
+    trial_seconds: float,
+) -> OwnLag:
+    """Return the better of `known` and one hold's fit. Times count from the start of the hold."""
+    is_current = known.is_verified and not known.is_outdated
+    if len(pulses) > MAX_PULSE_COUNT:
+        count = times.searchsorted(pulses[MAX_PULSE_COUNT, 0])
+        times, values, pulses = times[:count], values[:count], pulses[:MAX_PULSE_COUNT]
+    if len(times) < 10 + len(pulses):
+        return known
+    values = (values - values[-1]) / (np.abs(values - values[-1]).max() or 1.0)
+    if not len(pulses):
+        is_visible = abs(values[1]) > MIN_QUALITY * np.sort(np.abs(np.diff(values)))[len(values) // 2]
+        if known.is_verified or known.is_absent or known.error < FINAL_ERROR or not is_visible:
+            return known
+    max_delay = times[-1] / 3
+    fit = _Transients(times, values, pulses, np.empty((len(times), 0))).search_lag(trial_seconds, max_delay)
+    is_doubtful = fit.lag.delay > trial_seconds / 2 or (_has_misfit(fit) and fit.quality < 3 / FINAL_ERROR)
+    if len(neighbor_pulses) and is_doubtful:
+        others = _select_neighbor_responses(times, neighbor_pulses, fit, values)
+        fit = _Transients(times, values, pulses, others).search_lag(trial_seconds, max_delay)
+    if not fit.quality >= MIN_QUALITY:
+        return (
+            known if known.is_verified or not len(pulses) else msgspec.structs.replace(known, is_absent=True)
+        )
+    if not len(pulses) and (3 * fit.lag.total_seconds > times[-1] or fit.quality < 2 * MIN_QUALITY):
+        return known  # A neighbor's late response, or drift.
+    # The derivative of a decay by its log time constant has a third of its norm, apart from the amplitude.
+    result = OwnLag(fit.lag, 3 / fit.quality, is_verified=len(pulses) > 0)
+    return result if (result.is_verified, known.error) > (is_current, result.error) else known

@@ -1,0 +1,259 @@
+"""Estimate each sender's effects from all of its looks, under each of several lags.
+
+A sender's probes are fitted together at the same lag, because their responses can cancel. So is the mean
+effect of its tuner's own parameters, which shifts the readings outside its hold.
+"""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.signal import kalman
+from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.responses import compute_responses
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray
+
+# A look that is more standard errors than this from its test's median met a disturbance.
+OUTLIER_SCORE = 3.0
+IndexArray = NDArray[np.int64]
+
+
+class Estimates(NamedTuple):
+    """In the channel's unit, by sender, lag and probe."""
+
+    effects: FloatArray
+    errors: FloatArray
+    log_likelihoods: FloatArray  # By sender and lag, relative to no response.
+
+
+@compile_kernel
+def _add_equations(
+    equations: FloatArray,
+    inputs: IndexArray,
+    weights: FloatArray,
+    whitened: FloatArray,
+    products: FloatArray,
+    fitted: FloatArray,
+    covariance: FloatArray,
+    coefficients: FloatArray,
+    owners: IndexArray,
+) -> None:
+    """Add one segment to each sender's normal `equations`, with all other terms integrated out.
+
+    Each row of `inputs` is (sender, its index in `equations`, probe), sorted by sender. `whitened` are the
+    responses, `products` their products with the design and the readings, and `fitted` their regression
+    on the design. `weights` scale each sender's information and scores.
+    """
+    lag_count, first = equations.shape[1], 0
+    while first < len(inputs):
+        sender, row, end = inputs[first, 0], inputs[first, 1], first
+        while end < len(inputs) and inputs[end, 0] == sender:
+            end += 1
+        # The design has columns for this sender too. Sweeping them out again restores what they absorbed.
+        own, offset = np.flatnonzero(owners == sender), first * lag_count
+        width = (end - first) * lag_count
+        restored = np.empty((len(own), width + 1 + len(own)))
+        for index in range(len(own)):
+            for column in range(width):
+                restored[index, column] = fitted[own[index], offset + column]
+            restored[index, width] = coefficients[own[index]]
+            for other in range(len(own)):
+                restored[index, width + 1 + other] = covariance[own[index], own[other]]
+            for earlier in range(index):
+                factor = restored[earlier, width + 1 + index]
+                for column in range(restored.shape[1]):
+                    restored[index, column] -= factor * restored[earlier, column]
+            pivot = restored[index, width + 1 + index]
+            factor = pivot**-0.5 if pivot > 0 else 0.0
+            for column in range(restored.shape[1]):
+                restored[index, column] *= factor
+        sums = np.empty(lag_count)
+        for one in range(first, end):
+            left = one * lag_count
+            for lag in range(lag_count):
+                score = products[-1, left + lag]
+                for term in range(len(coefficients)):
+                    score -= products[term, left + lag] * coefficients[term]
+                for term in range(len(own)):
+                    score += restored[term, left - offset + lag] * restored[term, width]
+                equations[row, lag, inputs[one, 2], -1] += weights[row, 1] * score
+            for two in range(first, one + 1):
+                right = two * lag_count
+                sums.fill(0.0)
+                _add_products(sums, whitened, left, whitened, right, 1.0)
+                _add_products(sums, fitted, left, products, right, -1.0)
+                _add_products(sums, restored, left - offset, restored, right - offset, 1.0)
+                for lag in range(lag_count):
+                    equations[row, lag, inputs[one, 2], inputs[two, 2]] += weights[row, 0] * sums[lag]
+                    equations[row, lag, inputs[two, 2], inputs[one, 2]] += (
+                        weights[row, 0] * sums[lag] * (two < one)
+                    )
+        first = end
+
+
+@compile_kernel
+def _add_products(
+    sums: FloatArray, first: FloatArray, left: int, second: FloatArray, right: int, sign: float
+) -> None:
+    for index in range(len(first)):
+        one, two = first[index, left:], second[index, right:]
+        for lag in range(len(sums)):
+            sums[lag] += sign * one[lag] * two[lag]
+
+
+@compile_kernel
+def _solve_equations(
+    equations: FloatArray, deviations: FloatArray
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return the fields of `Estimates`. Each effect is free, while the others have prior `deviations`."""
+    effects, errors = np.zeros(deviations.shape), np.full(deviations.shape, np.inf)
+    sender_count, lag_count, size = deviations.shape
+    gains, matrix, precisions = (
+        np.zeros((sender_count, lag_count)),
+        np.empty((size, size + 1)),
+        np.empty(size),
+    )
+    slots = np.empty(size, np.int64)
+    for sender in range(sender_count):
+        for lag in range(lag_count):
+            source, count = equations[sender, lag], 0
+            for slot in range(size):
+                if source[slot, slot] > 0:
+                    slots[count], precisions[count] = slot, deviations[sender, lag, slot] ** -2
+                    count += 1
+            for iteration in range(3):
+                for row in range(count):
+                    for column in range(count):
+                        matrix[row, column] = source[slots[row], slots[column]]
+                    matrix[row, row] += precisions[row]
+                    matrix[row, count] = source[slots[row], -1]
+                for pivot in range(count):  # Gauss-Jordan inversion in place.
+                    factor, matrix[pivot, pivot] = 1 / max(matrix[pivot, pivot], precisions[pivot]), 1.0
+                    for column in range(count + 1):
+                        matrix[pivot, column] *= factor
+                    for row in range(count):
+                        if row != pivot:
+                            factor, matrix[row, pivot] = matrix[row, pivot], 0.0
+                            for column in range(count + 1):
+                                matrix[row, column] -= factor * matrix[pivot, column]
+                is_final = True
+                for row in range(count if iteration < 2 else 0):
+                    if matrix[row, count] ** 2 * precisions[row] > 0.5:  # Its prior would bias the others.
+                        precisions[row], is_final = (4 * matrix[row, count]) ** -2, False
+                if is_final:
+                    break
+            for row in range(count):
+                information = 1 / matrix[row, row] - precisions[row]
+                gains[sender, lag] += matrix[row, count] * source[slots[row], -1] / 2
+                if information > 1e-6 * precisions[row]:
+                    effects[sender, lag, slots[row]] = matrix[row, count] / matrix[row, row] / information
+                    errors[sender, lag, slots[row]] = information**-0.5
+    return effects, errors, gains
+
+
+class LookPool:
+    """The valid looks at `senders` in `fits`. `fractions` are the parts of an effect that each fit shows."""
+
+    def __init__(
+        self, fits: Sequence[SegmentFit], fractions: Sequence[float], senders: Sequence[int]
+    ) -> None:
+        self.fits, self.fractions = fits, fractions
+        self.weights: list[dict[int, float]] = [{} for _ in fits]  # By sender, if below 1.
+        self.consistent_counts: dict[tuple[int, int], int] = {}  # By sender and probe.
+        self._weigh_looks(set(senders))
+
+    def _weigh_looks(self, senders: set[int]) -> None:
+        looks = defaultdict(list)
+        for index, fit in enumerate(self.fits):
+            count = len(fit.design.looks)
+            precisions = 1 / fit.covariance.diagonal()[:count]
+            priors = fit.products.diagonal()[:count] - (fit.whitened[:, :count] ** 2).sum(axis=0)
+            informations = np.maximum(precisions - priors, 1e-9)
+            effects = fit.coefficients[:count] * precisions / informations * fit.design.scale
+            informations *= (self.fractions[index] / fit.design.scale) ** 2 / fit.variance_factor
+            for (sender, probe, is_valid), *look in zip(
+                fit.design.looks.tolist(), effects.tolist(), informations.tolist(), strict=True
+            ):
+                if is_valid and sender in senders and look[1] > 0:
+                    looks[sender, probe].append((*look, index))
+        for (sender, probe), rows in looks.items():
+            self.consistent_counts[sender, probe] = len(rows)
+            if len(rows) == 1:
+                continue
+            # The first look may be why the others were taken, so it counts for less.
+            votes = sorted((x, y**0.5 / (1 + (z == rows[0][2])), y) for x, y, z in rows)
+            remaining = sum(vote for _, vote, _ in votes) / 2
+            median, median_information = next(
+                (x, y) for x, vote, y in votes if (remaining := remaining - vote) <= 0
+            )
+            for effect, information, index in rows:
+                # A wrong lag changes an estimate in proportion.
+                variance = 1 / information + 1 / median_information + max(effect * median, 0.0) / 25
+                ratio = (effect - median) ** 2 / variance / OUTLIER_SCORE**2
+                if ratio > 1:
+                    self.consistent_counts[sender, probe] -= 1
+                    self.weights[index][sender] = min(self.weights[index].get(sender, 1.0), ratio**-2)
+
+    def estimate_effects(
+        self, senders: Sequence[int], lags: FloatArray, deviations: FloatArray, is_worst_case: bool
+    ) -> Estimates:
+        """`lags` are by sender and lag, and the prior `deviations` by sender, lag and probe."""
+        scale, rows = self.fits[0].model.scale, {sender: row for row, sender in enumerate(senders)}
+        deviations = np.concatenate([deviations, deviations[..., :1] / 2], axis=2) / scale
+        equations, tuner_slot = (
+            np.zeros((*deviations.shape, deviations.shape[2] + 1)),
+            deviations.shape[2] - 1,
+        )
+        for fit, fraction, reduced in zip(self.fits, self.fractions, self.weights, strict=True):
+            inputs, pulses = _list_inputs(fit, rows, tuner_slot)
+            if not len(inputs):
+                continue
+            responses = compute_responses(
+                fit.design.times, pulses, lags[inputs[:, 1]].transpose(1, 0, 2).copy()
+            )
+            whitened = kalman.whiten_series(fit.rows, responses)
+            products = fit.whitened.T @ whitened
+            height = (fraction if is_worst_case else 1.0) * scale / fit.design.scale
+            weights = np.full(
+                (len(senders), 2), (height**2 / fit.variance_factor, height / fit.variance_factor)
+            )
+            for sender in reduced.keys() & rows.keys():
+                weights[rows[sender]] *= reduced[sender]
+            fitted, owners = fit.covariance @ products[:-1], fit.design.owners
+            _add_equations(
+                equations,
+                inputs,
+                weights,
+                whitened,
+                products,
+                fitted,
+                fit.covariance,
+                fit.coefficients,
+                owners,
+            )
+        effects, errors, gains = _solve_equations(equations, deviations)
+        return Estimates(effects[..., :-1] * scale, errors[..., :-1] * scale, gains)
+
+
+def _list_inputs(fit: SegmentFit, rows: dict[int, int], tuner_slot: int) -> tuple[IndexArray, FloatArray]:
+    """Return the `inputs` of `_add_equations` for the senders in `rows`, and their pulses."""
+    edges = defaultdict(list)
+    looks = fit.design.looks.tolist()
+    for look, start, end, _ in fit.design.pulses.tolist():
+        sender, probe, is_valid = looks[int(look)]
+        if is_valid and sender in rows:
+            edges[sender, rows[sender], probe].append((start, end))
+    holds = (
+        {row[0]: [(-np.inf, row[1]), (row[2], np.inf)] for row in fit.design.explorers.tolist()}
+        if edges
+        else {}
+    )
+    for sender in {sender for sender, _, _ in edges}:
+        edges[sender, rows[sender], tuner_slot] = holds.get(sender, [(-np.inf, 0.0)])
+    keys = sorted(edges)
+    pulses = [(index, start, end, 1.0) for index, key in enumerate(keys) for start, end in edges[key]]
+    return np.array(keys, np.int64), np.array(pulses)

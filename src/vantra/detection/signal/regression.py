@@ -1,0 +1,196 @@
+"""Fit one segment by generalized least squares, with sparse terms for whatever is not normal noise.
+
+Every look is a random effect. One that stands out gets a free amplitude, unless a spike or a level
+shift explains its readings better.
+"""
+
+import math
+from collections import defaultdict
+from collections.abc import Sequence
+
+import numpy as np
+
+from vantra.detection.evidence import ParameterLog, Segment
+from vantra.detection.signal import kalman
+from vantra.detection.signal.design import COVARIATE_SIZE, NO_INDEX, Design, SignalModel, build_survey_columns
+from vantra.detection.signal.noise import Residuals
+from vantra.experiment.lag import FloatArray
+
+# Lower bounds on prior probabilities: of a visible response, and of a spike or a level shift at a reading.
+MIN_RESPONSE_RATE = 0.02
+MIN_DISTURBANCE_RATE = 0.001
+SURVEY_PROBABILITY = 1e-5  # Of a response to one shape of one logged parameter, if no probe has shown one.
+
+
+class SegmentFit:
+    """Values are in units of `design.scale`."""
+
+    def __init__(self, segment: Segment, design: Design, model: SignalModel) -> None:
+        self.segment, self.design, self.model = segment, design, model
+        self.trials = design.times / model.trial_seconds
+        self.extras = np.zeros((3, len(design.times)))
+        explorers, times = design.explorers, design.times[:, None]
+        self.is_exploring = (times <= explorers["start"]) | (times > explorers["end"])
+        self.profile = self.is_exploring @ design.explorer_variances
+        self.exposure = self._expected = float(self.profile.max())
+        self.profile /= self.exposure or 1.0
+        expected, fitted = (x / design.scale**2 for x in segment.exposure or (math.inf, 0.0))
+        self.is_exposure_fitted = expected / 3 <= self.exposure <= 3 * expected
+        if self.is_exposure_fitted:
+            self.exposure = fitted
+        self._select_terms()
+
+    def _select_terms(self) -> None:
+        design, model, extras, count = self.design, self.model, self.extras, len(self.trials)
+        extras[kalman.SPIKES], extras[kalman.SHIFTS] = design.added_variances, 0.0
+        extras[kalman.EXPOSURE] = self.exposure * self.profile
+        series = np.empty((count, len(design.deviations) + 1))
+        series[:, :-1], series[:, -1] = design.columns, design.values
+        self.rows = kalman.build_filter(self.trials, model.spectrum, extras)
+        self.whitened = kalman.whiten_series(self.rows, series)
+        response_rate = max(model.response_rate, MIN_RESPONSE_RATE)
+        penalties = np.full(2 * count + len(design.deviations), -math.log(MIN_RESPONSE_RATE))
+        penalties[: 2 * count] = -math.log(
+            min(max(model.disturbance_rate, MIN_DISTURBANCE_RATE), MIN_RESPONSE_RATE / 2)
+        )
+        precisions = (design.deviations > 0) / (design.deviations**2 + 1e-12)
+        columns, values = self.whitened[:, :-1].copy(), self.whitened[:, -1].copy()
+        squares = kalman.select_terms(self.rows, columns, values, precisions, penalties) ** 2
+        self.disturbance_count = np.count_nonzero(squares[: 2 * count])
+        if self.disturbance_count:
+            extras[:2] += squares[: 2 * count].reshape(2, count)
+            self.rows = kalman.build_filter(self.trials, model.spectrum, extras)
+            self.whitened = kalman.whiten_series(self.rows, series)
+        variances = np.maximum(design.deviations**2, 4 * squares[2 * count :])
+        self.is_selected = variances > 0
+        # About half as many responses are too weak to be selected, and those are of about `min_effect`.
+        variances[~self.is_selected] = response_rate / 2 * (model.min_effect / design.scale) ** 2 + 1e-12
+        self.products = self.whitened.T @ self.whitened
+        diagonal = self.products.ravel()[: -1 : len(self.products) + 1]
+        diagonal += 1 / variances + 1e-13 * diagonal
+        self.solve_equations(self.products[:-1])
+        self.residuals = design.values - design.columns @ (self.coefficients * self.is_selected)
+        innovations = self.whitened[:, -1] - self.whitened[:, :-1] @ self.coefficients
+        self.residual_sum = float(innovations @ innovations + self.coefficients**2 @ (1 / variances))
+        constrained = self.covariance.diagonal() / variances
+        self.degrees_of_freedom = max(count - 1 - float((1 - constrained) @ self.is_selected), 1.0)
+        ratio = self.residual_sum / self.degrees_of_freedom
+        # The channel's scale applies unless this segment is noisier by two standard errors.
+        self.variance_factor = ratio if ratio > 1 + 2 * math.sqrt(2 / self.degrees_of_freedom) else 1.0
+
+    def solve_equations(self, equations: FloatArray) -> None:
+        """Set the coefficients from normal `equations`, whose last column is the right-hand side."""
+        self.covariance: FloatArray = np.asarray(np.linalg.inv(equations[:, :-1]), float)
+        self.coefficients = self.covariance @ equations[:, -1]
+        self.coefficients += self.covariance @ (equations[:, -1] - equations[:, :-1] @ self.coefficients)
+
+    def fit_exposure(self) -> None:
+        """Estimate the variance that the explorers add, and fit again if it is not what was assumed."""
+        if self.is_exposure_fitted or not self._expected:
+            return
+        largest = max(4 * self._expected, float(self.residuals.var()) * 8, 1.0)
+        exposures = np.append(0.0, 4.0 ** np.arange(-2, math.log(largest, 4)))
+        spectra = np.tile(self.model.spectrum, (len(exposures), 1))
+        for _ in range(2):
+            extras = self.extras.copy()
+            extras[kalman.EXPOSURE] = self.profile
+            scores = kalman.score_noise(self.trials, self.residuals, spectra, extras, exposures).sum(axis=0)
+            scores[np.abs(exposures - self.exposure).argmin()] -= 4  # Two standard errors.
+            exposure = float(exposures[scores.argmin()])
+            if abs(exposure - self.exposure) <= 0.6 * exposure + exposures[1] / 2:
+                break
+            self.exposure = exposure
+            self._select_terms()
+        self.segment.exposure = self._expected * self.design.scale**2, self.exposure * self.design.scale**2
+
+    def get_covariate_coefficients(self) -> FloatArray:
+        """Return, by covariate and side, the slope of the line and the departures of the pieces."""
+        count = len(self.design.covariates)
+        return self.coefficients[len(self.coefficients) - COVARIATE_SIZE * count :].reshape(
+            count, 2, COVARIATE_SIZE // 2
+        )
+
+    def get_residuals(self) -> Residuals:
+        """Return the residuals with the looks that noise alone may have made stand out."""
+        is_doubtful = self.is_selected & (self.design.deviations == 0)
+        is_doubtful &= self.coefficients**2 < -2 * math.log(MIN_DISTURBANCE_RATE) * self.covariance.diagonal()
+        return Residuals(
+            self.trials, self.residuals + self.design.columns @ (self.coefficients * is_doubtful), self.extras
+        )
+
+    def project_series(self, series: FloatArray) -> tuple[FloatArray, FloatArray]:
+        """Return the whitened columns of `series` and the readings, and what the design leaves of them."""
+        whitened, columns = (
+            kalman.whiten_series(self.rows, np.ascontiguousarray(series)),
+            self.whitened[:, :-1],
+        )
+        coefficients = np.column_stack([self.covariance @ (columns.T @ whitened), self.coefficients])
+        whitened = np.column_stack([whitened, self.whitened[:, -1]])
+        return whitened, whitened - columns @ coefficients
+
+    def compute_exposure_loss(self) -> float:
+        """Return the factor by which explorers and excess noise raise the variance of the looks."""
+        if not self.exposure:
+            return self.variance_factor
+        extras, count = self.extras.copy(), len(self.design.looks)
+        extras[kalman.EXPOSURE] = 0.0
+        rows = kalman.build_filter(self.trials, self.model.spectrum, extras)
+        quiet = kalman.whiten_series(rows, self.design.columns[:, :count].copy())
+        return self.variance_factor * float(
+            (quiet**2).sum() / ((self.whitened[:, :count] ** 2).sum() + 1e-30)
+        )
+
+    def find_covariate(self) -> tuple[ParameterLog, float] | None:
+        """Return the logged parameter that best explains the residuals and its effect, if one does."""
+        model, logs = self.model, [x for x in self.segment.logs if x not in self.design.covariates]
+        if not logs:
+            return None
+        parts = [build_survey_columns(self.design.times, log, model.get_lag(log.sender)) for log in logs]
+        whitened, residuals = self.project_series(np.column_stack(parts))
+        norms, scores = (whitened * residuals).sum(axis=0)[:-1] + 1e-3, residuals[:, -1] @ whitened[:, :-1]
+        fractions = np.clip(scores**2 / norms / max(self.residual_sum, self.degrees_of_freedom), 0.0, 0.999)
+        gains = -self.degrees_of_freedom / 2 * np.log1p(-fractions).reshape(len(logs), -1)
+        is_known = np.array([log.sender in model.neighbors for log in logs])
+        gains += np.log(np.where(is_known, MIN_DISTURBANCE_RATE, SURVEY_PROBABILITY))[:, None]
+        best = int(gains.argmax())
+        size = abs(float(scores[best] / norms[best])) * self.design.scale
+        return (logs[best // gains.shape[1]], size) if gains.max() > 0 else None
+
+
+def share_covariates(fits: Sequence[SegmentFit]) -> None:
+    """Solve each fit again with what all the others show of its covariates' responses."""
+    fits = [fit for fit in fits if fit.design.covariates or fit.model.lines]
+    if len(fits) < 2:
+        return
+    offsets: dict[tuple[int, str], int] = defaultdict(lambda: COVARIATE_SIZE * len(offsets))
+    lines = [offsets[NO_INDEX, ""]] if fits[0].model.lines else []
+    starts = [lines + [offsets[log.sender, log.parameter] for log in fit.design.covariates] for fit in fits]
+    size = COVARIATE_SIZE * len(offsets)
+    total, prior, parts = np.zeros((size + 1, size + 1)), np.zeros(size + 1), []
+    for fit, row in zip(fits, starts, strict=True):
+        indexes = np.append(np.add.outer(row, np.arange(COVARIATE_SIZE)), size)
+        prior[indexes[:-1]] = fit.design.deviations[1 - len(indexes) :] ** -2.0
+        count = len(fit.products) - len(indexes)
+        products = fit.products.copy()
+        products[count:, count:] = fit.whitened[:, count:].T @ fit.whitened[:, count:]
+        part = (
+            _eliminate_leading(products, count) / fit.variance_factor * (fit.design.scale == fit.model.scale)
+        )
+        total[np.ix_(indexes, indexes)] += part
+        parts.append((indexes, part))
+    for fit, (indexes, part) in zip(fits, parts, strict=True):
+        if fit.design.scale == fit.model.scale:
+            absent = np.delete(np.arange(size + 1), indexes)
+            order = np.append(absent, indexes)
+            others = total[np.ix_(order, order)]
+            others[np.diag_indices(len(absent))] += prior[absent]
+            shared = _eliminate_leading(others, len(absent)) - part
+            equations = fit.products.copy()
+            equations[-len(indexes) :, -len(indexes) :] += shared
+            fit.solve_equations(equations[:-1])
+
+
+def _eliminate_leading(products: FloatArray, count: int) -> FloatArray:
+    """Return the normal equations that remain when the first `count` coefficients are integrated out."""
+    cross = products[:count, count:]
+    return np.asarray(products[count:, count:] - cross.T @ np.linalg.solve(products[:count, :count], cross))

@@ -1,0 +1,109 @@
+"""Lagged responses to pulses and to logged parameters, and the fixed family of lags that screening tests."""
+
+import functools
+from enum import IntFlag
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray, Lag
+
+# The detection contract, in the receiver's trials. Each `EXCESS_TRIALS` beyond the bound on the lag add
+# `min_effect` to the size from which a response must be found.
+EXCESS_TRIALS = 3
+MAX_EXCESS_TIME_CONSTANT_TRIALS = 40
+MAX_EXCESS_DELAY_TRIALS = 4
+MAX_LONG_DELAY_TRIALS = 20
+
+
+class LagRange(IntFlag):
+    """A set of responses that a test excludes together."""
+
+    OWN = 1  # Up to the own lag at `min_effect`, and slower ones at their multiples.
+    SLOWER = 2  # The same from twice the own lag.
+    DELAYED = 4  # Delays beyond those.
+
+
+class LagFamily(NamedTuple):
+    """One row per response. The first has the channel's own lag, and the second twice its time constant."""
+
+    lags: FloatArray  # (time constant, delay)
+    factors: FloatArray  # The multiple of `min_effect` to exclude.
+    ranges: NDArray[np.uint8]
+
+
+def _list_lags(bound: float, trial_seconds: float) -> list[tuple[float, float]]:
+    """Return a grid in which each response of the contract correlates well with a member."""
+    delays = np.linspace(0, bound, 1 + min(int(bound / trial_seconds + 0.5), 4)).tolist()
+    late = [bound + trials * trial_seconds for trials in range(1, MAX_EXCESS_DELAY_TRIALS + 1)]
+    slowest = MAX_EXCESS_TIME_CONSTANT_TRIALS * trial_seconds
+    return [
+        *((max(bound - delay, 0.0), delay) for delay in (*delays, *late)),
+        *((bound + slowest / 5**power, 0.0) for power in range(3)),
+        (bound + slowest / 10, late[1]),
+        (bound + slowest, late[-1] - bound),
+    ]
+
+
+@functools.lru_cache(maxsize=256)
+def build_lag_family(own: Lag, own_bound: float, slower_bound: float, trial_seconds: float) -> LagFamily:
+    """Return the responses of all ranges. A bound is the time constant plus the delay at `min_effect`."""
+    rows = [(own.time_constant, own.delay, np.inf, LagRange.OWN | LagRange.SLOWER)]
+    rows.append((2 * own.time_constant + own.delay, own.delay, np.inf, LagRange(0)))
+    if own_bound > trial_seconds:
+        rows.append((0.0, 0.0, own_bound, LagRange.OWN | LagRange.SLOWER))
+    ranges = {own_bound: LagRange.OWN}
+    ranges[slower_bound] = ranges.get(slower_bound, LagRange(0)) | LagRange.SLOWER
+    for bound, lag_range in ranges.items():
+        rows += [(*lag, bound, lag_range) for lag in _list_lags(bound, trial_seconds)]
+    for trials in range(MAX_EXCESS_DELAY_TRIALS + 2, MAX_LONG_DELAY_TRIALS + 1, 2):
+        rows.append((own.time_constant, own.delay + trials * trial_seconds, slower_bound, LagRange.DELAYED))
+    table = np.array(rows, float)
+    excess = np.maximum(table[:, 0] + table[:, 1] - table[:, 2] - 1e-6, 0.0) / trial_seconds
+    return LagFamily(table[:, :2].copy(), 1 + excess / EXCESS_TRIALS, table[:, 3].astype(np.uint8))
+
+
+@compile_kernel
+def compute_responses(times: FloatArray, pulses: FloatArray, lags: FloatArray) -> FloatArray:
+    """Return the responses at `times`, with one column per input and group.
+
+    Each row of `pulses` is (input index, start, end, height). `lags` has the time constant and the delay
+    by group and input.
+    """
+    group_count, input_count, _ = lags.shape
+    result = np.zeros((len(times), group_count * input_count))
+    for pulse in pulses:
+        source, first = int(pulse[0]), np.searchsorted(times, pulse[1])
+        for group in range(group_count):
+            time_constant, column = lags[group, source, 0], source * group_count + group
+            start, end = pulse[1] + lags[group, source, 1], pulse[2] + lags[group, source, 1]
+            # The response is `level - rest`, and `rest` decays between the edges.
+            level, rest, last_step, decay, edge_count = 0.0, 0.0, -1.0, 0.0, 0
+            for index in range(first, len(times)):
+                time = times[index]
+                if rest:
+                    if time - times[index - 1] != last_step:
+                        last_step = time - times[index - 1]
+                        decay = np.exp(-last_step / time_constant)
+                    rest = rest * decay if abs(rest) > 1e-9 else 0.0
+                while edge_count < 2 and time > (end if edge_count else start):
+                    height, edge = (-pulse[3], end) if edge_count else (pulse[3], start)
+                    level, edge_count = level + height, edge_count + 1
+                    if time - edge < 30 * time_constant:
+                        rest += height * np.exp((edge - time) / time_constant)
+                if edge_count == 2 and not rest:
+                    break
+                result[index, column] += level - rest
+    return result
+
+
+def repeat_lags(lags: FloatArray, input_count: int) -> FloatArray:
+    """Return the argument of `compute_responses` that applies each row of `lags` to every input."""
+    return np.repeat(lags[:, None], input_count, axis=1)
+
+
+def list_unit_pulses(edges: FloatArray) -> FloatArray:
+    """Return pulses of height 1 for `compute_responses`, with one input per (start, end) row of `edges`."""
+    return np.column_stack([np.arange(len(edges)), edges, np.ones(len(edges))])

@@ -1,0 +1,130 @@
+"""A sensor's resolution and sampling, its stuck readings, and how much of an effect it can show."""
+
+import functools
+import math
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+from scipy.special import ndtr
+
+from vantra.experiment.lag import FloatArray
+
+# A run of equal readings is stuck if noise produces it with less than this probability.
+STUCK_PROBABILITY = 0.01
+# The level is taken as constant within this many readings.
+BLOCK_LENGTH = 16
+# Noise in quanta. From the last value on, it dithers the quantizer so that the mean reading is linear.
+_DITHERS = np.array([0.02, 0.05, 0.1, 0.14, 0.18, 0.22, 0.26, 0.3, 0.35, 0.45])
+_LEVELS = np.linspace(-0.5, 0.5, 41)
+_STEPS = np.arange(-2, 3)
+_DIVISORS = np.arange(1.0, 201.0)[:, None]
+
+
+class Sensor(msgspec.Struct, array_like=True):
+    quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
+    is_continuous: bool = False  # Some hold's readings lay on no lattice.
+    dither: float = 0.0  # A lower bound on the noise before rounding, in quanta; 0 until it is known.
+    idle_value: float | None = None  # An exact value to which the readings return, such as an empty queue.
+    # Of a quantized sensor's readings, how many differ from the next, and from the one a block later.
+    change_counts: tuple[int, int] = (0, 0)
+    period_seconds: float = 0.0  # The usual time between readings.
+    reading_count: int = 0
+    sampled_seconds: float = 0.0  # In which these readings were taken.
+
+    @property
+    def is_coarse(self) -> bool:
+        return bool(self.quantum and self.dither < _DITHERS[-1])
+
+
+def _find_lattice(gaps: FloatArray) -> float:
+    """Return the largest number of which all `gaps` are multiples, or 0."""
+    multiples = gaps / gaps.min()
+    if np.abs(multiples - np.rint(multiples)).max() < 0.05:  # Readings may be rounded for display.
+        return float(gaps.min())
+    multiples = multiples * _DIVISORS  # Only an exact fit supports a quantum that no gap shows.
+    divisors = _DIVISORS[np.abs(multiples - np.rint(multiples)).max(axis=1) < 1e-6]
+    return float(gaps.min() / divisors[0, 0]) if len(divisors) else 0.0
+
+
+def _find_run_starts(values: FloatArray) -> NDArray[np.intp]:
+    return np.flatnonzero(np.append(True, values[1:] != values[:-1]))
+
+
+def update_resolution(sensor: Sensor, values: FloatArray) -> None:
+    """Learn the quantum from finite `values` that repeat and lie on a lattice, and the idle value."""
+    ordered = np.sort(values)
+    gaps = ordered[1:] - ordered[:-1]
+    gaps = gaps[gaps > 1e-12 * gaps.sum() + 1e-15]
+    if len(gaps) < 1 or len(gaps) + 3 > len(values):
+        return
+    if len(gaps) > sensor.is_continuous:
+        quantum = sensor.quantum and _find_lattice(np.append(gaps, sensor.quantum))
+        sensor.quantum = quantum or _find_lattice(gaps)
+        sensor.is_continuous |= not sensor.quantum and len(gaps) > 3
+    if sensor.quantum:
+        earlier = values[:-BLOCK_LENGTH]
+        near, far = (int((earlier != values[x : x + len(earlier)]).sum()) for x in (1, BLOCK_LENGTH))
+        sensor.change_counts = sensor.change_counts[0] + near, sensor.change_counts[1] + far
+    run_values, counts = np.unique(values[_find_run_starts(values)], return_counts=True)
+    if counts.max() > 1:
+        sensor.idle_value = float(run_values[counts.argmax()])
+
+
+def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]:
+    """Mark the repetitions of a value that the channel's noise does not explain."""
+    if len(values) < 2 or (values[1:] != values[:-1]).all():
+        return np.zeros(len(values), bool)
+    starts = _find_run_starts(values)
+    lengths = np.diff(starts, append=len(values))
+    if sensor.quantum:
+        # Noise repeats a reading most often at a level midway between two boundaries.
+        probability = math.erf(0.5 / math.sqrt(2) / max(sensor.dither, 1e-3))
+        is_stuck = probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
+    else:
+        is_stuck = values[starts] != sensor.idle_value
+    is_repeated = np.repeat(is_stuck, lengths)
+    is_repeated[starts[1:]] = False
+    return is_repeated
+
+
+@functools.cache
+def _tabulate_log_probabilities() -> FloatArray:
+    """Return the log-probability of each of `_STEPS`, by dither and level. A few readings are outliers."""
+    below = ndtr((_STEPS[:-1] + 0.5 - _LEVELS[:, None]) / _DITHERS[:, None, None])
+    return np.asarray(np.log(np.diff(below, prepend=0.0, append=1.0) + STUCK_PROBABILITY / len(_STEPS)))
+
+
+def _score_blocks(quantum: float, values: FloatArray) -> FloatArray:
+    """Return the log-likelihood by dither, level and block of consecutive `values`."""
+    length = min(BLOCK_LENGTH, len(values))
+    blocks = np.sort(values[: len(values) // length * length].reshape(-1, length)) / quantum
+    steps = np.rint(blocks - blocks[:, length // 2, None]).clip(_STEPS[0], _STEPS[-1])
+    return np.asarray(_tabulate_log_probabilities() @ (steps == _STEPS[:, None, None]).sum(axis=2))
+
+
+def estimate_dither(quantum: float, series: Sequence[FloatArray], unit: float) -> float:
+    """Return `Sensor.dither`. A level on a boundary flickers without noise, so the variance cannot tell."""
+    scores = [_score_blocks(quantum, x).max(axis=1).sum(axis=1) for x in series if len(x)]
+    totals = sum(scores, np.zeros(len(_DITHERS)))
+    dither = float(_DITHERS[(totals > totals.max() - 1).argmax()])
+    return math.sqrt(max((unit / quantum) ** 2 - 1 / 12, dither**2)) if dither == _DITHERS[-1] else dither
+
+
+def compute_visible_fraction(sensor: Sensor, values: FloatArray, effect: float) -> float:
+    """Return the least fraction of an `effect` of either sign that shows in the mean of such `values`."""
+    # Short stuck runs cannot be told from chance one by one, but they make consecutive readings agree.
+    near, far = sensor.change_counts
+    live_fraction = near / far if near < 0.85 * far - math.sqrt(far) else 1.0
+    if not sensor.is_coarse:
+        return live_fraction
+    row, size = int(np.abs(_DITHERS - sensor.dither).argmin()), effect / sensor.quantum
+    levels = _LEVELS + np.array([[-size], [0.0], [size]])
+    nearest = np.rint(levels)
+    means = nearest + ndtr(((levels - nearest)[..., None] - _STEPS[:-1] - 0.5) / _DITHERS[row]).sum(axis=2)
+    fractions = np.minimum(np.diff(means, axis=0).min(axis=0) / size, 1.0)
+    scores = _score_blocks(sensor.quantum, values)[row]
+    return live_fraction * float(
+        np.where(scores > scores.max(axis=0) - 1, fractions[:, None], 1.0).min(axis=0).mean()
+    )

@@ -1,0 +1,71 @@
+"""Choose the width and the number of screening pulses that minimize the expected held time."""
+
+import numpy as np
+
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.demand import PULSE_CELLS
+from vantra.experiment.lag import FloatArray
+from vantra.planning.rounds.arrays import IntArray, group_values
+from vantra.planning.rounds.demand import Requests, RoundDemand
+
+# Loops that hold for a request that is served alone: its receiver, its sender, and neighbors or idle time.
+RETEST_LOOP_COUNT = 3.0
+# Held time per cell of a pulse, relative to that of the receivers that it serves.
+IDLE_FACTOR = 1.4
+
+
+@compile_kernel
+def _choose_pulses(
+    offsets: IntArray,
+    rows: IntArray,
+    needs: FloatArray,
+    gains: FloatArray,
+    widths: IntArray,
+    limits: FloatArray,
+) -> IntArray:
+    """Return each group's width and pulse count.
+
+    Each request has its row of `gains`, and in `needs` its deficit, the cost of serving that later and the
+    fixed cost of a retest. Each group has in `limits` its cost per cell, its least and largest width, its
+    longest duration and its largest pulse count.
+    """
+    result = np.zeros((len(limits), 2), np.int64)
+    for group in range(len(limits)):
+        cell_cost, min_width, max_width, max_cells, max_count = limits[group]
+        best_cost = np.inf
+        for index in range(max(np.searchsorted(widths, min_width, side="right") - 1, 0), len(widths)):
+            width, count = max(widths[index], min_width), 1
+            if width > max(max_width, min_width):
+                break
+            while count <= max_count and (2 * count - 1) * width <= max_cells:
+                cost = cell_cost * (2 * count - 1) * width
+                if cost >= best_cost:
+                    break
+                for request in range(offsets[group], offsets[group + 1]):
+                    gain = gains[rows[request], 0, index] + (count - 1) * gains[rows[request], 1, index]
+                    fraction = gain / needs[request, 0]
+                    if fraction < 2:
+                        # An uncoupled test stays open with about this probability.
+                        risk = np.exp(-2.3 * fraction * np.sqrt(fraction))
+                        cost += needs[request, 1] * (max(1 - fraction, 0.0) + risk * min(fraction, 0.5))
+                        cost += needs[request, 2] * risk
+                if cost < best_cost:
+                    best_cost, result[group, 0], result[group, 1] = cost, width, count
+                count += 1 + count // 3
+    return result
+
+
+def choose_pulses(demand: RoundDemand, requests: Requests, groups: IntArray, limits: FloatArray) -> IntArray:
+    """Return the width and the count of each group's pulses. `limits` lacks the kernel's first column."""
+    channels = requests.channels
+    # A receiver's channels are measured at the same time, so each bears a share of its hold.
+    cell_costs = 1 + IDLE_FACTOR * np.bincount(groups, demand.hold_shares[channels])
+    overheads = (demand.settling_cells + 2 * demand.delay_cells + 4 * demand.period_cells)[channels]
+    needs = np.column_stack(
+        [requests.deficits, RETEST_LOOP_COUNT * requests.cells, RETEST_LOOP_COUNT * overheads]
+    )
+    offsets, order = group_values(groups, np.arange(len(groups)), len(limits))
+    rows = requests.gain_rows[order]
+    return _choose_pulses(
+        offsets, rows, needs[order], demand.gains, PULSE_CELLS, np.column_stack([cell_costs, limits])
+    )
