@@ -89,6 +89,18 @@ async def test_new_grown_and_resolved_couplings_are_notified(alertmanager, tmp_p
     assert len(alertmanager.notifications) == 4  # The helpful coupling has none.
 
 
+async def test_drift_and_its_end_are_notified(alertmanager, store, tmp_path):
+    harm = ChannelHarm("a", "b", "temperature", "mean", "°C", 0.2, 0.6, 0.4, 1.0, 0.0, 1.0)
+    operation = Operation("a", 1, 1.0, 100.0, {}, (harm,))
+    async with serve_api(tmp_path, store, alertmanager=alertmanager.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await DiagnosisRepository(store).save_operation(operation, [harm], [])
+        alert = await alertmanager.wait_for_notification("VantraSenderDrifted", "a", "b", "firing")
+        assert "in 40% of its trials; mean harm +0.6 °C" in alert["annotations"]["summary"]
+        await DiagnosisRepository(store).save_operation(operation, [], [])
+        await alertmanager.wait_for_notification("VantraSenderDrifted", "a", "b", "resolved")
+
+
 async def test_failover_and_outage_lose_no_alert(alertmanager, store, tmp_path, caplog):
     async with serve_api(tmp_path / "0", store, alertmanager=alertmanager.settings) as server:
         await server.operator.put("/v1/fleet", FLEET)

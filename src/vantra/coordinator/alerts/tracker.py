@@ -10,6 +10,7 @@ from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import ChannelHarm
 from vantra.protocol.verdicts import Verdict
 from vantra.store.alerts import Alert, Pair, load_alerts, save_alerts
+from vantra.store.diagnoses import DiagnosisRepository
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
 
 UPDATE_INTERVAL_SECONDS = 5.0
@@ -46,6 +47,8 @@ class AlertTracker:
 
     async def update_alerts(self, *, is_full_update: bool) -> None:
         drifts: dict[Pair, list[ChannelHarm]] = {}
+        for harm in await DiagnosisRepository(self._store).load_drifted_harms():
+            drifts.setdefault((harm.sender, harm.receiver), []).append(harm)
         snapshot = await self._snapshots.open_couplings(None)
         topology, rows = snapshot.fleet.topology, snapshot.view_couplings().copy_rows()
         pairs = self._drifted_pairs | drifts.keys()
