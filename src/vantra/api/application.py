@@ -13,7 +13,7 @@ from vantra.api import agent_socket
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
-from vantra.api.routes import credentials, export, fleet, maps, monitoring, safety, sweeps
+from vantra.api.routes import credentials, diagnoses, export, fleet, maps, monitoring, safety, sweeps
 from vantra.api.routing import PUBLIC, RequestContext, Route, RouteTable, Services, decode_arguments
 from vantra.api.static_files import add_static_routes
 from vantra.protocol.sweeps import ConflictError
@@ -34,7 +34,7 @@ _ANONYMOUS = Principal(Role.READER, "", "", 0)
 
 routes = RouteTable(
     route
-    for module in (maps, export, sweeps, fleet, safety, credentials, monitoring, agent_socket)
+    for module in (maps, export, sweeps, diagnoses, fleet, safety, credentials, monitoring, agent_socket)
     for route in module.routes
 )
 
