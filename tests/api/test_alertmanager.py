@@ -14,6 +14,8 @@ from vantra.api import alertmanager as delivery
 from vantra.api.settings import AlertmanagerSettings
 from vantra.cluster.process import ManagedProcess, reserve_port
 from vantra.coordinator.alerts import tracker
+from vantra.protocol.diagnoses import ChannelHarm, Operation
+from vantra.store.diagnoses import DiagnosisRepository
 
 COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
 
