@@ -1,6 +1,7 @@
 """The parameters of ordinary trials, which neighbors subtract as covariates."""
 
 import asyncio
+import math
 
 import pytest
 
@@ -69,6 +70,17 @@ async def test_log_is_empty_if_the_parameters_are_unknown():
     harness.service.assign_round(report=(900, 1700))
     await run_trials(harness, 1701, records=False)
     assert get_entries(harness) == ([], None)
+
+
+@use_virtual_time
+async def test_trials_that_were_not_read_back_are_unknown():
+    harness = Harness()
+    await harness.start_agent(read_parameters=harness.plant.read_parameters)
+    harness.service.assign_round()
+    await run_trials(harness, 2000, records=False)
+    harness.service.assign_round(round_id=2, hold=None, report=(1800, 1900))
+    await asyncio.sleep(10)
+    assert get_entries(harness)[1] == [pytest.approx(math.nan, nan_ok=True)]
 
 
 @use_virtual_time

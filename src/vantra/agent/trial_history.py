@@ -6,21 +6,13 @@ from array import array
 from collections.abc import Mapping
 
 from vantra.agent.context import Context
-from vantra.fleet.model import Parameter
+from vantra.fleet.positions import compute_position
 from vantra.protocol.records import TrialLog
 
 # Kept although no report needs them yet, because a window may start before its assignment arrives.
 RECENT_ENTRY_COUNT = 256
 # Entries that together last less than this many trials are averaged, which bounds a fast tuner's log.
 RESOLUTION_TRIALS = 0.25
-
-
-def compute_position(parameter: Parameter, value: float) -> float:
-    """Return -1 at `low`, 0 at `neutral` and 1 at `high`, linear on each side."""
-    change = value - parameter.neutral
-    high_span, low_span = parameter.high - parameter.neutral, parameter.neutral - parameter.low
-    span = (high_span if change * (high_span + low_span) > 0 else low_span) or high_span + low_span
-    return change / span if span else 0.0
 
 
 class TrialHistory:

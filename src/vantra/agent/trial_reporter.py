@@ -61,6 +61,8 @@ class TrialReporter:
                 first_read_time = start - context.clock.offset - context.configuration.trial_seconds
                 is_in_window |= self._needs_readback() and context.poll_deadline(first_read_time)
             elif can_send:
+                if self._needs_readback() and self._actuator.move is None:
+                    self._expire_reading(context.now)
                 context.messages.append(ReportTrials(round_id, self.history.build_log(start, end)))
                 del self._windows[round_id]
             elif context.poll_deadline(end - context.clock.offset + context.configuration.max_hold_seconds):
@@ -84,16 +86,21 @@ class TrialReporter:
                 return
             self._call = None
             if call.started_at > self._read_at:  # Otherwise the agent has written since.
-                self._record_reading(call.started_at, call.result, interval)
+                self._record_reading(call.started_at, call.result)
         if self._actuator.move is None and context.poll_deadline(self._read_at + interval):
             self._call = context.start_call(CallKind.READ_PARAMETERS)
             context.poll_pending_call(self._call)
 
-    def _record_reading(self, time: float, values: Values | None, interval: float) -> None:
-        if values is None or time - self._read_at > READS_PER_TRIAL * interval:
-            if self._read_values is not None:
-                self.history.append_unknown_entry(self._read_at + interval / 2)
-            self._read_at, self._read_values = time, None
+    def _expire_reading(self, time: float) -> None:
+        """The tuner may have run whole trials since a reading that is older than one."""
+        if self._read_values is not None and time - self._read_at > self._context.configuration.trial_seconds:
+            self.history.append_unknown_entry(self._read_at)
+            self._read_values = None
+
+    def _record_reading(self, time: float, values: Values | None) -> None:
+        self._expire_reading(math.inf if values is None else time)
+        if self._read_values is None:
+            self._read_at = time
         if values is not None and values != self._read_values:
             # A tuner writes at the start of its trial. Any other change is dated between the two reads.
             trial_start = self._tuner.trial_started_at
