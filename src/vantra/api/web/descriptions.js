@@ -111,6 +111,8 @@ export function listCaveats(verdict) {
   ].filter(Boolean);
 }
 
+export const describeSweepKind = ({ kind, diagnosis }) => (diagnosis ? "diagnosis" : kind);
+
 /** A running sweep that an emergency stop halts is "stopped". */
 export function describeSweepState({ state, progress }) {
   const isStopped = progress.is_stopped || liveStatus.stops?.some(({ stop }) => stop.resources.length === 0);

@@ -61,4 +61,8 @@ export const watchSweepBoundaries = (listener, signal) =>
 
 /** Like `watchSweepBoundaries`, and also when the sweep finishes or reopens pairs. */
 export const watchMapChanges = (listener, signal) =>
-  watchSweep((sweep) => [sweep.id, sweep.finished_at, sweep.progress.open_count], listener, signal);
+  watchSweep(
+    (sweep) => [sweep.id, sweep.finished_at, !sweep.diagnosis && sweep.progress.open_count],
+    listener,
+    signal,
+  );

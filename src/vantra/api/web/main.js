@@ -9,6 +9,7 @@ import { createElement, setChildren } from "./dom.js";
 import { pollLiveStatus, refreshLiveStatus, watchRecovery } from "./live_status.js";
 import { renderChangesPage } from "./pages/changes.js";
 import { renderCouplingsPage } from "./pages/couplings.js";
+import { renderHarmsPage } from "./pages/harms.js";
 import { renderLoopPage } from "./pages/loop.js";
 import { renderOperationsPage } from "./pages/operations.js";
 import { renderPairPage } from "./pages/pair.js";
@@ -30,6 +31,7 @@ import {
 const PAGE_RENDERERS = new Map([
   ["changes", renderChangesPage],
   ["couplings", renderCouplingsPage],
+  ["harms", renderHarmsPage],
   ["loop", renderLoopPage],
   ["operations", renderOperationsPage],
   ["pair", renderPairPage],

@@ -12,8 +12,8 @@ export const createLoopLink = (id) => createLink("loop", { id }, id);
 
 export const createResourceLink = (id) => createLink("resource", { id }, id);
 
-export const createPairLink = ({ sender, receiver }) =>
-  createLink("pair", { sender, receiver }, `${sender} → ${receiver}`);
+export const createPairLink = ({ sender, receiver }, text = `${sender} → ${receiver}`) =>
+  createLink("pair", { sender, receiver }, text);
 
 export const joinNodes = (nodes, separator = ", ") =>
   nodes.filter(Boolean).map((node, index) => [index > 0 && separator, node]);

@@ -11,6 +11,7 @@ import { createStopButton } from "./stop_dialog.js";
 
 const NAVIGATION_LABELS = {
   couplings: "Couplings",
+  harms: "Harms",
   resources: "Resources",
   changes: "Changes",
   undecided: "Undecided",
@@ -46,7 +47,7 @@ function describeSweep(sweep) {
     uncoupled_count: uncoupledCount,
   } = sweep.progress;
   const percent = Math.floor((100 * (coupledCount + uncoupledCount)) / pairCount);
-  return `Sweep ${sweep.id} ${describeSweepState(sweep)}${percent < 100 ? ` · ${percent}% decided` : ""}`;
+  return `${sweep.diagnosis ? "Diagnosis" : "Sweep"} ${sweep.id} ${describeSweepState(sweep)}${percent < 100 ? ` · ${percent}% decided` : ""}`;
 }
 
 function createAlerts({ stops, quarantines, error }) {

@@ -1,6 +1,7 @@
 // Selection of an earlier sweep's map.
 
 import { ApiError, getJson } from "../api.js";
+import { describeSweepKind } from "../descriptions.js";
 import { formatTime } from "../format.js";
 import { parseRoute, updateParameters } from "../routes.js";
 import { createLink, createNotice, createSelectField } from "./elements.js";
@@ -15,7 +16,7 @@ export const hasArchivedMap = (sweep) => sweep.finished_at !== null;
 export function formatSweepOption(sweep) {
   const details = [
     formatTime(sweep.finished_at),
-    sweep.kind === "retest" && "retest",
+    sweep.kind !== "full" && describeSweepKind(sweep),
     sweep.state === "cancelled" && "cancelled",
   ];
   return [sweep.id, `Sweep ${sweep.id} (${details.filter(Boolean).join(", ")})`];

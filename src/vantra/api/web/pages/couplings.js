@@ -6,6 +6,7 @@ import {
   createEmptyMessage,
   createFilterField,
   createForm,
+  createLink,
   createPageHeading,
   createSelectField,
 } from "../components/elements.js";
@@ -54,7 +55,10 @@ export async function renderCouplingsPage(parameters, signal) {
   return [
     createPageHeading(
       harmful ? "Harmful couplings" : "All couplings",
-      "Ranked by the largest change relative to the channel's level.",
+      [
+        "Ranked by the largest relative change. ",
+        !sweep && createLink("harms", { loop }, "Rank by harm in operation"),
+      ],
       createFilters(parameters, sweeps),
     ),
     notices,

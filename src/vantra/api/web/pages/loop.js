@@ -4,6 +4,7 @@ import { getJson } from "../api.js";
 import { createRetestButton } from "../components/actions.js";
 import { createCouplingSelection } from "../components/coupling_list.js";
 import { loadMapNotices } from "../components/coverage.js";
+import { createDiagnosisButton } from "../components/diagnosis.js";
 import {
   createCard,
   createEmptyMessage,
@@ -108,6 +109,7 @@ export async function renderLoopPage({ id, sweep }, signal) {
       joinNodes(details, " · "),
       createPairForm(loop.id, sweep, errorContainer),
       !sweep && createRetestButton("Retest loop", () => ({ loops: [loop.id] })),
+      !sweep && couplings.outgoing.length > 0 && createDiagnosisButton("Diagnose", { senders: [loop.id] }),
     ),
     errorContainer,
     notices,

@@ -18,7 +18,7 @@ import {
   createResourceLinks,
   createTable,
 } from "../components/elements.js";
-import { describeAge, describeStopScope, describeSweepState } from "../descriptions.js";
+import { describeAge, describeStopScope, describeSweepKind, describeSweepState } from "../descriptions.js";
 import { createElement, patchChildren } from "../dom.js";
 import {
   formatCount,
@@ -40,6 +40,15 @@ const createLimitMessage = (totalCount, rowCount = MAX_LIVE_ROWS) =>
 function createProgress({ sweep, time, held_loop_count: heldLoopCount, loop_count: loopCount }) {
   const { progress } = sweep;
   const decidedCount = progress.coupled_count + progress.uncoupled_count;
+  const verdictCounts = [
+    ["Coupled", createLink("couplings", { show: "all" }, formatCount(progress.coupled_count))],
+    ["Uncoupled", formatCount(progress.uncoupled_count)],
+    ["Undecided", createLink("undecided", {}, formatCount(progress.undecided_count))],
+  ];
+  const diagnosisCounts = [
+    ["Diagnosed", formatCount(progress.coupled_count)],
+    ["Incomplete", formatCount(progress.undecided_count)],
+  ];
   const origin = `Started ${formatTime(sweep.started_at)}${sweep.started_by && ` by ${sweep.started_by}`}`;
   return [
     createElement("progress", {
@@ -53,9 +62,7 @@ function createProgress({ sweep, time, held_loop_count: heldLoopCount, loop_coun
       `${formatCount(decidedCount)} of ${formatPlural(progress.pair_count, "pair")} decided. ${origin}.`,
     ),
     createDefinitionList("statistics", [
-      ["Coupled", createLink("couplings", { show: "all" }, formatCount(progress.coupled_count))],
-      ["Uncoupled", formatCount(progress.uncoupled_count)],
-      ["Undecided", createLink("undecided", {}, formatCount(progress.undecided_count))],
+      ...(sweep.diagnosis ? diagnosisCounts : verdictCounts),
       ["Not measured", formatCount(progress.pair_count - decidedCount - progress.undecided_count)],
       ["Loops held now", `${formatCount(heldLoopCount)} of ${formatCount(loopCount)}`],
       ["Held loop-hours", formatCount(progress.held_loop_hours)],
@@ -100,7 +107,7 @@ function createSweepCard(status) {
     createSweepButton("start");
   return createCard(
     sweep
-      ? `Sweep ${sweep.id}${sweep.kind === "retest" ? " (retest)" : ""}: ${describeSweepState(sweep)}`
+      ? `Sweep ${sweep.id}${sweep.kind === "full" ? "" : ` (${describeSweepKind(sweep)})`}: ${describeSweepState(sweep)}`
       : "No sweep yet",
     sweep ? createProgress(status) : createElement("p", {}, "Nothing moves until a sweep starts."),
     waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),

@@ -3,6 +3,7 @@
 import { getJson } from "../api.js";
 import { createRetestButton } from "../components/actions.js";
 import { createEffectList, createVerdictBadges } from "../components/coupling_list.js";
+import { loadDiagnosisCard } from "../components/diagnosis.js";
 import {
   createCard,
   createDefinitionList,
@@ -17,7 +18,7 @@ import { createBoundsTable, createEffectsCard, createScopeCard } from "../compon
 import { describeAge, describePair, describePush } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatChange, formatNumber, formatQuantity, formatTime } from "../format.js";
-import { watchMapChanges } from "../live_status.js";
+import { watchMapChanges, watchSweepBoundaries } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 
 const UNTESTABLE_STATUSES = ["no_shared_resource", "monitor_only_sender"];
@@ -92,7 +93,10 @@ export async function renderPairPage({ sweep, resource, ...parameters }, signal)
     const results = await Promise.all([firstLoad, loadPair()]).catch(() => null);
     if (!signal.aborted && (!results || encodeResult(results[0]) !== encodeResult(results[1]))) reloadPage();
   }
-  if (!sweep) watchMapChanges(reloadIfChanged, signal);
+  if (!sweep) {
+    watchMapChanges(reloadIfChanged, signal);
+    watchSweepBoundaries(reloadPage, signal);
+  }
   const pair = await firstLoad;
   const { sender, receiver, verdict } = pair;
   const canRetest = !sweep && !UNTESTABLE_STATUSES.includes(pair.status);
@@ -103,6 +107,7 @@ export async function renderPairPage({ sweep, resource, ...parameters }, signal)
       canRetest && createRetestButton("Retest pair", () => ({ pairs: [[sender, receiver]] })),
     ),
     createResultCard(pair, resource),
+    !sweep && verdict?.coupled && (await loadDiagnosisCard(sender, receiver)),
     verdict?.coupled && [createEvidenceCard(pair), createEffectsCard(verdict)],
     verdict && createScopeCard(verdict),
     verdict?.coupled === false && createCard("Measurements", createMeasurements(verdict)),
