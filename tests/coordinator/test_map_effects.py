@@ -141,6 +141,17 @@ async def test_coverage_counts_an_undecided_pair_despite_its_older_verdict(node)
         assert len(page.items) == page.total_count == expected_count
 
 
+async def test_count_of_a_large_map_equals_its_archive_and_follows_the_fleet(node, monkeypatch):
+    monkeypatch.setattr("vantra.coordinator.maps.pairs.MAX_UNCACHED_READS", 0)
+    await save_row(node, "b", build_clearance(2.0), undecided={"c": UndecidedReason.DEADLINE})
+    await archive_map(node, 1)
+    live, archived = [replace(await node.maps.get_coverage(sweep_id=x), revision=0) for x in (None, 1)]
+    assert live == archived
+    assert (live.uncoupled_count, live.undecided_count, live.not_measured_count) == (1, 1, 7)
+    await replace_fleet(node, replace(FLEET, loops=(*FLEET.loops, build_loop("d"))))
+    assert (await node.maps.get_coverage()).not_measured_count == 14
+
+
 async def test_ids_that_differ_only_in_case_need_the_exact_case(node):
     await replace_fleet(node, replace(FLEET, loops=(build_loop("Pump"), build_loop("pump"))))
     assert (await node.maps.get_loop_pairs("Pump")).loop.id == "Pump"

@@ -57,9 +57,16 @@ async def list_couplings(
 async def _print_coverage(
     session: Session, sweep: int | None, loop: str | None = None, resource: str | None = None
 ) -> None:
-    if not session.is_json:
-        coverage = await session.client.get("/v1/coverage", sweep=sweep, loop=loop, resource=resource)
-        map_output.print_coverage(coverage)
+    if session.is_json:
+        return
+    last_sweep = None if sweep or loop or resource else (await session.client.get("/v1/status"))["sweep"]
+    # An active full sweep has already counted the whole map.
+    if last_sweep and last_sweep["kind"] == "full" and last_sweep["progress"]["open_count"]:
+        map_output.print_coverage(last_sweep["progress"])
+    else:
+        map_output.print_coverage(
+            await session.client.get("/v1/coverage", sweep=sweep, loop=loop, resource=resource)
+        )
 
 
 async def show_pair(session: Session, sender: str, receiver: str, sweep: SweepOption = None) -> None:

@@ -3,7 +3,7 @@
 import asyncio
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import AsyncIterator, Hashable, Iterable
+from collections.abc import AsyncIterator, Hashable, Iterable, Mapping
 from itertools import repeat
 
 from msgspec.structs import replace
@@ -64,11 +64,19 @@ def add_unheld_loops(snapshot: MapSnapshot, pairs: Iterable[PairSummary]) -> lis
     ]
 
 
-async def count_pairs(snapshot: MapSnapshot, selection: PairFilter) -> MapCoverage:
+async def _count_codes(snapshot: MapSnapshot, selection: PairFilter) -> Mapping[int, int]:
+    if snapshot.archived_codes is not None and selection.loop is None and selection.resource is None:
+        all_codes = b"".join(snapshot.archived_codes.values())
+        return {code: all_codes.count(code) for code in set(all_codes)}
     code_counts = Counter[int]()
     async for receiver, codes in _iterate_codes(snapshot, selection):
         senders = _list_senders(snapshot.fleet.topology, selection, receiver)
         code_counts.update(map(codes.get, senders, repeat(NOT_MEASURED_CODE)))
+    return code_counts
+
+
+async def count_pairs(snapshot: MapSnapshot, selection: PairFilter) -> MapCoverage:
+    code_counts = await _count_codes(snapshot, selection)
     counts, reason_counts = Counter[PairStatus](), Counter[UndecidedReason]()
     for code in sorted(_select_codes(selection).intersection(code_counts)):
         status, is_open, reason = DECODED_PAIR_CODES[code]

@@ -174,6 +174,8 @@ class MapReader:
         selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
         if is_count_cheap(snapshot.fleet.topology, selection):
             return await count_pairs(snapshot, selection)
+        if snapshot.is_live and (archive_id := await self._snapshots.find_current_archive()):
+            snapshot = await self._snapshots.open_map(archive_id)  # It is equal, and takes fewer reads.
         return await self._coverage_cache.get_coverage(snapshot, selection, last_sweep)
 
     async def list_verdicts(
