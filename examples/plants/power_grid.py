@@ -18,7 +18,7 @@ PHASE_VOLTS = 400 / 3**0.5
 NOISE_VOLTS = 0.05
 
 
-class _Network:
+class Network:
     def __init__(self) -> None:
         self._network = create_cigre_network_lv()
         self.scalings = {name.replace("Load ", "load-"): 1.0 for name in self._network.load.name}
@@ -35,7 +35,7 @@ class _Network:
 class GridPlant:
     def __init__(self, clock: Clock, seed: int) -> None:
         """A power flow has no dynamics, so `clock` is unused."""
-        self._network = _Network()
+        self._network = Network()
         self._voltages: dict[str, float] | None = None
         self._rng = random.Random(seed)
         self.fleet = Fleet(
@@ -61,7 +61,7 @@ class GridPlant:
         return {"voltage": self._rng.gauss(self._voltages[loop_id], NOISE_VOLTS)}
 
     def compute_true_effects(self) -> TrueEffects:
-        network = _Network()
+        network = Network()
         baseline = network.solve_voltages()
         effects: TrueEffects = {}
         for sender in self.fleet.loops:

@@ -47,34 +47,39 @@ class Comparison(NamedTuple):
         return not (self.pairs_without_verdict or self.false_detections or self.misses)
 
 
-def map_in_virtual_time(create_plant: PlantFactory, seed: int) -> tuple[Plant, list[VerdictRow]]:
-    """Run three coordinators on a simulated network and store."""
-    deployment = Deployment(Scenario(Fleet((), ()), PlantModel({})), seed)
-    plant = create_plant(deployment.event_loop, seed)
-
-    async def run_sweep() -> list[VerdictRow]:
-        for host in deployment.hosts.values():
-            host.start_process()
-        await deployment.wait_until(lambda: all(node.is_ready for node in deployment.nodes), "start-up")
-        await deployment.retry_request(lambda node: node.fleets.apply_fleet(plant.fleet))
-        for loop in plant.fleet.loops:
-            process, rng = Process(deployment.event_loop, loop.id), random.Random(f"{seed}/{loop.id}")
-            connector = SimulatedConnector(deployment.network, process, deployment.nodes, rng)
-            process.start_service(
-                run_tuner(
-                    plant,
-                    loop,
-                    deployment.event_loop,
-                    rng,
-                    connector=connector,
-                    marker_storage=MemoryMarkerStorage(),
-                )
+async def map_virtual_plant(deployment: Deployment, plant: Plant, seed: int) -> list[VerdictRow]:
+    """Start the hosts of an empty `deployment` and the plant's tuners, and run one sweep."""
+    for host in deployment.hosts.values():
+        host.start_process()
+    await deployment.wait_until(lambda: all(node.is_ready for node in deployment.nodes), "start-up")
+    await deployment.retry_request(lambda node: node.fleets.apply_fleet(plant.fleet))
+    for loop in plant.fleet.loops:
+        process, rng = Process(deployment.event_loop, loop.id), random.Random(f"{seed}/{loop.id}")
+        connector = SimulatedConnector(deployment.network, process, deployment.nodes, rng)
+        process.start_service(
+            run_tuner(
+                plant,
+                loop,
+                deployment.event_loop,
+                rng,
+                connector=connector,
+                marker_storage=MemoryMarkerStorage(),
             )
-        await asyncio.sleep(CONNECT_SECONDS)
-        await deployment.wait_for_sweep(await deployment.start_sweep(), MAX_SWEEP_SECONDS)
-        return await deployment.retry_request(export_verdicts)
+        )
+    await asyncio.sleep(CONNECT_SECONDS)
+    await deployment.wait_for_sweep(await deployment.start_sweep(), MAX_SWEEP_SECONDS)
+    return await deployment.retry_request(export_verdicts)
 
-    return plant, run_strictly(deployment.event_loop, run_sweep())
+
+def create_deployment(seed: int) -> Deployment:
+    """Return three coordinators on a simulated network and store."""
+    return Deployment(Scenario(Fleet((), ()), PlantModel({})), seed)
+
+
+def map_in_virtual_time(create_plant: PlantFactory, seed: int) -> tuple[Plant, list[VerdictRow]]:
+    deployment = create_deployment(seed)
+    plant = create_plant(deployment.event_loop, seed)
+    return plant, run_strictly(deployment.event_loop, map_virtual_plant(deployment, plant, seed))
 
 
 async def map_on_cluster(

@@ -26,7 +26,7 @@ class Plant(Protocol):
 
 
 async def run_tuner(plant: Plant, loop: Loop, clock: Clock, rng: random.Random, **connection: Any) -> None:
-    """Explore the loop's range at random, as a tuner does before it converges."""
+    """Explore the recommended range at random, as a tuner does before it converges."""
     async with vantra.AsyncAgent(
         loop.id,
         apply=functools.partial(plant.apply_values, loop.id),
@@ -38,7 +38,10 @@ async def run_tuner(plant: Plant, loop: Loop, clock: Clock, rng: random.Random, 
     ) as agent:
         while True:
             async with agent.trial():
-                values = {name: rng.uniform(p.low, p.high) for name, p in loop.parameters.items()}
+                values = {
+                    name: rng.uniform(*agent.narrow_range(name, p.low, p.high))
+                    for name, p in loop.parameters.items()
+                }
                 plant.apply_values(loop.id, values)
                 agent.record_parameters(values)
                 await asyncio.sleep(plant.fleet.settings.trial_seconds / clock.speed)

@@ -59,18 +59,18 @@ class ComponentPlanner:
     def _planner(self) -> DiagnosisPlanner:
         return DiagnosisPlanner(self._topology)
 
+    def _get_requests(self) -> dict[str, list[PushRequest]]:
+        return {loop_id: sender.requests for loop_id, sender in self._senders.items()}
+
     def plan_round(self, request: RoundRequest) -> RoundPlan | None:
-        plan = self._planner.plan_round(request, {x: sender.requests for x, sender in self._senders.items()})
+        plan = self._planner.plan_round(request, self._get_requests())
         for experiment in plan.experiments if plan else ():
             self._senders[experiment.sender].is_stale = True
         return plan
 
     def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
-        open_count, senders = sum(demand.open_count for demand in demands.values()), self._senders.values()
-        if any(sender.is_stale for sender in senders):
-            return Workload(open_count, {}, 0.0, list(demands))
-        seconds, duration = self._planner.measure_jobs({x.case.sender.id: x.requests for x in senders})
-        return Workload(open_count, seconds, duration, [])
+        seconds, duration = self._planner.measure_jobs(self._get_requests())
+        return Workload(sum(demand.open_count for demand in demands.values()), seconds, duration, [])
 
     def select_infeasible_pairs(
         self,
@@ -117,28 +117,20 @@ class DiagnosisWork:
         return ComponentPlanner(topology, senders)
 
     async def synchronize_demands(self) -> None:
-        """Nothing is mirrored: `rebuild_demands` reads the recordings from the store."""
+        """Nothing is mirrored: an assessment reads the recordings from the store."""
+
+    async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
+        """No demand is stored, so none is outdated."""
 
     def select_open_demands(self, topology: Topology) -> dict[str, ReceiverDemand]:
-        amplitudes, counts = self._get_amplitudes(topology), Counter[str]()
-        for loop_id in topology.loops:
-            if sender := self._senders.get(loop_id):
-                sender.is_stale |= sender.amplitude != amplitudes.get(loop_id, 1.0)
-                if self._presence.is_online(loop_id) and not self._presence.supports_diagnosis(loop_id):
-                    sender.abandon_receivers(OUTDATED_AGENT_REASON)
-                counts.update(sender.list_open_receivers())
+        senders = (self._senders[x] for x in topology.loops if x in self._senders)
+        counts = Counter(receiver for sender in senders for receiver in sender.list_open_receivers())
         return {x: ReceiverDemand(x, self._sweep_id, 0, counts[x], 0, 0, 0, b"") for x in sorted(counts)}
 
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
-        """Lag policies only concern screening, so nothing changes."""
+        """Called before each round of `topology`. A diagnosis learns its lags from its own recordings."""
+        await self._assess_senders(topology)
         return False
-
-    async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:
-        """Assess the senders of `topology` that may have new recordings, and save those that are finished."""
-        amplitudes = self._get_amplitudes(topology)
-        for loop_id in topology.loops:
-            if (sender := self._senders.get(loop_id)) and sender.is_stale:
-                await self._assess_sender(sender, amplitudes.get(loop_id, 1.0))
 
     async def load_open_senders(self, receiver_ids: Sequence[str]) -> dict[str, list[str]]:
         senders: dict[str, list[str]] = {receiver: [] for receiver in receiver_ids}
@@ -158,7 +150,7 @@ class DiagnosisWork:
     async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
         for sender in self._senders.values():
             sender.abandon_receivers(reason.value)
-        await self.rebuild_demands(topology, ())
+        await self._assess_senders(topology)
 
     def add_pair_counts(
         self, progress: SweepProgress, sweep_id: int, scope_size: int | None
@@ -174,6 +166,16 @@ class DiagnosisWork:
             coupled_count=diagnosed_count,
             undecided_count=incomplete_count,
         )
+
+    async def _assess_senders(self, topology: Topology) -> None:
+        """Assess the senders that may have new recordings or limits, and save those that are finished."""
+        amplitudes = self._get_amplitudes(topology)
+        for loop_id in topology.loops:
+            if sender := self._senders.get(loop_id):
+                if self._presence.is_online(loop_id) and not self._presence.supports_diagnosis(loop_id):
+                    sender.abandon_receivers(OUTDATED_AGENT_REASON)
+                if sender.is_stale or sender.amplitude != amplitudes.get(loop_id, 1.0):
+                    await self._assess_sender(sender, amplitudes.get(loop_id, 1.0))
 
     async def _assess_sender(self, sender: _OpenSender, amplitude: float) -> None:
         repository, loop_id, sweep_id = self._service.repository, sender.case.sender.id, self._sweep_id
