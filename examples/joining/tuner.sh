@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Random search for loop batch-2 through the sidecar. Needs curl and jq. See docs/sidecar.md.
-# Usage: tuner.sh API_KEY_FILE [SIDECAR_URL]
+# Usage: [MAX_CONCURRENCY=13] tuner.sh API_KEY_FILE [SIDECAR_URL]
 set -euo pipefail
 
 api_key=$(<"$1")
@@ -13,7 +13,7 @@ post_request() {
 }
 
 while true; do
-  concurrency=$((3 + RANDOM % 11))
+  concurrency=$((3 + RANDOM % (${MAX_CONCURRENCY:-13} - 2)))
   # Waits out a hold, then applies the parameters.
   trial_id=$(post_request trials "{\"parameters\": {\"concurrency\": $concurrency}, \"timeout_seconds\": 30}" | jq -r .id)
   sleep 1
