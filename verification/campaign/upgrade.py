@@ -112,6 +112,7 @@ class _Upgrade:
             archive[f"{sender} -> {receiver}"] = await self._fetch_result(
                 node, "GET /v1/pair", sender=sender, receiver=receiver, sweep=ARCHIVED_SWEEP_ID
             )
+            del archive[f"{sender} -> {receiver}"]["trace"]  # It is kept only until its verdict is replaced.
         return archive
 
     async def _fetch_verdicts(self) -> dict[str, Any]:
@@ -120,6 +121,12 @@ class _Upgrade:
         while cursor := page["next_cursor"]:
             page = await self._fetch_result(0, "GET /v1/verdicts", limit=PAGE_SIZE, cursor=cursor)
             rows += page["items"]
+        for row in rows:
+            if row["coupled"]:
+                pair = await self._fetch_result(
+                    0, "GET /v1/pair", sender=row["sender"], receiver=row["receiver"]
+                )
+                row["trace"] = pair["trace"]
         return {f"{row['sender']} -> {row['receiver']}": row for row in rows}
 
     async def _fetch_result(self, node: int, route: str, **arguments: Any) -> Any:

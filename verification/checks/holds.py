@@ -54,7 +54,7 @@ def check_rests(history: History) -> Iterator[str]:
             is_startup = hold.end - hold.start <= trial_seconds and any(
                 outage.start <= hold.start <= outage.end + trial_seconds for outage in outages[loop]
             )
-            is_exempt = is_startup or history.has_other_writer(loop, previous.end, hold.start)
+            is_exempt = is_startup or history.has_other_writer(loop, previous.start, hold.start)
             if hold.start - previous.end < scenario.settings.min_rest_seconds and not is_exempt:
                 yield f"{loop} rested only from {previous.end} to {hold.start}"
 

@@ -39,7 +39,7 @@ _INSTANT_KINDS = (Kind.CONNECTION_RESET, Kind.CLOCK_STEP, Kind.WALL_CLOCK_STEP, 
 
 class ScheduleInjector:
     def __init__(self, deployment: Deployment, history: History, seed: int) -> None:
-        self.tuner_faults = TunerFaults(deployment, seed)
+        self.tuner_faults = TunerFaults(deployment, history, seed)
         self._deployment = deployment
         self._history = history
         self._event_loop = deployment.event_loop

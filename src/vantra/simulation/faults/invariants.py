@@ -85,15 +85,31 @@ class PromiseChecker:
         ):
             pair = f"{verdict.sender} -> {verdict.receiver}"
             spans = [self.timeline.token_spans.get((verdict.sender, token)) for token in verdict.tokens]
-            if not checker.has_complete_phases(verdict):
+            tokens = tuple(
+                token
+                for token in verdict.tokens
+                if self._is_observable(verdict.sender, verdict.receiver, token)
+            )
+            if not checker.has_complete_phases(msgspec.structs.replace(verdict, tokens=tokens)):
                 yield Violation("incomplete_phases", f"{pair}, pushes at {spans}")
             if checker.has_stale_token(verdict):
                 yield Violation("stale_token", f"{pair}, pushes at {spans}")
             if checker.is_contaminated(verdict):
                 yield Violation("contaminated_verdict", f"{pair}, pushes at {spans}")
-            for token in verdict.tokens:
+            for token in tokens:
                 if check := self._check_experiment(verdict.sender, verdict.receiver, token):
                     yield Violation(check, f"{pair}, token {token} at {self.pulses[verdict.sender, token]}")
+
+    def _is_observable(self, sender: str, receiver: str, token: int) -> bool:
+        """Return False if a process that the service cannot notice may have overwritten either loop's hold."""
+        start, end = self.timeline.token_spans.get((sender, token), (0.0, 0.0))
+        settings = self.topology.settings
+        return not any(
+            fault.target in (sender, receiver)
+            and fault.start <= end + settings.trial_seconds
+            and start <= fault.end + settings.max_hold_seconds
+            for fault in self.history.undetectable_faults
+        )
 
     def _check_experiment(self, sender: str, receiver: str, token: int) -> str | None:
         grant, pulses, settings = (
@@ -176,8 +192,12 @@ class PromiseChecker:
             # A delayed write of neutral may take effect after the tuner has resumed.
             delayed_times = {w.time for w in self.history.writes if w.is_delayed and w.loop == loop.id}
             step_times = self._list_neutral_crossings(loop)
+            hold_starts = {end: start for start, end in self.timeline.holds[loop.id]}
             for rest in checker.list_short_rests(tolerance, delayed_times | step_times):
-                if not self.has_other_writer(loop.id, *rest):
+                start = hold_starts[rest[0]]  # Another writer's neutral lasts until the tuner's next write.
+                if not (
+                    self.has_other_writer(loop.id, *rest) or self.has_other_writer(loop.id, start, start)
+                ):
                     yield Violation("short_rest", f"{loop.id} at {rest}")
             cap_seconds = loop.get_max_hold_seconds(settings) + tolerance
             for start, end in self.timeline.holds[loop.id] if loop.id in self.schedule.watchdog_loops else ():

@@ -123,9 +123,10 @@ def generate_schedule(seed: int) -> FaultSchedule:
 
 
 def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:
-    def draw_fraction(probability: float, fraction: float) -> float:
-        return fraction if rng.random() < probability else 0.0
+    def draw_fraction(probability: float, fraction: float, source: random.Random = rng) -> float:
+        return fraction if source.random() < probability else 0.0
 
+    tuner_rng = random.Random(f"{seed}/tuner options")
     options = GeneratorOptions(
         loop_count=rng.randint(4, 9),
         seed=seed,
@@ -137,6 +138,8 @@ def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:
         equipment_limit_fraction=draw_fraction(0.25, 0.4),
         monitor_only_fraction=draw_fraction(0.2, 0.1),
         reactive_fraction=draw_fraction(0.1, 0.2),
+        converged_fraction=draw_fraction(0.15, 0.4, tuner_rng),
+        non_reporting_fraction=draw_fraction(0.25, 0.4, tuner_rng),
     )
     scenario = generate_scenario(options)
     settings = replace(

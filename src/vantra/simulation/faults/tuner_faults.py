@@ -4,19 +4,23 @@ import asyncio
 import random
 
 from vantra.coordinator.node import Coordinator
+from vantra.simulation.faults.history import History
 from vantra.simulation.faults.schedule import Fault, Kind
+from vantra.simulation.run_record import FaultRow
 from vantra.simulation.tuner import compute_value
 from vantra.simulation.virtual.deployment import Deployment
 from vantra.simulation.virtual.loop_host import LoopHost
 
+CONNECTION_SECONDS = 0.2  # A healthy agent connects within this time.
 TERMINATION_GRACE_SECONDS = 30.0
 MAX_WRITE_INTERVAL_SECONDS = 120.0
 MIN_WRITE_INTERVAL_SECONDS = 0.1
 
 
 class TunerFaults:
-    def __init__(self, deployment: Deployment, seed: int) -> None:
+    def __init__(self, deployment: Deployment, history: History, seed: int) -> None:
         self._deployment = deployment
+        self._history = history
         self._rng = random.Random(f"{seed}/tuner faults")
         self._loops_with_lost_state: set[str] = set()
 
@@ -39,14 +43,19 @@ class TunerFaults:
 
     async def _run_duplicate(self, fault: Fault, host: LoopHost) -> None:
         """The old process ends if `severity` is positive, else the new one; by SIGKILL beyond 0.5."""
-        duplicate = self._start_replacement(host)
-        await asyncio.sleep(fault.duration_seconds)
+        event_loop, duplicate = self._deployment.event_loop, self._start_replacement(host)
+        start = event_loop.now
+        await asyncio.sleep(CONNECTION_SECONDS)
+        is_detectable = host.has_readback or (duplicate.agent and duplicate.agent.is_connected)
+        await asyncio.sleep(fault.duration_seconds - CONNECTION_SECONDS)
         survivor, terminated = (duplicate, host) if fault.severity > 0 else (host, duplicate)
         if abs(fault.severity) <= 0.5:
             terminated.request_termination()
             await asyncio.sleep(TERMINATION_GRACE_SECONDS)
         self._destroy_host(terminated)
         self._deployment.register_loop_host(survivor)
+        if not is_detectable:
+            self._history.undetectable_faults.append(FaultRow(start, event_loop.now, fault.kind, host.id))
 
     async def _run_second_writer(self, fault: Fault, host: LoopHost) -> None:
         """A controller resets the parameters periodically: to neutral if `severity` is positive."""
