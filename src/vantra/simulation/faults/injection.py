@@ -52,9 +52,9 @@ class ScheduleInjector:
         for host in deployment.loops.values():
             host.plant_client.write_listeners.append(self._observe_write)
 
-    async def inject_fault(self, fault: Fault) -> None:
+    async def inject_fault(self, fault: Fault, start_time: float = 0.0) -> None:
         """Return when `fault` has ended. It is skipped if its trigger does not occur."""
-        await asyncio.sleep(fault.earliest_time - self._event_loop.now)
+        await asyncio.sleep(start_time + fault.earliest_time - self._event_loop.now)
         trigger: asyncio.Future[str] = self._event_loop.create_future()
         self._waiters.setdefault(fault.trigger, []).append(trigger)
         await asyncio.wait([trigger], timeout=TRIGGER_TIMEOUT_SECONDS)

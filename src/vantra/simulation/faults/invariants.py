@@ -101,7 +101,7 @@ class PromiseChecker:
                     yield Violation(check, f"{pair}, token {token} at {self.pulses[verdict.sender, token]}")
 
     def _is_observable(self, sender: str, receiver: str, token: int) -> bool:
-        """Return False if a process that the service cannot notice may have overwritten either loop's hold."""
+        """Return False if an undetectable process may have overwritten either loop's hold."""
         start, end = self.timeline.token_spans.get((sender, token), (0.0, 0.0))
         settings = self.topology.settings
         return not any(

@@ -3,17 +3,21 @@
 import asyncio
 import dataclasses
 import random
+from collections.abc import Awaitable, Sequence
 
+from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.simulation.faults.history import History
 from vantra.simulation.faults.injection import ScheduleInjector
 from vantra.simulation.faults.invariants import PromiseChecker, Violation
 from vantra.simulation.faults.plant_safety import PlantSafetyChecker
-from vantra.simulation.faults.schedule import FaultSchedule
+from vantra.simulation.faults.schedule import Fault, FaultSchedule
 from vantra.simulation.run_record import RunRecord
 from vantra.simulation.scoring import MAX_SWEEP_HOURS, Score, score_run
 from vantra.simulation.virtual.deployment import Deployment, export_verdicts
-from vantra.simulation.virtual.runner import RECOVERY_SECONDS, convert_verdicts, run_strictly
+from vantra.simulation.virtual.runner import convert_verdicts, run_strictly, start_diagnosis
+
+RECOVERY_SECONDS = 300.0  # After the last fault, every lease has expired and every agent has reconnected.
 
 
 @dataclasses.dataclass(frozen=True)
@@ -45,19 +49,33 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
 async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: History) -> Sweep:
     await deployment.start_hosts()
     injector = ScheduleInjector(deployment, history, schedule.seed)
-    for loop_id in schedule.watchdog_loops:
-        deployment.loops[loop_id].start_watchdog()
-    async with asyncio.TaskGroup() as group:
-        reader = group.create_task(history.read_maps(random.Random(f"{schedule.seed}/reader")))
-        injections = [group.create_task(injector.inject_fault(fault)) for fault in schedule.faults]
-        sweep = await deployment.start_sweep()
-        await asyncio.gather(*injections)
+
+    async def run_with_faults(
+        start_sweep: Awaitable[Sweep], faults: Sequence[Fault], start_time: float
+    ) -> Sweep:
+        for loop_id in schedule.watchdog_loops:
+            deployment.loops[loop_id].start_watchdog()
+        async with asyncio.TaskGroup() as injections:
+            for fault in faults:
+                injections.create_task(injector.inject_fault(fault, start_time))
+            sweep = await start_sweep
         await asyncio.sleep(RECOVERY_SECONDS)
         await deployment.retry_request(injector.tuner_faults.release_quarantines)
         for host in deployment.loops.values():
             host.kill_watchdog()
-        sweep = await deployment.wait_for_sweep(sweep, MAX_SWEEP_HOURS * 3600)
-        await deployment.wait_for_retests(MAX_SWEEP_HOURS * 3600)
+        deadline = start_time + MAX_SWEEP_HOURS * 3600
+        sweep = await deployment.wait_for_sweep(sweep, deadline)
+        await deployment.wait_for_retests(deadline)
+        return sweep
+
+    async with asyncio.TaskGroup() as group:
+        reader = group.create_task(history.read_maps(random.Random(f"{schedule.seed}/reader")))
+        sweep = await run_with_faults(deployment.start_sweep(), schedule.faults, 0.0)
+        if schedule.diagnosis_faults and sweep.state is SweepState.COMPLETED:
+            verdicts = await deployment.retry_request(export_verdicts)
+            if senders := tuple(sorted({row.sender for row in verdicts if row.coupled})):
+                diagnosis = start_diagnosis(deployment, DiagnosisRequest(senders=senders))
+                sweep = await run_with_faults(diagnosis, schedule.diagnosis_faults, deployment.event_loop.now)
         reader.cancel()
     deployment.plant.expire_pushes(deployment.event_loop.now)
     history.map_reads.append(await deployment.retry_request(export_verdicts))

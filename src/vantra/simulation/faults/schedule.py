@@ -8,6 +8,7 @@ from enum import StrEnum, auto
 import msgspec
 from msgspec.structs import replace
 
+from vantra.fleet.model import Settings
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
 from vantra.simulation.scenario import Scenario
 
@@ -101,14 +102,25 @@ class FaultSchedule:
     faults: tuple[Fault, ...]
     node_count: int = 3
     watchdog_loops: tuple[str, ...] = ()
+    # If there are any, a diagnosis of all couplings follows the sweep. Their times count from its start.
+    diagnosis_faults: tuple[Fault, ...] = ()
 
 
 def generate_schedule(seed: int) -> FaultSchedule:
-    rng = random.Random(f"{seed}/schedule")
+    rng, tuner_rng = random.Random(f"{seed}/schedule"), random.Random(f"{seed}/tuners")
     scenario = _generate_small_scenario(seed, rng)
-    settings = scenario.fleet.settings
+    faults = _generate_faults(scenario.fleet.settings, rng, tuner_rng)
+    watchdog_loops = tuple(loop.id for loop in scenario.fleet.loops if loop.parameters and rng.random() < 0.3)
+    node_count = rng.choice((3, 3, 3, 5))
+    diagnosis_faults = (
+        _generate_faults(scenario.fleet.settings, rng, tuner_rng) if rng.random() < 0.25 else ()
+    )
+    return FaultSchedule(seed, scenario, faults, node_count, watchdog_loops, diagnosis_faults)
+
+
+def _generate_faults(settings: Settings, rng: random.Random, tuner_rng: random.Random) -> tuple[Fault, ...]:
     round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
-    kinds, tuner_rng = [kind for kind in Kind if kind not in TUNER_KINDS], random.Random(f"{seed}/tuners")
+    kinds = [kind for kind in Kind if kind not in TUNER_KINDS]
     faults: list[Fault] = []
     for _ in range(rng.randint(2, 8)):  # Faults come in bursts, so that they overlap.
         time = rng.uniform(0, 3 * round_seconds)
@@ -118,8 +130,7 @@ def generate_schedule(seed: int) -> FaultSchedule:
             faults.append(_generate_fault((*TUNER_KINDS, Kind.RESTORE), earliest_time, tuner_rng))
     if any(fault.kind is Kind.EMERGENCY_STOP for fault in faults):  # A restore would roll the stop back.
         faults = [fault for fault in faults if fault.kind is not Kind.RESTORE]
-    watchdog_loops = tuple(loop.id for loop in scenario.fleet.loops if loop.parameters and rng.random() < 0.3)
-    return FaultSchedule(seed, scenario, tuple(faults), rng.choice((3, 3, 3, 5)), watchdog_loops)
+    return tuple(faults)
 
 
 def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:

@@ -66,7 +66,8 @@ class TunerFaults:
         interval = max(MIN_WRITE_INTERVAL_SECONDS, MAX_WRITE_INTERVAL_SECONDS * self._rng.random() ** 3)
         end = event_loop.now + fault.duration_seconds
         while event_loop.now < end:
-            host.overwrite_parameters(values)
+            if values != host.plant_client.read_parameters():
+                host.plant_client.overwrite_parameters(values)
             await asyncio.sleep(interval)
 
     def _start_replacement(self, host: LoopHost) -> LoopHost:

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from typing import Literal
 
 import msgspec
@@ -34,6 +34,7 @@ class PlantClient:
         self.write_fault: WriteFault | None = None
         self.read_fault: ReadFault | None = None
         self.write_listeners: list[Callable[[AppliedWrite], object]] = []
+        self.change_listeners: list[Callable[[], object]] = []  # Also called for another writer.
         self.read_listeners: list[Callable[[str, dict[str, float | None]], object]] = []
         self.call_count = 0  # Of `apply`, plus the writes that took effect.
         self._plant = plant
@@ -73,6 +74,13 @@ class PlantClient:
             raise TimeoutError("the simulated actuator did not answer")
         return result
 
+    def overwrite_parameters(self, values: Mapping[str, float]) -> None:
+        """Write without a fault or a record, as a controller that is neither the tuner nor the agent."""
+        self._plant.write_parameters(self._loop_id, values, self._event_loop.now)
+        self.call_count += 1
+        for listener in self.change_listeners:
+            listener()
+
     def _finish_write(self, actuation: Actuation, result: asyncio.Future[None] | None) -> None:
         if result is None or result.done():
             with contextlib.suppress(WriteRejectedError):
@@ -87,7 +95,6 @@ class PlantClient:
 
     def _write_values(self, actuation: Actuation, is_delayed: bool = True) -> None:
         now, previous_values = self._event_loop.now, self.read_parameters()
-        self._plant.write_parameters(self._loop_id, actuation, now)
-        self.call_count += 1
+        self.overwrite_parameters(actuation)
         for listener in self.write_listeners:
             listener(AppliedWrite(now, self._loop_id, previous_values, actuation, is_delayed))

@@ -62,7 +62,7 @@ class LoopHost(Host):
         self._converged = scenario.plant.converged_tuners.get(loop.id)
         self._trial_seconds = loop.get_trial_seconds(scenario.fleet.settings)
         self._interruption = asyncio.Event()
-        self.plant_client.write_listeners.append(lambda _: self._interruption.set())
+        self.plant_client.change_listeners.append(self._interruption.set)
 
     def create_replacement(self, seed: int) -> "LoopHost":
         """Return another machine for this loop, with an empty state directory."""
@@ -110,13 +110,6 @@ class LoopHost(Host):
         self._is_destroyed = True
         self.kill_process()
         self.kill_watchdog()
-
-    def overwrite_parameters(self, values: dict[str, float]) -> None:
-        """Write as a controller that is neither the tuner nor the agent."""
-        if values != self.plant_client.read_parameters():
-            self._plant.write_parameters(self.id, values, self.event_loop.now)
-            self.plant_client.call_count += 1
-            self._interruption.set()
 
     def kill_process(self) -> None:
         super().kill_process()
