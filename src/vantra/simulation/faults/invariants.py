@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import defaultdict
 from collections.abc import Collection, Iterator
 from itertools import pairwise
-from operator import itemgetter
+from operator import attrgetter, itemgetter
 
 import msgspec
 
@@ -15,7 +15,7 @@ from vantra.protocol.views import VerdictRow
 from vantra.simulation.faults.history import History
 from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, WRITE_FAULTS
 from vantra.simulation.faults.schedule import FaultSchedule, Kind
-from vantra.simulation.run_record import RunRecord
+from vantra.simulation.run_record import ActuationRow, RunRecord
 from vantra.simulation.scoring import EvidenceChecker, HoldChecker, Score
 from vantra.simulation.timeline import Interval, Timeline, has_overlap
 from vantra.simulation.virtual.runner import convert_verdicts
@@ -44,7 +44,7 @@ class PromiseChecker:
         self.schedule = schedule
         self.history = history
         self.topology = Topology(schedule.scenario.fleet)
-        self.timeline = Timeline(history.actuations, history.faults)
+        self.timeline = Timeline(self._list_lasting_actuations(), history.faults)
         self.pulses: dict[tuple[str, int], list[Interval]] = defaultdict(list)  # By sender and token.
         for (sender, token), (start, end) in self.timeline.token_spans.items():
             self.pulses[sender, token] = [
@@ -69,6 +69,29 @@ class PromiseChecker:
         """Return whether the plant's record of the loop may show other writes than those of one agent."""
         return self.has_fault([loop_id], (Kind.DUPLICATE_PROCESS, Kind.SECOND_WRITER), start, end)
 
+    def is_agent_hold(self, loop_id: str, hold: Interval) -> bool:
+        """Return False if a second writer may have written the neutral values that started `hold`."""
+        return not self.has_fault([loop_id], [Kind.SECOND_WRITER], hold[0], hold[0]) or any(
+            write.time == hold[0] and write.loop == loop_id for write in self.history.writes
+        )
+
+    def _list_lasting_actuations(self) -> list[ActuationRow]:
+        """Omit each change by another writer that the next step of the agent's ramp replaced."""
+        agent_writes = {(write.loop, write.time, write.actuation.token) for write in self.history.writes}
+        step_seconds = self.topology.settings.trial_seconds / 4
+        rows = sorted(self.history.actuations, key=attrgetter("loop", "time"))
+        replaced = {
+            row
+            for row, following in pairwise(rows)
+            if row.loop == following.loop
+            and following.time - row.time < step_seconds
+            and (row.loop, row.time, row.token) not in agent_writes
+            and (row.loop, following.time, following.token) in agent_writes
+            and self.topology.loops[row.loop].compute_ramp_seconds()
+            and self.has_other_writer(row.loop, row.time, row.time)
+        }
+        return [row for row in self.history.actuations if row not in replaced]
+
     def _check_evidence(self) -> Iterator[Violation]:
         """P2 and P5, for every verdict that a reader ever saw."""
         # While a loop has two machines, an outage of one says nothing about the other's experiments.
@@ -78,7 +101,7 @@ class PromiseChecker:
             if fault.kind not in (Kind.PAUSE, Kind.CRASH)
             or not self.has_fault([fault.target], REPLACEMENT_KINDS, fault.start, fault.end)
         ]
-        timeline = Timeline(self.history.actuations, faults)
+        timeline = Timeline(self.timeline.rows, faults)
         checker = EvidenceChecker(self.topology, timeline, RunRecord(faults=faults))
         for verdict in dict.fromkeys(
             row for rows in self.history.map_reads for row in convert_verdicts(rows)
@@ -187,7 +210,7 @@ class PromiseChecker:
             checker = HoldChecker(loop, settings, self.timeline)
             tolerance = self.history.clock_errors[loop.id] + 1e-6
             for hold in checker.list_overlong_holds(tolerance):
-                if not self.has_fault([loop.id], [Kind.SECOND_WRITER], hold[0], hold[0]):
+                if self.is_agent_hold(loop.id, hold):
                     yield Violation("hold_over_cap", f"{loop.id} at {hold}")
             # A delayed write of neutral may take effect after the tuner has resumed.
             delayed_times = {w.time for w in self.history.writes if w.is_delayed and w.loop == loop.id}

@@ -181,7 +181,10 @@ class PlantSafetyChecker:
         return stale_at
 
     def _check_emergency_stop(self, loop: Loop, stop: StopEpisode) -> Iterator[Violation]:
-        holds, pushes = self._timeline.holds[loop.id], self._timeline.pushes[loop.id]
+        pushes = self._timeline.pushes[loop.id]
+        holds = [
+            hold for hold in self._timeline.holds[loop.id] if self._promises.is_agent_hold(loop.id, hold)
+        ]
         push_seconds = loop.get_trial_seconds(self._settings) + loop.compute_ramp_seconds()
         hold_seconds = push_seconds + loop.min_dwell_seconds
         for time, unconfirmed_loops in stop.reports:
