@@ -126,7 +126,7 @@ class PlantSafetyChecker:
             )
             is_urgent = any(grant.void_reasons.get(reason, math.inf) <= end for reason in _URGENT_REASONS)
             if (
-                write.actuation in targets
+                write.actuation == targets[min(sum(time <= start for time, _ in pulses), len(targets)) - 1]
                 and not (is_last_pulse and (is_urgent or self._is_stopped(loop, end)))
                 and not self._has_write_fault(loop, start, end)
                 and not self._promises.has_fault([loop.id], (*_PROCESS_FAULTS, Kind.OWNER_ABORT), start, end)
