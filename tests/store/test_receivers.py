@@ -115,3 +115,14 @@ async def test_hold_evidence_is_written_once_and_is_not_read_with_the_verdicts()
     await save_state(repository, replace(state, hold_evidence=(first,)))
     await store.commit([], [Delete("evidence/", is_prefix=True)])
     assert await repository.load_map_states(["a", "b"]) == [state]
+
+
+@pytest.mark.parametrize("sizes", [[3 * MAX_REQUEST_BYTES], [100_000] * 40, [0, *[10] * 300]])
+async def test_evidence_and_trace_of_any_size_do_not_prevent_a_save(sizes):
+    repository, rng = ReceiverRepository(MemoryStore()), random.Random(0)
+    state = build_state("b", [build_verdict("a", "b")])
+    trace = EvidenceTrace("a", "b", "c", 1, [], [rng.random() for _ in range(MAX_REQUEST_BYTES // 5)], [])
+    for _ in range(2):
+        state = replace(state, hold_evidence=tuple(map(rng.randbytes, sizes)))
+        assert await save_state(repository, state, traces=[trace])
+        assert (await repository.load_receiver("b")).state == state

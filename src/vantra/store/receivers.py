@@ -55,7 +55,10 @@ _COUPLINGS_CODEC = Codec(list[Verdict])
 _CODES_CODEC = Codec(dict[str, int])
 _TRACE_CODEC = Codec(EvidenceTrace)
 _MANIFEST_OPERATION_COUNT = 3
-_MAX_EVIDENCE_DELETIONS = 32  # In one save. Any others stay until the evidence is empty.
+# Of each kind in one transaction. Further obsolete parts stay until the evidence is empty.
+_MAX_EVIDENCE_OPERATIONS = 32
+_EVIDENCE_PART_BYTES = 128 * 1024
+_DIGEST_BYTES = 8
 _KEY_BYTES = 300  # Upper bound for one operation.
 
 
@@ -76,6 +79,7 @@ class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
     compressed_state: bytes
     records: dict[str, bytes | None]
     traces: dict[str, bytes | None]
+    new_evidence: dict[str, bytes]
     deletes_evidence: bool
 
 
@@ -139,18 +143,27 @@ def prepare_write(
         or (old_state.open_senders, old_state.undecided) != (state.open_senders, state.undecided)
     ):
         records[_STATUS_PREFIX + receiver] = compress_value(_CODES_CODEC.encode(compute_pair_codes(state)))
-    old_digests = [_compute_digest(item) for item in old_state.hold_evidence] if old_state else []
-    digests = tuple(map(_compute_digest, state.hold_evidence))
+    _, old_parts = _split_evidence(old_state.hold_evidence if old_state else ())
+    digests, parts = _split_evidence(state.hold_evidence)
     if digests:
         records[_get_evidence_key(receiver)] = _ITEMS_CODEC.encode(digests)
-        for digest in [x for x in old_digests if x not in digests][:_MAX_EVIDENCE_DELETIONS]:
+        for digest in [x for x in old_parts if x not in parts][:_MAX_EVIDENCE_OPERATIONS]:
             records[_get_evidence_key(receiver, digest)] = None
-        for digest, item in zip(digests, state.hold_evidence, strict=True):
-            if digest not in old_digests:
-                records[_get_evidence_key(receiver, digest)] = item
-    compressed_state = compress_value(_STATE_CODEC.encode(replace(state, hold_evidence=digests)))
     return ReceiverWrite(
-        receiver, compressed_state, records, trace_records, bool(old_digests and not digests)
+        receiver,
+        compress_value(_STATE_CODEC.encode(replace(state, hold_evidence=digests))),
+        records,
+        # A trace that fits no transaction is left out.
+        {
+            key: x if x and len(x) + _KEY_BYTES * 2 <= MAX_REQUEST_BYTES else None
+            for key, x in trace_records.items()
+        },
+        {
+            _get_evidence_key(receiver, digest): part
+            for digest, part in parts.items()
+            if digest not in old_parts
+        },
+        bool(old_parts and not parts),
     )
 
 
@@ -226,13 +239,19 @@ class ReceiverRepository:
         operations: Sequence[Put | Delete],
     ) -> int | None:
         """Like `save_receiver`, for a `write` that was prepared from the state at `loaded_revision`."""
+        key = RECEIVER_PREFIX + write.receiver
+        compares = [*compares, Compare(key, loaded_revision)]
+        parts = [Put(*item) for item in write.new_evidence.items()]
+        # Parts that do not fit are staged. Nothing refers to them until the state is saved.
+        while len(parts) > _MAX_EVIDENCE_OPERATIONS or sum(map(_count_bytes, parts)) > _EVIDENCE_PART_BYTES:
+            if await self._store.commit(compares, [parts.pop()]) is None:
+                return None
+        operations = [*operations, *parts]
         if write.deletes_evidence:
             operations = [*operations, Delete(_get_evidence_key(write.receiver), is_prefix=True)]
         first_batch, *trace_batches = _split_writes(
             [*operations, *_list_operations(write.records)], _list_operations(write.traces)
         )
-        key = RECEIVER_PREFIX + write.receiver
-        compares = [*compares, Compare(key, loaded_revision)]
         revision = await save_compressed(self._store, key, write.compressed_state, compares, first_batch)
         if revision is not None:
             # Traces beyond one transaction's limits. Losing them loses plots, and no verdict.
@@ -253,12 +272,15 @@ class ReceiverRepository:
     ) -> Entry:
         data = await resolve_compressed(self._store, entry.key, entry.value, revision or entry.revision)
         if digest_list:
-            keys = [_get_evidence_key(receiver_id, x) for x in _ITEMS_CODEC.decode(digest_list.value)]
-            # Items are immutable, so the current ones are valid unless a concurrent save has deleted one.
-            items = await self._store.get_many(keys, revision=revision)
-            if not all(items):
+            items = [_split_bytes(x, _DIGEST_BYTES) for x in _ITEMS_CODEC.decode(digest_list.value)]
+            digests = [digest for item in items for digest in item]
+            # Parts are immutable, so the current ones are valid unless a concurrent save has deleted one.
+            keys = [_get_evidence_key(receiver_id, digest) for digest in digests]
+            entries = await self._store.get_many(keys, revision=revision)
+            if not all(entries):
                 raise StoreUnavailableError(f"the evidence of receiver {receiver_id!r} changed during a read")
-            data += _ITEMS_CODEC.encode(tuple(item.value for item in items if item))
+            parts = {digest: x.value for digest, x in zip(digests, entries, strict=True) if x}
+            data += _ITEMS_CODEC.encode(tuple(b"".join([parts[x] for x in item]) for item in items))
         return Entry(entry.key, data, entry.revision)
 
 
@@ -284,8 +306,19 @@ def _list_operations(records: dict[str, bytes | None]) -> list[Put | Delete]:
     return [Delete(key) if value is None else Put(key, value) for key, value in records.items()]
 
 
-def _compute_digest(item: bytes) -> bytes:
-    return hashlib.blake2b(item, digest_size=8).digest()
+def _split_bytes(data: bytes, size: int) -> list[bytes]:
+    return [data[start : start + size] for start in range(0, len(data), size)]
+
+
+def _split_evidence(items: Sequence[bytes]) -> tuple[tuple[bytes, ...], dict[bytes, bytes]]:
+    """Return the concatenated digests of each item's parts, and the parts by digest."""
+    digests, parts = [], dict[bytes, bytes]()
+    for item in items:
+        item_parts = _split_bytes(item, _EVIDENCE_PART_BYTES)
+        part_digests = [hashlib.blake2b(part, digest_size=_DIGEST_BYTES).digest() for part in item_parts]
+        parts.update(zip(part_digests, item_parts, strict=True))
+        digests.append(b"".join(part_digests))
+    return tuple(digests), parts
 
 
 def _get_evidence_key(receiver: str, digest: bytes = b"") -> str:
