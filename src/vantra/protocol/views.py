@@ -95,8 +95,8 @@ get_copied_fields = attrgetter(*VerdictRow.__struct_fields__[:-2])
 def build_verdict_row(verdict: Verdict) -> VerdictRow:
     fields: tuple[Any, ...] = (
         *get_copied_fields(verdict),
-        [EffectRow(*astuple(effect)) for effect in verdict.list_effects()],
-        [BoundRow(*astuple(bound)) for bound in verdict.bounds],
+        [EffectRow(*astuple(effect)) for effect in verdict.list_effects()] if verdict.coupled else [],
+        [BoundRow(bound.channel, bound.ruled_out_effect, bound.lag_seconds) for bound in verdict.bounds],
     )
     return VerdictRow(*fields)
 

@@ -2,7 +2,9 @@
 
 import asyncio
 from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
 
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
 from vantra.coordinator.maps.effects import RankKey, compute_rank_key
 from vantra.coordinator.maps.snapshots import MapSnapshot, Pair
@@ -34,10 +36,32 @@ def select_previous_sweep(sweeps: Sequence[Sweep], sweep_id: int | None) -> int:
     return max([x for x in complete_ids if x < last_full_id] or complete_ids or [x.id for x in earlier])
 
 
-async def compare_maps(
-    before: MapSnapshot, after: MapSnapshot, run_blocking: RunBlocking
-) -> list[tuple[RankKey, PairChange]]:
-    """Return the changes in the order of their rank."""
+class Change(NamedTuple):
+    key: RankKey
+    kind: ChangeKind
+    before_status: PairStatus
+    before: Verdict | None
+    after: Verdict | None
+    clearance: Verdict | None
+
+
+class MapComparison(NamedTuple):
+    revisions: tuple[int, int]  # Of the maps before and after.
+    changes_by_kind: dict[ChangeKind | None, list[Change]]  # Ranked. None has all but the unconfirmed.
+
+
+def describe_change(before: FleetVersion, after: FleetVersion, change: Change) -> PairChange:
+    return PairChange(
+        change.kind,
+        *change.key[1:],
+        change.before_status,
+        describe_verdict(before, change.before) if change.before else None,
+        describe_verdict(after, change.after) if change.after else None,
+        describe_verdict(after, change.clearance) if change.clearance else None,
+    )
+
+
+async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: RunBlocking) -> MapComparison:
     topology = after.fleet.topology
     rows = [snapshot.view_couplings().copy_rows() for snapshot in (before, after)]
     differences = await run_blocking(_list_differences, topology, *rows)
@@ -45,7 +69,7 @@ async def compare_maps(
     missing_pairs = [key[1:] for key, _, new in differences if new is None]
     after_statuses = await _load_statuses(after, missing_pairs)
     clearances = await after.load_clearances(missing_pairs)
-    changes = []
+    changes: dict[ChangeKind | None, list[Change]] = {None: []}
     for index, (key, old, new) in enumerate(differences):
         if index % PAIRS_PER_YIELD == 0:
             await asyncio.sleep(0)
@@ -57,16 +81,11 @@ async def compare_maps(
             is_cleared = after_statuses[pair] is PairStatus.UNCOUPLED
             has_bound = clearance is None or is_resolved(topology, old, clearance)
             kind = "resolved" if is_cleared and has_bound else "unconfirmed"
-        change = PairChange(
-            kind,
-            *pair,
-            before_statuses.get(pair, PairStatus.COUPLED),
-            describe_verdict(before.fleet, old) if old else None,
-            describe_verdict(after.fleet, new) if new else None,
-            describe_verdict(after.fleet, clearance) if clearance else None,
-        )
-        changes.append((key, change))
-    return changes
+        change = Change(key, kind, before_statuses.get(pair, PairStatus.COUPLED), old, new, clearance)
+        changes.setdefault(kind, []).append(change)
+        if kind != "unconfirmed":
+            changes[None].append(change)
+    return MapComparison((before.revision, after.revision), changes)
 
 
 async def _load_statuses(snapshot: MapSnapshot, pairs: Iterable[Pair]) -> dict[Pair, PairStatus]:

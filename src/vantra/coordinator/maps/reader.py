@@ -1,15 +1,19 @@
 """Queries on the live map and on archived maps."""
 
 from bisect import bisect_left, bisect_right
-from collections import Counter
 from collections.abc import AsyncGenerator, Iterable
 from contextlib import aclosing
 from itertools import islice
-from operator import itemgetter
+from operator import attrgetter
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maps import views as map_views
-from vantra.coordinator.maps.changes import compare_maps, select_previous_sweep
+from vantra.coordinator.maps.changes import (
+    MapComparison,
+    compare_maps,
+    describe_change,
+    select_previous_sweep,
+)
 from vantra.coordinator.maps.cursors import Position, build_page, check_limit, parse_cursor, slice_page
 from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, resolve_name
 from vantra.coordinator.maps.effects import RankKey
@@ -47,8 +51,7 @@ class MapReader:
         self._run_blocking = run_blocking
         self._directory = FleetDirectory(fleets.topology)
         self._coverage_cache = CoverageCache()
-        # The last comparison, with the revisions of its two maps.
-        self._changes: tuple[tuple[int, int], list[tuple[RankKey, views.PairChange]]] = ((0, 0), [])
+        self._last_comparison = MapComparison((0, 0), {})
 
     async def list_couplings(
         self,
@@ -226,15 +229,12 @@ class MapReader:
         if sweep_id is None:  # An archive's revision is constant, so its comparison stays cached.
             sweep_id = await self._snapshots.find_current_archive()
         after = await self._snapshots.open_map(sweep_id, start.revision)
-        revisions, changes = self._changes
-        if revisions != (before.revision, after.revision):
-            changes = await compare_maps(before, after, self._run_blocking)
-            self._changes = (before.revision, after.revision), changes
-        kinds = [kind] if kind else ["new", "resolved", "changed"]
-        matches = [entry for entry in changes if entry[1].kind in kinds]
-        page = slice_page(matches, start, limit, after.revision, itemgetter(0))
-        kind_counts = dict(Counter(change.kind for _, change in changes))
-        items = [change for _, change in page.items]
+        if self._last_comparison.revisions != (before.revision, after.revision):
+            self._last_comparison = await compare_maps(before, after, self._run_blocking)
+        changes = self._last_comparison.changes_by_kind
+        page = slice_page(changes.get(kind, []), start, limit, after.revision, attrgetter("key"))
+        kind_counts = {name: len(entries) for name, entries in changes.items() if name}
+        items = [describe_change(before.fleet, after.fleet, change) for change in page.items]
         return views.ChangePage(items, page.total_count, page.revision, page.next_cursor, since, kind_counts)
 
     async def list_loops(

@@ -18,7 +18,7 @@ import { createBoundsTable, createEffectsCard, createScopeCard } from "../compon
 import { describeAge, describePair, describePush } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatChange, formatNumber, formatQuantity, formatTime } from "../format.js";
-import { watchMapChanges, watchSweepBoundaries } from "../live_status.js";
+import { liveStatus, watchMapChanges, watchSweepBoundaries } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 
 const UNTESTABLE_STATUSES = ["no_shared_resource", "monitor_only_sender"];
@@ -34,7 +34,14 @@ function createResultCard(pair, resource) {
       verdict && (reason || pair.is_open) && `In sweep ${verdict.sweep_id}: `,
       verdict?.coupled ? createEffectList(verdict) : describePair(pair, resource),
     ),
-    verdict && pair.is_open && createNotice("info", "The current sweep is measuring this pair again."),
+    verdict &&
+      pair.is_open &&
+      createNotice(
+        "info",
+        verdict.sweep_id === liveStatus.status?.sweep?.id
+          ? "The sweep is still measuring this pair, and may find further effects."
+          : "The current sweep is measuring this pair again.",
+      ),
     reason &&
       createNotice(
         "warning",
