@@ -33,7 +33,7 @@ def test_pauses_and_blackouts_do_not_count_toward_the_deadline():
 
     @harness.run_script
     async def run_test():
-        policy = SweepPolicy(blackouts=(Blackout("00:00", "10:00"),), deadline_seconds=8 * HOUR)
+        policy = SweepPolicy(blackouts=(Blackout("00:00", "10:00", ("monday",)),), deadline_seconds=8 * HOUR)
         await harness.call_service("sweeps.set_policy", policy)
         sweep = await harness.start_sweep()
         await harness.wait_for_push("a")

@@ -6,11 +6,9 @@ by starting the next step. Saved rounds continue in the meantime.
 """
 
 import asyncio
-import copy
 import logging
 import random
 from contextlib import aclosing
-from typing import Any, cast
 
 from msgspec.structs import replace
 
@@ -18,7 +16,8 @@ from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.membership.election import Leadership
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.absences import LoopAbsences
-from vantra.coordinator.sweeps.component import Component, ComponentRunner
+from vantra.coordinator.sweeps.component import Component
+from vantra.coordinator.sweeps.component_runner import ComponentRunner
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
@@ -298,7 +297,7 @@ class SweepDriver:
                     cluster,
                     context,
                     rules,
-                    self._get_work(sweep),  # type: ignore[arg-type, unused-ignore]
+                    self._get_work(sweep),
                     self._rounds,
                     self._absences,
                     publisher,
@@ -311,9 +310,7 @@ class SweepDriver:
             await asyncio.Event().wait()
 
     def _bind_diagnosis(self, component: Component) -> Component:
-        bound: Any = copy.copy(component)
-        bound.planner = bound.workloads = self._diagnosis.create_planner(component.topology)
-        return cast(Component, bound)
+        return component.replace_planner(self._diagnosis.create_planner(component.topology))
 
     async def _run_component(self, runner: ComponentRunner, finishers: list[Finisher]) -> None:
         if finishers:

@@ -4,6 +4,7 @@ import asyncio
 from collections import defaultdict
 from collections.abc import Collection, Mapping, Sequence
 
+import msgspec
 from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
@@ -95,7 +96,11 @@ class SweepReceivers:
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
         """Apply what the couplings show of each kind of resource. Return whether anything changed."""
         demands = [demand for x in topology.loops if (demand := self.demands.get(x))]
-        changes = await self._cluster.run_blocking(list_policy_changes, demands, is_final)
+        try:
+            changes = await self._cluster.run_blocking(list_policy_changes, demands, is_final)
+        except msgspec.DecodeError:
+            await self.rebuild_demands(topology, [demand.receiver for demand in demands])
+            return True
         if changes:
             now = self._cluster.service_clock.get_time()
             await self._update_receivers(

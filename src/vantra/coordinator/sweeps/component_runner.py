@@ -1,0 +1,338 @@
+"""Runs the rounds of one independent part of the fleet until it has no open pair."""
+
+import asyncio
+import logging
+import math
+import random
+from collections import Counter
+from collections.abc import Iterable
+from dataclasses import dataclass, field
+
+from msgspec.structs import replace
+
+from vantra.clock import sleep_for
+from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.safety.amplitudes import select_amplitudes
+from vantra.coordinator.sweeps.absences import LoopAbsences
+from vantra.coordinator.sweeps.component import Component
+from vantra.coordinator.sweeps.component_timing import ComponentTiming
+from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.progress import ComponentProgress, ProgressPublisher
+from vantra.coordinator.sweeps.rounds import SweepRounds
+from vantra.coordinator.sweeps.work import PairWork
+from vantra.coordinator.tasks import wait_for_event
+from vantra.planning.rounds.planner import RoundRequest, shift_round
+from vantra.planning.sweeps.blocking import (
+    LoopConditions,
+    OpenPairs,
+    compute_stall_timeout,
+    select_final_conditions,
+)
+from vantra.planning.sweeps.effort import ComponentEffort
+from vantra.planning.sweeps.forecast import forecast_completion
+from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
+from vantra.planning.sweeps.scope import list_neighborhood
+from vantra.planning.sweeps.workload import Workload
+from vantra.protocol.rounds import RoundPlan
+from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
+from vantra.store.sweeps import require_commit
+
+logger = logging.getLogger(__name__)
+
+# Event-loop seconds by which an agent may end a hold late. In real time, the planner's own margin covers it.
+SCHEDULING_DELAY_SECONDS = 1.0
+# While more than this fraction of loops is offline, planning waits as long as more of them connect.
+MAX_OFFLINE_FRACTION = 0.02
+CONNECTION_INTERVAL_SECONDS = 3.0  # Event-loop time.
+
+
+@dataclass
+class ComponentRunner:
+    component: Component
+    cluster: ClusterState
+    context: SweepContext
+    rules: SweepRules
+    receivers: PairWork
+    rounds: SweepRounds
+    absences: LoopAbsences
+    publisher: ProgressPublisher
+    rng: random.Random
+    effort: ComponentEffort
+    _open_pairs: OpenPairs | None = None  # Cached during a stall.
+    _round_id: int = 0  # Allocated, and not yet saved.
+    _refusal_count: int = 0  # Consecutive rounds that ended before their planned start.
+    _rebuilt_receivers: set[str] = field(default_factory=set)  # Since the last round.
+    _final_conditions: LoopConditions = field(default_factory=dict)  # Their pairs are closed.
+
+    def __post_init__(self) -> None:
+        self._timing = ComponentTiming(
+            self.component, self.cluster, self.context, self.publisher, self.rounds.ledger
+        )
+
+    async def run(self) -> None:
+        clock, topology = self.cluster.service_clock, self.component.topology
+        while demands := await self._update_demands():
+            workload = await self._update_forecast(demands)
+            if receiver_ids := [x for x in workload.outdated_receivers if x not in self._rebuilt_receivers]:
+                self._rebuilt_receivers.update(receiver_ids)
+                await self.receivers.rebuild_demands(topology, receiver_ids)
+                continue
+            if workload.open_count != self.effort.open_count:
+                self._open_pairs = None
+                await self._save_effort(self.effort.reset_counts(workload.open_count))
+            window, has_full_window = self._timing.find_window()
+            await clock.sleep_until(
+                min(window[0] - self._timing.compute_lead_seconds(), self._timing.find_deadline())
+            )
+            await self._wait_for_agents()
+            constraints = await self._update_constraints()
+            if await self._abandon_blocked_pairs(demands, constraints):
+                continue
+            if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():
+                await self._abandon_overdue_pairs(constraints)
+            elif reasons := await self._select_infeasible_pairs(demands, workload):
+                await self.receivers.abandon_pairs(topology, reasons)
+            elif self.effort.round_count >= self.component.round_limit:
+                await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
+            elif plan := await self._plan_round(demands, constraints, window):
+                await self._run_round(plan)
+            else:
+                await self._handle_stall(demands, constraints, has_full_window)
+        if self.effort.open_count:
+            await self._update_constraints()  # The finished sweep names its blocking loops.
+        self._progress.end_seconds, self._progress.remaining_held_seconds = None, 0.0
+        self._publish_wait(())
+
+    async def _update_demands(self) -> dict[str, ReceiverDemand]:
+        """Return the open demands under the lag policies that the last round's couplings call for."""
+        await self.receivers.update_lag_policies(self.component.topology, is_final=False)
+        return self.receivers.select_open_demands(self.component.topology)
+
+    async def restore_progress(self) -> None:
+        """Report the forecast and the blocking loops during a round that an earlier step has planned."""
+        await self._update_forecast(self.receivers.select_open_demands(self.component.topology))
+        await self._update_constraints()
+
+    async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
+        clock = self.cluster.service_clock
+        if finished_round.is_futile or not finished_round.is_cancelled:
+            await self._save_effort(self.effort.add_round(usage))
+            is_refused = clock.get_time() < finished_round.index.plan.start
+            self._refusal_count = self._refusal_count + 1 if is_refused else 0
+            # Without a backoff, rounds that are refused at once would use up the limit within minutes.
+            if self._refusal_count > 1:
+                self._publish_wait([UndecidedReason.REPEATED_VOIDS])
+                seconds = self._timing.compute_lead_seconds() * 2.0 ** min(self._refusal_count, 16)
+                await sleep_for(clock, min(seconds, self._timing.compute_replan_seconds()))
+        await self.receivers.synchronize_demands()
+
+    @property
+    def _progress(self) -> ComponentProgress:
+        return self.publisher.components.setdefault(self.component.id, ComponentProgress())
+
+    async def _update_forecast(self, demands: dict[str, ReceiverDemand]) -> Workload:
+        workload = await self.cluster.run_blocking(self.component.workloads.measure_workload, demands)
+        self.effort = self.effort.add_workload(workload)
+        active_seconds = self.publisher.compute_active_seconds()
+        previous = self.publisher.sum_previous_cost(self.component.topology.loops)
+        if forecast := forecast_completion(workload, self.effort, active_seconds, previous):
+            remaining_seconds = min(forecast.active_seconds, self.publisher.compute_remaining_seconds())
+            self._progress.end_seconds = active_seconds + remaining_seconds
+        self._progress.remaining_held_seconds = forecast.held_seconds if forecast else workload.hold_seconds
+        self.receivers.has_progress.set()
+        return workload
+
+    async def _update_constraints(self) -> RoundConstraints:
+        status, now = self._read_status(), self.cluster.service_clock.get_time()
+        await self.absences.save_absences(self.context, self.publisher.sweep, status.unavailable_loops)
+        constraints = await self.cluster.run_blocking(
+            self.rules.compute_constraints, self.component.topology, status, now
+        )
+        self._progress.blocking_loops = constraints.blocking_loops
+        self.receivers.has_progress.set()
+        return constraints
+
+    async def _abandon_blocked_pairs(
+        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints
+    ) -> bool:
+        """Close the pairs for which the sweep does not wait, and return whether there were any."""
+        topology, final = self.component.topology, select_final_conditions(constraints.conditions)
+        loop_ids = [x for x in final if final[x] != self._final_conditions.get(x)]
+        self._final_conditions = final
+        if not loop_ids:
+            return False
+        receiver_ids = sorted(demands.keys() & list_neighborhood([topology], loop_ids))
+        senders = await self.receivers.load_open_senders(receiver_ids)
+        reasons = await self.cluster.run_blocking(
+            lambda: OpenPairs(topology, senders).explain_pairs(final, None)
+        )
+        await self.receivers.abandon_pairs(topology, reasons)
+        return bool(reasons)
+
+    async def _select_infeasible_pairs(
+        self, demands: dict[str, ReceiverDemand], workload: Workload
+    ) -> dict[str, dict[str, UndecidedReason]]:
+        """Return the pairs whose projected cost cannot fit before the deadline."""
+        component, run_blocking = self.component, self.cluster.run_blocking
+        if (deadline := self._timing.find_deadline()) == math.inf:
+            return {}
+        now, seconds = self.cluster.service_clock.get_time(), self._timing.compute_remaining_seconds()
+        budgets = await run_blocking(self.rules.compute_hold_budgets, component.topology, now, deadline)
+        return await run_blocking(
+            component.workloads.select_infeasible_pairs, demands, workload, seconds, budgets
+        )
+
+    async def _abandon_overdue_pairs(self, constraints: RoundConstraints) -> None:
+        # Some pairs may wait only for their lag policy.
+        await self.receivers.update_lag_policies(self.component.topology, is_final=True)
+        demands, self._open_pairs = self.receivers.select_open_demands(self.component.topology), None
+        conditions = {
+            loop_id: candidates
+            for loop_id, candidates in constraints.conditions.items()
+            if not (constraints.loops[loop_id].is_available and constraints.loops[loop_id].can_send)
+        }
+        await self._abandon_pairs(demands, conditions, UndecidedReason.DEADLINE)
+
+    async def _wait_for_agents(self) -> None:
+        presence, topology = self.cluster.presence, self.component.topology
+        interval = max(
+            CONNECTION_INTERVAL_SECONDS,
+            2 * topology.settings.trial_seconds / self.cluster.service_clock.speed,
+        )
+        previous_count = -1
+        while True:
+            count = sum(map(presence.is_online, topology.loops))
+            is_connecting = previous_count < count < (1 - MAX_OFFLINE_FRACTION) * len(topology.loops)
+            if not (is_connecting or self.cluster.election.is_store_full):
+                return
+            previous_count = count
+            await asyncio.sleep(interval)
+
+    def _read_status(self) -> FleetStatus:
+        presence, topology = self.cluster.presence, self.component.topology
+        self.component.has_new_conditions.clear()
+        return FleetStatus(
+            {x: presence.get_available_at(x) for x in topology.loops if presence.is_online(x)},
+            self.cluster.stops.list_stopped_resources(topology),
+            self.cluster.quarantines.list_blocked_resources(),
+            select_amplitudes(self.rounds.amplitudes.values, topology),
+            self.absences.list_unavailable_loops(self.context, topology.loops),
+            {
+                loop.id: loop.resources
+                for loop in self.component.guardrail_loops
+                if any(x.channel_index is not None or x.is_silence for x in presence.list_alarms(loop.id))
+            },
+            frozenset(presence.duplicated_loops),
+        )
+
+    async def _plan_round(
+        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, window: tuple[float, float]
+    ) -> RoundPlan | None:
+        clock, takeover_seconds = self.cluster.service_clock, self.component.takeover_seconds
+        self._round_id = self._round_id or self.rounds.allocate_round_id()
+        request = RoundRequest(
+            round_id=self._round_id,
+            sweep_id=self.rounds.ledger.sweep_id,
+            earliest_start=max(window[0], clock.get_time() + self._timing.compute_lead_seconds()),
+            # The loops return to their tuners' values in the window.
+            latest_end=min(window[1] - takeover_seconds, self._timing.find_deadline()),
+            demands=demands,
+            constraints=constraints.loops,
+            blocked_resources=constraints.blocked_resources,
+            hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
+            void_fraction=self.effort.void_fraction,
+            seed=self.rng.getrandbits(63),
+        )
+        while plan := await self.cluster.run_blocking(self.component.planner.plan_round, request):
+            earliest_start = clock.get_time() + self._timing.compute_lead_seconds()
+            if (delay := math.ceil(earliest_start + takeover_seconds - plan.start)) <= 0:
+                return plan
+            if plan.end + delay <= request.latest_end:
+                return await self.cluster.run_blocking(shift_round, plan, delay)
+            request = replace(request, earliest_start=max(earliest_start, request.earliest_start) + 2 * delay)
+        return None
+
+    async def _run_round(self, plan: RoundPlan) -> None:
+        active_round = await self.rounds.save_round(self.context, plan)
+        self._round_id, self._open_pairs = 0, None
+        self._rebuilt_receivers.clear()
+        self._publish_wait(())
+        logger.info(
+            "Planned round %d of sweep %d: hold_count=%d experiment_count=%d open_count=%d",
+            plan.id,
+            plan.sweep_id,
+            len(plan.holds),
+            len(plan.experiments),
+            self.effort.open_count,
+        )
+        await self.count_round(active_round, await self.rounds.finish_round(active_round))
+
+    async def _handle_stall(
+        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, has_full_window: bool
+    ) -> None:
+        """Abandon the pairs for which no round can be planned, or wait for better conditions."""
+        clock, topology = self.cluster.service_clock, self.component.topology
+        # The detector can reopen a pair, so final conditions are applied again once in each stall.
+        if self._open_pairs is None:
+            self._final_conditions = {}
+            if await self._abandon_blocked_pairs(demands, constraints):
+                return
+        conditions = (await self._load_open_pairs(demands)).list_conditions(constraints.conditions)
+        timeout_seconds = compute_stall_timeout(conditions)
+        is_final = all(x.is_final for x in conditions) or self.effort.stalled_seconds >= timeout_seconds
+        if is_final and await self.receivers.update_lag_policies(topology, is_final):
+            self._open_pairs = None
+            return
+        round_seconds = topology.settings.min_rest_seconds + self.component.max_hold_seconds
+        if self.effort.stalled_seconds >= timeout_seconds:
+            default = UndecidedReason.TOO_SLOW_FOR_CAP
+            if not has_full_window:
+                default = UndecidedReason.BLACKOUT
+            elif self._timing.compute_remaining_seconds() < round_seconds:
+                default = UndecidedReason.DEADLINE
+            elif topology.settings.max_held_fraction < 1:
+                default = UndecidedReason.HELD_FRACTION
+            await self._abandon_pairs(demands, constraints.conditions, default)
+            return
+        self._publish_wait(condition.reason for condition in conditions if not condition.is_final)
+        started_at = clock.get_time()
+        await wait_for_event(
+            self.component.has_new_conditions, self._timing.compute_replan_seconds() / clock.speed
+        )
+        await sleep_for(clock, self._timing.compute_lead_seconds())  # Changes come in bursts.
+        if timeout_seconds < math.inf:
+            # A blackout counts toward the timeout, but a pause of this process does not.
+            now = clock.get_time()
+            seconds = min(
+                now - started_at, self._timing.compute_replan_seconds() + self._timing.compute_lead_seconds()
+            )
+            (window_start, _), _ = self._timing.find_window()
+            await clock.sleep_until(window_start - self._timing.compute_lead_seconds())
+            seconds += self.effort.stalled_seconds + max(0.0, window_start - now)
+            await self._save_effort(replace(self.effort, stalled_seconds=seconds))
+
+    async def _abandon_pairs(
+        self, demands: dict[str, ReceiverDemand], conditions: LoopConditions, default: UndecidedReason
+    ) -> None:
+        pairs = await self._load_open_pairs(demands)
+        reasons = await self.cluster.run_blocking(pairs.explain_pairs, conditions, default)
+        logger.warning(
+            "Leaving the open pairs of component %s undecided after %r", self.component.id, self.effort
+        )
+        await self.receivers.abandon_pairs(self.component.topology, reasons)
+
+    async def _load_open_pairs(self, demands: dict[str, ReceiverDemand]) -> OpenPairs:
+        if self._open_pairs is None:
+            senders = await self.receivers.load_open_senders(list(demands))
+            self._open_pairs = await self.cluster.run_blocking(OpenPairs, self.component.topology, senders)
+        return self._open_pairs
+
+    def _publish_wait(self, reasons: Iterable[UndecidedReason]) -> None:
+        self._progress.waiting_for = Counter(reasons)
+        self.receivers.has_progress.set()
+
+    async def _save_effort(self, effort: ComponentEffort) -> None:
+        self.effort = effort
+        repository = self.cluster.sweeps.repository
+        require_commit(await repository.save_effort(self.component.id, effort, self.context.compares))

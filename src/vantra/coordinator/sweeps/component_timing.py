@@ -1,0 +1,68 @@
+"""When a component's next round may run."""
+
+import math
+from dataclasses import dataclass
+
+from vantra.coordinator.sweeps.component import Component
+from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.coordinator.sweeps.progress import ProgressPublisher
+from vantra.coordinator.sweeps.rounds import compute_report_timeout
+from vantra.planning.sweeps.deadline import add_active_seconds
+from vantra.planning.sweeps.ledger import SweepLedger
+
+# Event-loop seconds in which a saved round must reach its agents.
+DELIVERY_SECONDS = 1.0
+DELIVERY_SECONDS_PER_LOOP = 1 / 8000
+MIN_DELIVERY_TRIALS = 1
+REPLAN_INTERVAL_TRIALS = 40
+
+
+@dataclass(frozen=True)
+class ComponentTiming:
+    component: Component
+    cluster: ClusterState
+    context: SweepContext
+    publisher: ProgressPublisher
+    ledger: SweepLedger
+
+    def compute_lead_seconds(self) -> float:
+        topology = self.context.fleet.topology
+        delivery_seconds = DELIVERY_SECONDS + DELIVERY_SECONDS_PER_LOOP * len(topology.loops)
+        return max(
+            delivery_seconds * self.cluster.service_clock.speed,
+            MIN_DELIVERY_TRIALS * topology.settings.trial_seconds,
+        )
+
+    def compute_remaining_seconds(self) -> float:
+        """Return the active time in which holds must end, so that the sweep can finish by its deadline."""
+        clock, component = self.cluster.service_clock, self.component
+        report_seconds = compute_report_timeout(component.topology.settings, clock.speed)
+        return self.publisher.compute_remaining_seconds() - 2 * (report_seconds + component.takeover_seconds)
+
+    def compute_replan_seconds(self) -> float:
+        return min(
+            REPLAN_INTERVAL_TRIALS * self.component.topology.settings.trial_seconds,
+            max(0.0, self.compute_remaining_seconds()),
+        )
+
+    def find_deadline(self) -> float:
+        """Return the time at which `compute_remaining_seconds` reaches 0, unless the sweep is halted."""
+        now, seconds = self.cluster.service_clock.get_time(), self.compute_remaining_seconds()
+        return now if seconds <= 0 else add_active_seconds(self.context.calendar, now, seconds) or math.inf
+
+    def find_window(self) -> tuple[tuple[float, float], bool]:
+        """Return the next interval without a blackout, and whether any hold fits in it."""
+        calendar, clock, component = self.context.calendar, self.cluster.service_clock, self.component
+        now, lead_seconds = clock.get_time(), self.compute_lead_seconds()
+        if not self.context.control.policy.blackouts:
+            return (now, math.inf), True
+        hold_ends = map(self.ledger.get_last_hold_end, component.topology.loops)
+        rest_end = (
+            max(filter(None, hold_ends), default=-math.inf) + component.topology.settings.min_rest_seconds
+        )
+        earliest = max(now + lead_seconds, rest_end)
+        full_window = calendar.find_window(
+            earliest, component.max_hold_seconds + 4 * component.takeover_seconds
+        )
+        window = full_window or calendar.find_window(earliest) or (now, now)
+        return window, full_window is not None
