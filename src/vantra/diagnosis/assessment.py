@@ -82,7 +82,7 @@ def list_scan_pushes(case: Case, max_level: int) -> list[Direction]:
 
 def _build_prior(case: Case, target: Target, side: Direction) -> Prior:
     """Attribute the effect of the smallest probe that includes `side` to one of that probe's parameters."""
-    size = max([1.0, *(abs(effect.effect) / target.tolerance for effect in target.effects)])
+    size = target.compute_size()
     probes = {x: set(case.probes[x.probe_index]) for x in target.effects}
     candidates = [
         effect

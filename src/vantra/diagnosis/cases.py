@@ -39,6 +39,10 @@ class Target(NamedTuple):
     def goal(self) -> str | None:
         return "minimize" if self.moment == "variance" else self.channel.goal
 
+    def compute_size(self) -> float:
+        """Return the verdict's largest effect in tolerances, but at least 1."""
+        return max([1.0, *(abs(effect.effect) / self.tolerance for effect in self.effects)])
+
     def list_harmful_probes(self) -> list[int]:
         return [x.probe_index for x in self.effects if compute_harm(self.goal, np.array(x.effect)) > 0]
 

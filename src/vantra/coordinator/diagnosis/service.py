@@ -48,7 +48,9 @@ def _approximate_channels(
     """A sweep measures an effect to about half of a noise unit."""
     units = {x.channel: 2 * x.effect_error for verdict in verdicts for x in verdict.list_effects()}
     return {
-        x.id: ChannelSummary(unit, topology.settings.min_effect * unit, Lag(x.lag_seconds))
+        x.id: ChannelSummary(
+            unit, x.min_effect_absolute or topology.settings.min_effect * unit, Lag(x.lag_seconds)
+        )
         for x in topology.loops[receiver].channels
         if (unit := units.get(x.id))
     }
@@ -156,8 +158,10 @@ class DiagnosisService:
         selected, summaries = await self._select_verdicts(couplings, request)
         receivers = list(dict.fromkeys(x.receiver for verdicts in selected.values() for x in verdicts))
         channels = await self._load_channels(topology, receivers[:max_receiver_count])
-        for receiver in receivers[len(channels) :]:
-            channels[receiver] = _approximate_channels(topology, receiver, couplings.rows[receiver].values())
+
+        def get_channels(receiver: str) -> dict[str, ChannelSummary]:
+            approximations = _approximate_channels(topology, receiver, couplings.rows[receiver].values())
+            return approximations | channels.get(receiver, {})
 
         def build_case(sender: str, verdicts: list[Verdict]) -> Case:
             tolerances = (summaries[sender].tolerances if sender in summaries else ()) + request.tolerances
@@ -165,7 +169,7 @@ class DiagnosisService:
                 target
                 for x in verdicts
                 for target in list_targets(
-                    topology, x, couplings.rows[x.receiver], channels[x.receiver], tolerances
+                    topology, x, couplings.rows[x.receiver], get_channels(x.receiver), tolerances
                 )
             ]
             return Case(topology.loops[sender], verdicts, targets, tolerances)
@@ -203,6 +207,10 @@ class DiagnosisService:
         if (sweep := control.sweep) is None or not sweep.state.is_finished:
             return
         await self.repository.delete_work([control_guard])
+        loops = (await self._snapshots.open_couplings(None)).fleet.topology.loops
+        async for summary in self.repository.iterate_summaries():
+            if summary.sender not in loops:
+                await self.repository.delete_diagnosis(summary.sender, [control_guard])
         schedule, guard = await self.repository.load_schedule()
         if schedule.after_sweep_id is not None and schedule.after_sweep_id < sweep.id:
             if sweep.state is SweepState.COMPLETED and not sweep.diagnosis:
