@@ -14,8 +14,8 @@ from vantra.experiment.lag import FloatArray
 # harm exceeds each of these multiples of the tolerance with at most the given probability.
 EXCEEDANCE_PROBABILITIES = {1.0: 0.2, 1.25: 0.025}
 # A limit is final once its expected loss, of the range in which the harm stays below `HARMLESS_FRACTION` of
-# the tolerance, is within both bounds.
-MAX_LOST_LEVELS = 6.0
+# the tolerance, is at most one level beyond both bounds. The first is for a noise unit of one tolerance.
+MAX_LOST_LEVELS = 9.0
 MAX_LOST_FRACTION = 0.2
 HARMLESS_FRACTION = 0.9
 
@@ -48,7 +48,8 @@ class Limit:
         self.cause = next((x for x, level in levels.items() if level == self.level < max_level), None)
         # The targets that keep the limit from being wider.
         self.uncertain_targets: list[Target] = []
-        max_loss = min(MAX_LOST_LEVELS, 1 + MAX_LOST_FRACTION * harmless_levels.mean())
+        noise = min(self.cause.summary.noise_unit / self.cause.tolerance, 1.0) if self.cause else 0.0
+        max_loss = 1 + min(MAX_LOST_LEVELS * noise, MAX_LOST_FRACTION * harmless_levels.mean())
         if np.maximum(harmless_levels - self.level, 0).mean() > max_loss:
             self.uncertain_targets = [
                 target

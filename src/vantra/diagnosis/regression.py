@@ -131,7 +131,7 @@ def _list_nearby_lags(lag: Lag, target: Target) -> list[Lag]:
     """Return `lag` first. The steps are small, large, and along a constant sum of its two parts."""
     time_constant, delay, trial = lag.time_constant, lag.delay, target.trial_seconds
     step = max(time_constant, trial)
-    changes = [(factor * step, 0.0) for factor in (0, -1, -0.4, -0.1, 0.1, 0.4, 1, 3)]
+    changes = [(factor * step, 0.0) for factor in (0, -1, -0.4, -0.1, -0.025, 0.025, 0.1, 0.4, 1, 3)]
     changes += [(0.0, -trial), (0.0, trial), (0.0, 2 * trial), (0.0, 3 * trial)]
     changes += [(-shift, shift) for shift in (-step / 8, step / 8, time_constant / 2, time_constant)]
     lags = (Lag(max(time_constant + a, 0.0), max(delay + b, 0.0)) for a, b in changes)

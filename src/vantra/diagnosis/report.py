@@ -20,6 +20,8 @@ from vantra.protocol.verdicts import UndecidedReason
 
 # The stored curve is within this fraction of the tolerance, or of its own size, of the fitted one.
 CURVE_RESOLUTION = 0.02
+# Twice the standard error that all refinements of one level reach. No smaller tolerance can be verified.
+MIN_TOLERANCE_NOISE_UNITS = 0.25
 
 
 def build_diagnosis(
@@ -29,6 +31,9 @@ def build_diagnosis(
     receivers = {verdict.receiver for verdict in case.verdicts}
     missing = receivers - {target.receiver for target in case.targets}
     missing.update(target.receiver for target in case.targets if target not in measured)
+    inconclusive = assessment.unexplained_targets + [
+        x for x in measured if x.tolerance < MIN_TOLERANCE_NOISE_UNITS * x.summary.noise_unit
+    ]
     return DiagnosisRecord(
         case.sender.id,
         sweep_id,
@@ -39,7 +44,7 @@ def build_diagnosis(
         tuple(_describe_channel(assessment, target) for target in measured),
         tuple(case.tolerances.values()),
         tuple(sorted(receivers)),
-        {x.receiver: UndecidedReason.INCONCLUSIVE.value for x in assessment.unexplained_targets}
+        {x.receiver: UndecidedReason.INCONCLUSIVE.value for x in inconclusive}
         | dict.fromkeys(sorted(missing), UndecidedReason.MISSING_READINGS.value)
         | dict(abandoned),
         tuple(case.verdicts),
