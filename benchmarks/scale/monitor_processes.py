@@ -1,6 +1,7 @@
 """Print the CPU and memory use of a process's descendants as JSON lines, grouped by role.
 
 Memory is the proportional set size (Linux only), which includes the mapped database of etcd.
+The anonymous memory excludes it and other files, which the kernel can reclaim.
 """
 
 import argparse
@@ -13,7 +14,6 @@ import psutil
 
 ROLES = {
     "api.server": "worker",
-    "analysis.process": "analysis",
     "multiprocessing": "analysis",
     "plant_server": "plant",
     "tuner_host": "tuners",
@@ -21,14 +21,20 @@ ROLES = {
 }
 
 
-def sample_processes(root: psutil.Process) -> dict[int, tuple[str, float, int]]:
-    """Return the role, CPU seconds and resident bytes of each process, by process id."""
+def sample_processes(root: psutil.Process) -> dict[int, tuple[str, float, int, int]]:
+    """Return the role, CPU seconds, resident bytes and anonymous bytes of each process, by process id."""
     samples = {}
     for process in (root, *root.children(recursive=True)):
         with suppress(psutil.Error):
             command = " ".join(process.cmdline())
             role = next((role for marker, role in ROLES.items() if marker in command), "other")
-            samples[process.pid] = (role, sum(process.cpu_times()[:2]), process.memory_full_info().pss)
+            memory = process.memory_full_info()
+            samples[process.pid] = (
+                role,
+                sum(process.cpu_times()[:2]),
+                memory.pss,
+                memory.rss - memory.shared,
+            )
     return samples
 
 
@@ -46,11 +52,12 @@ def main() -> None:
             time.sleep(arguments.interval_seconds)
             current, now = sample_processes(root), time.monotonic()
             cores, megabytes = defaultdict(list), defaultdict(int)
-            for process_id, (role, cpu_seconds, resident_bytes) in current.items():
-                _, previous_seconds, _ = previous.get(process_id, current[process_id])
+            for process_id, (role, cpu_seconds, resident_bytes, _) in current.items():
+                previous_seconds = previous.get(process_id, current[process_id])[1]
                 cores[role].append((cpu_seconds - previous_seconds) / (now - previous_time))
                 megabytes[role] += resident_bytes // 10**6
             row = {
+                "anonymous_megabytes": sum(sample[3] for sample in current.values()) // 10**6,
                 "time": round(time.time(), 1),
                 "cores": {role: round(sum(values), 2) for role, values in cores.items()},
                 "busiest_process": {role: round(max(values), 2) for role, values in cores.items()},

@@ -1,6 +1,7 @@
 """P3 and P4 at the stored map."""
 
 import random
+import zlib
 
 import pytest
 from msgspec.structs import replace
@@ -109,7 +110,7 @@ async def test_hold_evidence_is_written_once_and_is_not_read_with_the_verdicts()
         revision = await save_state(repository, replace(state, hold_evidence=items))
         assert (await repository.load_receiver("b")).state == replace(state, hold_evidence=items)
         large_entries = [entry for entry in (await store.get_range("")).entries if len(entry.value) > 1000]
-        assert sorted(entry.value for entry in large_entries) == sorted(set(items))
+        assert sorted(zlib.decompress(entry.value) for entry in large_entries) == sorted(set(items))
         assert sum(entry.revision == revision for entry in large_entries) == new_count
 
     await save_state(repository, replace(state, hold_evidence=(first,)))

@@ -12,7 +12,7 @@ from collections.abc import Callable
 # A full collection traverses every connection's objects, so it is made rare. The others are kept short.
 GC_THRESHOLDS = (2000, 1, 7500)
 CHECK_INTERVAL_SECONDS = 10.0
-MAX_UNCOLLECTED_SOCKETS = 500
+MAX_UNCOLLECTED_SOCKETS = 1000
 
 
 async def reclaim_memory(get_closed_socket_count: Callable[[], int]) -> None:

@@ -8,6 +8,7 @@ import asyncio
 import fcntl
 import gc
 import logging
+import math
 import os
 import random
 import resource
@@ -68,6 +69,7 @@ async def open_worker(
         create_application(services),
         access_log=None,
         auto_decompress=False,
+        timeout_ceil_threshold=math.inf,  # Otherwise pings are due together, at whole seconds.
         shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
     )
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:

@@ -19,7 +19,7 @@ _INHERITED_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "GOGC", "GOMAXPROCS", "GOMEML
 # Each garbage collection delays requests, and occupies all of etcd's threads. So etcd collects less often
 # while its heap is small, and leaves half of the cores to the workers (journal/etcd-latency.md).
 _GO_DEFAULTS = {
-    "GOGC": "400",
+    "GOGC": "800",
     "GOMEMLIMIT": "1400MiB",
     "GOMAXPROCS": str(min(8, max(2, (os.cpu_count() or 1) // 2))),
 }

@@ -50,6 +50,7 @@ _STATUS_PREFIX = "status/"
 _TRACE_PREFIX = "trace/"
 _EVIDENCE_PREFIX = "evidence/"
 _ITEMS_CODEC = Codec(tuple[bytes, ...])
+_PARTS_CODEC = Codec(list[list[bytes]])
 _STATE_CODEC = Codec(ReceiverState)
 _COUPLINGS_CODEC = Codec(list[Verdict])
 _CODES_CODEC = Codec(dict[str, int])
@@ -93,14 +94,11 @@ def decode_inline_state(manifest: bytes) -> ReceiverState:
 
 
 def decompress_state(data: bytes) -> ReceiverState:
-    """Decode a compressed state that is followed by the items of its `hold_evidence`, if it has any."""
+    """Decode a compressed state that is followed by the parts of its `hold_evidence`, if it has any."""
     decompressor = zlib.decompressobj()
     state = _STATE_CODEC.decode(decompressor.decompress(data))
-    return (
-        replace(state, hold_evidence=_ITEMS_CODEC.decode(decompressor.unused_data))
-        if state.hold_evidence
-        else state
-    )
+    items = _PARTS_CODEC.decode(decompressor.unused_data) if state.hold_evidence else ()
+    return replace(state, hold_evidence=tuple(b"".join(map(zlib.decompress, parts)) for parts in items))
 
 
 def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
@@ -159,7 +157,7 @@ def prepare_write(
             for key, x in trace_records.items()
         },
         {
-            _get_evidence_key(receiver, digest): part
+            _get_evidence_key(receiver, digest): compress_value(part)
             for digest, part in parts.items()
             if digest not in old_parts
         },
@@ -280,7 +278,7 @@ class ReceiverRepository:
             if not all(entries):
                 raise StoreUnavailableError(f"the evidence of receiver {receiver_id!r} changed during a read")
             parts = {digest: x.value for digest, x in zip(digests, entries, strict=True) if x}
-            data += _ITEMS_CODEC.encode(tuple(b"".join([parts[x] for x in item]) for item in items))
+            data += _PARTS_CODEC.encode([[parts[digest] for digest in item] for item in items])
         return Entry(entry.key, data, entry.revision)
 
 
