@@ -37,21 +37,21 @@ def test_exploring_neighbors_are_not_taken_for_drift(seed):
     assert not sweep.states[MONITOR].undecided
 
 
-def test_drift_shortens_the_default_bound_while_a_sender_is_offline():
+def test_default_bound_is_covered_under_drift_while_a_sender_is_offline():
     sweep = IdealSweep(build_monitor_scenario(ChannelModel(1, walk_sigma=0.35), [0] * 4), 0)
     sweep.constraints["loop-4"] = LoopConstraint(is_available=False, can_send=False)
     sweep.run_rounds()
     state = sweep.states[MONITOR]
     assert state.open_senders == ("loop-4",)
     assert not state.undecided
-    assert min(verdict.ruled_out_lag_seconds for verdict in state.verdicts) == 120
+    assert min(verdict.ruled_out_lag_seconds for verdict in state.verdicts) == 200
 
 
 @pytest.mark.parametrize(
     ("kind", "expected_seconds"),
     [
         pytest.param(SignalKind(), 0, id="no_own_lag"),
-        pytest.param(SIGNAL_KINDS["slow"], 90, id="own_lag"),
+        pytest.param(SIGNAL_KINDS["slow"], 180, id="twice_own_lag"),
         pytest.param(SignalKind(max_lag_seconds=45), 45, id="declared_bound"),
         pytest.param(SignalKind(ChannelModel(1), max_hold_seconds=1000), 120, id="short_cap"),
         pytest.param(SignalKind(ChannelModel(1)), 200, id="default_cap"),

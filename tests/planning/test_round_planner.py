@@ -189,3 +189,10 @@ def test_loop_with_a_reduced_amplitude_holds_only_for_the_pushes_on_its_resource
     sweep = IdealSweep(Scenario(Fleet(tuple(map(Resource, RESOURCES)), loops), plant), 0)
     sweep.constraints = dict.fromkeys("ab", LoopConstraint(can_send=False, amplitude=0.5))
     assert {hold.loop for hold in sweep.plan_round().holds} == {"b", "c", "d"}
+
+
+def test_batches_of_requests_do_not_change_the_plan(monkeypatch):
+    scenario = build_uniform_scenario(SignalKind(), Settings(), 8, 0, 0, 0)
+    expected = IdealSweep(scenario, 0).plan_round()
+    monkeypatch.setattr("vantra.planning.rounds.demand.BATCH_SIZE", 15)
+    assert expected and IdealSweep(scenario, 0).plan_round() == expected

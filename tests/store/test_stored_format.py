@@ -8,19 +8,25 @@ needs a new `FORMAT_VERSION` and a reader for the old one.
 import asyncio
 import importlib
 import pkgutil
+import re
 from pathlib import Path
 
 import msgspec
 
 import vantra
 from tests.coordinator.sweep_harness import DAY, SweepHarness
-from vantra.detection.evidence import TEST_DTYPE, Evidence
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, TEST_DTYPE, Evidence
 from vantra.experiment import demand
 from vantra.protocol.views import PairStatus
 from vantra.simulation.virtual.snapshot import load_snapshot, save_snapshot
 from vantra.store.codec import FORMAT_VERSION, Codec
 
 FIXTURE_DIRECTORY = Path(__file__).with_name(f"format_{FORMAT_VERSION}")
+# The detector's own records in format 1. They are converted when they are read, as the last test shows.
+CONVERTED_PATTERN = re.compile(
+    r"\[|(Attempt|ChannelModel|Evidence|NoiseModel|PairEvidence|QuantizerCounts) ="
+)
+EVIDENCE_LAYOUT_PATH = Path(__file__).with_name("evidence_layout_2.txt")
 
 
 def describe_type(node, definitions):
@@ -57,7 +63,8 @@ def describe_layout():
         for module in pkgutil.walk_packages([str(directory)], f"vantra.{package}."):
             values = vars(importlib.import_module(module.name)).values()
             record_types += (value.record_type for value in values if isinstance(value, Codec))
-    dtypes = TEST_DTYPE, demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE
+    dtypes = TEST_DTYPE, LOOK_DTYPE, PULSE_DTYPE, EXPLORER_DTYPE
+    dtypes += demand.REQUEST_DTYPE, demand.CHANNEL_DTYPE, demand.NEIGHBOR_DTYPE
     definitions = {dtype: [str(dtype.descr)] for dtype in dtypes}
     for record_type in record_types:
         name = describe_type(msgspec.inspect.type_info(record_type), definitions)
@@ -68,7 +75,13 @@ def describe_layout():
 def test_record_layouts_only_extend_those_of_the_format_version():
     definitions = describe_layout()
     released = (FIXTURE_DIRECTORY / "layout.txt").read_text().splitlines()
-    assert set(released) <= {line for lines in definitions.values() for line in lines}
+    readable = {line for lines in definitions.values() for line in lines}
+    assert {line for line in released if not CONVERTED_PATTERN.match(line)} <= readable
+
+
+def test_evidence_layout_only_extends_its_pinned_version():
+    pinned = EVIDENCE_LAYOUT_PATH.read_text().splitlines()
+    assert set(pinned) <= {line for lines in describe_layout().values() for line in lines}
 
 
 def test_saved_history_is_readable_and_a_saved_sweep_resumes():

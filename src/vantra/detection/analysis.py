@@ -210,8 +210,7 @@ class _HoldAnalyzer:
         experiments = map(self.context.round_index.experiments.__getitem__, self.hold.confirmations)
         starts = (x.train.start for x in experiments if x.train and x.sender == push.sender)
         end = min((start for start in starts if start > train.start), default=math.inf)
-        size = 4 * int(np.frombuffer(segment.times, "<f4").searchsorted(end - segment.start))
-        return replace(segment, times=segment.times[:size], values=segment.values[:size])
+        return segment.select_readings(segment.get_readings()[0] < end - segment.start)
 
     def _are_required_loops_held(
         self, channel: ChannelState, push: CompletedPush, train: TrainDesign

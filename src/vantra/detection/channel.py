@@ -10,6 +10,7 @@ from vantra.detection.evidence import LOOK_DTYPE, TEST_DTYPE, ChannelModel, Segm
 from vantra.detection.signal.design import Design, SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.responses import LagFamily, LagRange, build_lag_family
+from vantra.detection.signal.sensor import find_stuck_readings
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel, Loop, Settings
@@ -156,6 +157,10 @@ class ChannelState:
         if hidden_look is not None:
             effects[hidden_look] = 0.0
         spreads = effects * self.tests["is_variance"][indexes]
+        if self.model.sensor.is_often_stuck:  # That may not have been known when it was stored.
+            segment = segment.select_readings(
+                ~find_stuck_readings(self.model.sensor, segment.get_readings()[1])
+            )
         return build_design(segment, model, effects - spreads, spreads)
 
     def reset_tests(self, selection: NDArray[np.bool_]) -> None:

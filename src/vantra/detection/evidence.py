@@ -29,6 +29,7 @@ TEST_DTYPE = np.dtype(
         ("bound", "<f4"),  # The smallest effect that the evidence excludes.
         ("first_deflection", "<f4"),  # See `screening.compute_margins`; 0 before the first look.
         ("deficit", "<f4"),  # The squared deflection that the next measurement should add.
+        ("delay", "<f4"),  # The longest delay among the responses that keep the test open.
         ("cleared", "u1"),  # The `LagRange` flags under which the test is cleared.
         ("is_variance", "?"),  # `effect` is a change of the standard deviation.
         ("is_suspect", "?"),
@@ -66,6 +67,10 @@ class Segment(msgspec.Struct, array_like=True):
     # The largest variance that the explorers add: as expected from their sizes, and as fitted.
     exposure: tuple[float, float] | None = None
 
+    def select_readings(self, is_selected: NDArray[np.bool_]) -> "Segment":
+        times, values = (np.frombuffer(x, "<f4")[is_selected].tobytes() for x in (self.times, self.values))
+        return replace(self, times=times, values=values)
+
     def get_readings(self) -> tuple[FloatArray, FloatArray]:
         return np.frombuffer(self.times, "<f4").astype(float), np.frombuffer(self.values, "<f4").astype(float)
 
@@ -93,17 +98,20 @@ class NoiseModel(msgspec.Struct, array_like=True):
     unit: float = 0.0
     difference_count: int = 0  # Undisturbed changes between readings behind `unit`.
     fitted_count: int = 0  # Readings at the last fit.
+    spectrum_count: int = 0  # Readings behind `spectrum`, which may be from an earlier sweep.
+    is_stale: bool = False  # Something has shown since then that the fit did not know.
     disturbance_rate: float = 0.0  # Spikes and level shifts per reading.
     response_rate: float = 0.0  # The fraction of looks with a visible response.
     placebo_factor: float = 1.0  # On variances, from pulses that did not take place.
     is_exposed: bool = False  # Most changes behind `unit` are from times when some neighbor optimized.
-    unexplained_count: int = 0  # Holds that were noisier than any known neighbor explains.
+    is_unexplained: bool = False  # A hold was noisier than any known neighbor explains.
 
 
 class ChannelModel(msgspec.Struct, array_like=True):
     id: str
     tests: bytes = b""
     segments: list[Segment] = []
+    exposures: list[tuple[float, float] | None] = []  # Stored apart from the segments, because they change.
     neighbors: dict[int, Neighbor] = {}
     noise: NoiseModel = msgspec.field(default_factory=NoiseModel)
     own_lag: OwnLag = msgspec.field(default_factory=OwnLag)
@@ -157,7 +165,8 @@ def decode_evidence(state: ReceiverState) -> Evidence:
         return Evidence([], [PairEvidence(*pair[:3]) for pair in pairs], pool)
     for item in state.hold_evidence:
         for channel, segment in _decode_hold(item):
-            evidence.channels[channel].segments.append(segment)
+            model = evidence.channels[channel]
+            model.segments.append(replace(segment, exposure=model.exposures[len(model.segments)]))
     return evidence
 
 
@@ -165,8 +174,9 @@ def store_evidence(state: ReceiverState, evidence: Evidence) -> ReceiverState:
     """Return `state` with `evidence`. Each hold's segments are one item, which the store writes once."""
     holds: dict[float, list[tuple[int, Segment]]] = {}
     for channel, model in enumerate(evidence.channels):
+        model.exposures = [segment.exposure for segment in model.segments]
         for segment in model.segments:
-            holds.setdefault(segment.start, []).append((channel, segment))
+            holds.setdefault(segment.start, []).append((channel, replace(segment, exposure=None)))
     rest = replace(evidence, channels=[replace(model, segments=[]) for model in evidence.channels])
     items = tuple(msgspec.msgpack.encode(holds[start]) for start in sorted(holds))
     return replace(state, evidence=msgspec.msgpack.encode(rest), hold_evidence=items)

@@ -50,7 +50,7 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
     return replace(
         model,
         segments=[],
-        noise=replace(model.noise, difference_count=0, fitted_count=0, unexplained_count=0, scale=0.0),
+        noise=replace(model.noise, difference_count=0, fitted_count=0, is_unexplained=False, scale=0.0),
         own_lag=own_lag,
         sensor=Sensor(
             model.sensor.quantum, dither=model.sensor.dither, period_seconds=model.sensor.period_seconds

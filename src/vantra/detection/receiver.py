@@ -11,6 +11,7 @@ from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.ledger import Ledger
 from vantra.detection.opening import rebuild_evidence
 from vantra.detection.requests import build_payload
+from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Loop, Settings
@@ -118,6 +119,7 @@ class ChannelSummary(NamedTuple):
     noise_unit: float
     min_effect: float  # In the channel's unit.
     own_lag: Lag
+    spectrum: tuple[float, ...] = INITIAL_SPECTRUM  # See `signal.kalman`.
 
 
 def summarize_channels(state: ReceiverState, loop: Loop, settings: Settings) -> dict[str, ChannelSummary]:
@@ -128,6 +130,7 @@ def summarize_channels(state: ReceiverState, loop: Loop, settings: Settings) -> 
             model.noise.unit,
             channel.min_effect_absolute or settings.min_effect * model.noise.unit,
             model.own_lag.lag or Lag(channel.lag_seconds),
+            tuple(model.noise.spectrum) or INITIAL_SPECTRUM,
         )
         for channel in loop.channels
         if (model := models.get(channel.id))

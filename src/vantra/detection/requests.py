@@ -4,7 +4,6 @@ import math
 from collections import defaultdict
 from typing import Any
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
@@ -15,8 +14,9 @@ from vantra.detection.inference.budget import compute_next_level
 from vantra.detection.inference.calibration import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.ledger import Ledger, Suspect
-from vantra.detection.signal import kalman, responses
+from vantra.detection.signal import kalman
 from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
+from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.experiment import demand
 from vantra.experiment.demand import PULSE_CELLS, LagPolicy, LagReport
 from vantra.experiment.lag import FloatArray, Lag
@@ -36,6 +36,7 @@ MAX_COVARIATE_SIZE = 30.0
 # Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
 MAX_RELATIVE_ERROR = 0.11
 MAX_SIZING_COUNT = 3
+MAX_CELLS = np.iinfo(np.uint16).max
 
 
 def _describe_sampling(channel: ChannelState) -> tuple[FloatArray, Sampling, float]:
@@ -126,9 +127,14 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         0.0,
         count,
         min_count,
-        min(width, 60_000),
-        min(lag_cells, 60_000),
+        min(width, MAX_CELLS),
+        min(lag_cells, MAX_CELLS),
     )
+
+
+def _compute_max_delay(channel: ChannelState) -> float:
+    trials = MAX_LONG_DELAY_TRIALS if channel.policy.has_long_delays else MAX_EXCESS_DELAY_TRIALS
+    return channel.compute_lag_bound(channel.planned_ranges) + trials * channel.trial_seconds
 
 
 def _request_screening(channel: ChannelState, index: int, is_screened: NDArray[np.bool_]) -> Table:
@@ -147,10 +153,8 @@ def _request_screening(channel: ChannelState, index: int, is_screened: NDArray[n
     requests["is_first"], requests["is_partial"] = is_first, factors > 1
     first_deficits = compute_first_deficit(1 - channel.settings.detection_probability) / factors**2
     requests["deficit"] = np.where(is_first, first_deficits, tests["deficit"].clip(0.1, 1e3))
-    for sender, neighbor in channel.model.neighbors.items():
-        if neighbor.lag:  # The hold must last until a late response has shown.
-            delay = min(neighbor.lag.delay / channel.settings.trial_seconds, 60_000)
-            requests["lag_cells"][requests["sender"] == sender] = round(delay)
+    delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])
+    requests["lag_cells"] = np.minimum(delays / channel.settings.trial_seconds + 0.5, MAX_CELLS)
     return requests
 
 
@@ -161,12 +165,13 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     rows["is_required"] = ledger.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges))
     # The members of one resource hold together as its receivers, which usually calibrates their channels.
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
-    if is_uncalibrated or model.noise.unexplained_count:
+    if is_uncalibrated or model.noise.is_unexplained:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):
             if pair.sender in members:
                 rows["is_surveyed"][sender] = True
-                rows["is_noisy"][sender] = pair.is_silent or model.noise.unexplained_count > 2
+                rows["is_noisy"][sender] = pair.is_silent
+                rows["is_covariate"][sender] = model.noise.is_unexplained
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
             trials = 1 + (neighbor.lag or channel.own_lag).time_constant / channel.trial_seconds
@@ -186,13 +191,7 @@ def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
     settling_seconds = max([settling_seconds, *delays])
     if not channel.is_calibrated and len(channel.model.segments) > 1:
         settling_seconds += MIN_DIFFERENCE_COUNT * channel.period_seconds / 2
-    delay_trials = (
-        responses.MAX_LONG_DELAY_TRIALS
-        if channel.policy.has_long_delays
-        else responses.MAX_EXCESS_DELAY_TRIALS
-    )
-    bound = channel.compute_lag_bound(channel.planned_ranges)
-    delay_seconds = bound + delay_trials * channel.trial_seconds
+    bound, delay_seconds = channel.compute_lag_bound(channel.planned_ranges), _compute_max_delay(channel)
     projected_seconds = deficit / _compute_gain_rate(channel)
     return (
         settling_seconds,
@@ -214,10 +213,7 @@ def _report_lags(ledger: Ledger, suspects: dict[int, Suspect]) -> dict[str, LagR
             report.lagged_count += channel.is_lagged
             report.unmeasured_count += channel.is_waiting_for_lag
             report.pending_count += channel.is_lagged * unscreened_count
-        max_delay = (
-            2 * channel.own_lag.total_seconds
-            + (responses.MAX_EXCESS_DELAY_TRIALS + 1) * channel.trial_seconds
-        )
+        max_delay = 2 * channel.own_lag.total_seconds + (MAX_EXCESS_DELAY_TRIALS + 1) * channel.trial_seconds
         for sender, neighbor in channel.model.neighbors.items():
             if neighbor.is_slower is None:
                 continue
@@ -278,4 +274,4 @@ def build_payload(ledger: Ledger) -> bytes:
         b"".join(table.tobytes() for table in neighbors),
         _report_lags(ledger, suspects),
     )
-    return msgspec.msgpack.encode(payload)
+    return demand.encode_payload(payload)

@@ -11,12 +11,14 @@ from typing import Any
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from vantra.fleet.model import Loop
 from vantra.fleet.probes import design_probes
 from vantra.fleet.topology import Topology
 
 LAYOUT_VERSION = 2
+MIN_REFERENCE_COUNT = 3  # Readings before and after a pulse.
 # The widths of pulses and train cells.
 PULSE_CELLS = np.array([1, 2, 3, 4, 5, 6, 8, 10, 13, 17, 22, 30, 42, 60, 90, 150, 300, 600])
 # `sender` indexes `Topology.list_senders(receiver)`, and `channel` the receiver's channels.
@@ -31,7 +33,7 @@ REQUEST_DTYPE = np.dtype(
         ("cell_count", "u1"),  # Of a train; 0 requests screening.
         ("min_cell_count", "u1"),  # If the cells are wider than requested.
         ("width_cells", "<u2"),
-        ("lag_cells", "<u2"),  # Of the response to the train.
+        ("lag_cells", "<u2"),  # Of the response to the train, or the longest delay to screen for.
     ]
 )
 CHANNEL_DTYPE = np.dtype(
@@ -87,9 +89,25 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     channels: bytes
     neighbors: bytes  # Sorted by channel.
     lag_reports: dict[str, LagReport] = msgspec.field(default_factory=dict)  # By resource kind.
+    is_compressed: bool = False  # Of `requests` and `neighbors`. Only in the encoded form.
 
 
-decode_payload = msgspec.msgpack.Decoder(DemandPayload).decode
+_PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)
+
+
+def encode_payload(payload: DemandPayload) -> bytes:
+    requests, neighbors = zlib.compress(payload.requests, 1), zlib.compress(payload.neighbors, 1)
+    return msgspec.msgpack.encode(
+        replace(payload, requests=requests, neighbors=neighbors, is_compressed=True)
+    )
+
+
+def decode_payload(data: bytes) -> DemandPayload:
+    payload = _PAYLOAD_DECODER.decode(data)
+    if not payload.is_compressed:
+        return payload
+    requests, neighbors = zlib.decompress(payload.requests), zlib.decompress(payload.neighbors)
+    return replace(payload, requests=requests, neighbors=neighbors, is_compressed=False)
 
 
 def compute_layout_checksum(senders: Iterable[str], channel_ids: Iterable[str]) -> int:
@@ -104,7 +122,7 @@ def compute_held_limit(topology: Topology) -> int:
 
 def compute_reference_cells(width_cells: Any, period_cells: Any) -> Any:
     """Return how long the gains assume a receiver to hold before and after pulses of `width_cells`."""
-    return np.maximum(0.75 * width_cells, 3 * period_cells)
+    return np.maximum(width_cells, MIN_REFERENCE_COUNT * period_cells)
 
 
 def list_probe_factors(loop: Loop) -> tuple[float, ...]:

@@ -10,20 +10,20 @@ from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Neighbor, Segment
 from vantra.detection.signal import sensor
 from vantra.detection.signal.design import PIECE_COUNT, SignalModel, compute_median
-from vantra.detection.signal.kalman import MEDIAN_DEVIATION
-from vantra.detection.signal.noise import estimate_unit, fit_spectrum
+from vantra.detection.signal.kalman import MEDIAN_DEVIATION, score_noise
+from vantra.detection.signal.noise import add_white_noise, estimate_unit, fit_spectrum
 from vantra.detection.signal.regression import SegmentFit
 from vantra.experiment.lag import FloatArray
 
 MIN_DIFFERENCE_COUNT = 24
-# The spectrum is fitted to at most this many recent readings.
+# The spectrum is fitted to about this many readings.
 MAX_SPECTRUM_COUNT = 1200
 # Between its spikes a channel may be constant. No reading is trusted beyond this fraction of the noise unit.
 MIN_SCALE_FRACTION = 0.4
 # Each less strict source of the noise unit is accepted after this many more holds; see `_select_differences`.
 HOLDS_PER_FALLBACK = 4
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
-MAX_EXPOSURE_LOSS = 1.6
+MAX_EXPOSURE_LOSS = 1.9
 
 
 def fit_segment(
@@ -60,14 +60,14 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     In row 0, every available neighbor held. Row 1 allows those whose logs show no response. Row 2 also allows
     those whose probes show none, and row 3 those that are subtracted.
     """
-    bounds, subtracted = (
-        np.full((4, 2), (-np.inf, np.inf)).tolist(),
-        {log.sender for log in fit.design.covariates},
-    )
-    for sender, start, end, has_log, is_unavailable in fit.design.explorers.tolist():
+    bounds, subtracted = [[-math.inf, math.inf] for _ in range(4)], {x.sender for x in fit.design.covariates}
+    # A neighbor that can add only a small part of this segment's variance does not disturb it.
+    limit = max(1.0, fit.variance_factor, float(np.diff(fit.residuals).var()) / 2) / 15
+    explorers = zip(fit.design.explorers.tolist(), fit.design.explorer_variances.tolist(), strict=True)
+    for (sender, start, end, has_log, is_unavailable), variance in explorers:
         neighbor = channel.model.neighbors.get(sender)
         count = 1 if has_log else 4 if sender in unscreened else 2
-        if neighbor and neighbor.largest_size:
+        if neighbor and neighbor.largest_size and variance > limit:
             count = 3 if sender in subtracted else 4
         for row in bounds[: count * (not is_unavailable)]:
             row[0], row[1] = max(row[0], start + channel.own_lag.total_seconds), min(row[1], end)
@@ -82,51 +82,59 @@ def _select_differences(
 ) -> tuple[FloatArray, list[FloatArray], bool]:
     """Return changes between undisturbed residuals, the readings behind them, and whether they suffice."""
     unscreened = set(channel.tests["sender"][np.isinf(channel.tests["error"])].tolist())
-    parts = []
+    changes, marks, series = [], [], []
     for fit in fits:
         design, count = fit.design, len(fit.design.looks)
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
-        is_usable = (np.diff(design.times) < 1.5 * channel.period_seconds) & (np.abs(np.diff(responses)) < 1)
+        is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
+        is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
         is_quiet = _mark_quiet_readings(channel, fit, unscreened)
-        marks = is_quiet[:, 1:] & is_quiet[:, :-1] & is_usable
-        values = design.values[
-            is_quiet[2]
-            & (np.abs(design.values - fit.residuals - np.median(design.values - fit.residuals)) < 2)
-        ]
-        parts.append((np.diff(fit.residuals) * design.scale, marks, values * design.scale, is_usable))
-    counts = sum(marks.sum(axis=1) for _, marks, _, _ in parts) * np.ones(4, int)
-    rows = (
-        counts[: 2 + len(channel.model.segments) // HOLDS_PER_FALLBACK] >= MIN_DIFFERENCE_COUNT
-    ).nonzero()[0]
-    if not len(rows):
-        return np.concatenate([x[is_usable] for x, _, _, is_usable in parts]), [], False
-    reference = np.concatenate([differences[marks[rows[0]]] for differences, marks, _, _ in parts])
-    selected, limit = [reference], 1.25 * estimate_unit(reference)
-    for differences, marks, _, _ in parts:
-        # A neighbor that no probe or log reveals must not enter the noise unit.
-        further = differences[marks[2] & ~marks[rows[0]]]
-        if estimate_unit(further) <= limit:
+        residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
+        changes.append((residuals[1:] - residuals[:-1])[is_usable])
+        marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
+        if channel.model.sensor.quantum:
+            fitted = design.values - fit.residuals
+            is_level = _mark_quiet_readings(channel, fit, set())[2] & (
+                np.abs(fitted - compute_median(fitted)) < 2
+            )
+            series.append(fit.segment.baseline + design.scale * design.values[is_level])
+    counts = np.concatenate(marks, axis=1).sum(axis=1)[: 2 + len(fits) // HOLDS_PER_FALLBACK]
+    if counts[-1] < MIN_DIFFERENCE_COUNT:
+        return np.concatenate(changes), series, False
+    row = 1 + int((counts[1:] >= MIN_DIFFERENCE_COUNT).argmax())
+    selected = [np.concatenate([x[is_quiet[row]] for x, is_quiet in zip(changes, marks, strict=True)])]
+    limit = 1.5 * compute_median(np.abs(selected[0])) + channel.model.sensor.quantum
+    for differences, is_quiet in zip(changes, marks, strict=True):
+        # A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts the median.
+        further = differences[is_quiet[2] & ~is_quiet[row]]
+        if len(further) and compute_median(np.abs(further)) <= limit:
             selected.append(further)
-    channel.model.noise.is_exposed = bool(rows[0])
-    return np.concatenate(selected), [values for _, _, values, _ in parts], True
+    channel.model.noise.is_exposed = bool(2 * counts[0] < sum(map(len, selected)))
+    return np.concatenate(selected), series, True
 
 
 def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     """Estimate the channel's spectrum, scale and noise unit."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
     differences, series, is_calibrated = _select_differences(channel, fits)
-    if is_calibrated or not channel.is_calibrated:
-        unit = estimate_unit(differences)
-        if unit > 1.25 * noise.unit:
-            noise.unexplained_count = 0  # The excess was the channel's own.
-        if quantum := sensor_model.quantum:
-            sensor_model.dither = sensor.estimate_dither(quantum, series, unit)
-            if sensor_model.is_coarse:
-                unit = quantum * math.hypot(sensor_model.dither, 1 / math.sqrt(12))
-        noise.unit, noise.difference_count = unit, len(differences) * is_calibrated
+    noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
+    if quantum := sensor_model.quantum:
+        sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
+        if sensor_model.is_coarse:
+            noise.unit = quantum * math.hypot(sensor_model.dither, 1 / math.sqrt(12))
     holds = [fit.get_residuals() for fit in fits]
-    spectrum, sums = fit_spectrum(holds, channel.build_spectrum())
     counts = np.array([fit.degrees_of_freedom for fit in fits])
+    spectrum = channel.build_spectrum()
+    if 2 * counts.sum() > min(noise.spectrum_count, MAX_SPECTRUM_COUNT):
+        order = np.argsort(-counts)
+        longest = order[: 1 + int(counts[order].cumsum().searchsorted(MAX_SPECTRUM_COUNT))]
+        spectrum, noise.spectrum_count = (
+            fit_spectrum([holds[x] for x in longest], spectrum),
+            int(counts.sum()),
+        )
+    sums = np.array(
+        [score_noise(x.trials, x.values, spectrum[None], x.extras, np.ones(1))[0, 0] for x in holds]
+    )
     variances = sums / counts * [fit.design.scale**2 for fit in fits]
     # A segment that is much noisier than most has its own variance factor.
     variances = np.minimum(variances, 2 * compute_median(np.repeat(variances, counts.astype(int))))
@@ -136,10 +144,8 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
     ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
     floor = max(_compute_min_scale(channel), 1e-5 * min(filter(None, ranges), default=0.0))
-    noise.spectrum, noise.scale = (
-        spectrum[:-1].tolist(),
-        float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor)),
-    )
+    noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
+    noise.spectrum = add_white_noise(spectrum, 1 - (scale / noise.scale) ** 2)[:-1].tolist()
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))
     noise.disturbance_rate = float(sum(fit.disturbance_count for fit in fits) / counts.sum())
     is_visible = np.concatenate(
@@ -167,6 +173,7 @@ def update_covariate_sizes(channel: ChannelState, fits: Sequence[SegmentFit]) ->
 
 def attribute_excess_noise(channel: ChannelState, fit: SegmentFit) -> None:
     """Find the neighbor to hold if a new segment was much noisier than the channel is by itself."""
+    channel.model.noise.is_unexplained &= not fit.design.explorers["has_log"].all()
     if not channel.is_calibrated or (loss := fit.compute_exposure_loss()) < MAX_EXPOSURE_LOSS:
         return
     design, explorers = fit.design, fit.design.explorers
@@ -182,7 +189,8 @@ def attribute_excess_noise(channel: ChannelState, fit: SegmentFit) -> None:
     if not variances.any():
         return
     neighbor = channel.model.neighbors.get(int(explorers["sender"][variances.argmax()]))
-    if neighbor and neighbor.largest_size and variances.max() > fit.exposure / 30:
+    if neighbor and neighbor.largest_size and variances.max() > (fit.exposure + fit.variance_factor - 1) / 8:
         neighbor.must_hold |= bool(explorers["has_log"][variances.argmax()])
     elif loss > MAX_EXPOSURE_LOSS**2:
-        channel.model.noise.unexplained_count += 1
+        # The next hold examines every neighbor's trials. If they explain nothing, the noise has changed.
+        channel.model.noise.is_unexplained = True

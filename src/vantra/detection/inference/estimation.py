@@ -13,16 +13,18 @@ from vantra.detection.inference.neighbor_lags import LAG_PENALTY, fit_response
 from vantra.detection.signal.lines import find_lines
 from vantra.detection.signal.pooling import LookPool
 from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit, share_covariates
-from vantra.detection.signal.responses import LagRange
+from vantra.detection.signal.responses import MAX_LONG_DELAY_TRIALS, LagRange
 from vantra.detection.signal.sensor import compute_visible_fraction
 from vantra.detection.signal.spread import measure_spreads
 from vantra.experiment.lag import FloatArray, Lag
 
 # The noise is fitted again, and every test with it, whenever the readings have grown by this factor.
-REFIT_GROWTH = 2.0
+REFIT_GROWTH = 3.3
 # In standard errors: a response that is cheaper to confirm than to clear, and one that is never cleared.
-SUSPECT_SCORE = 3.8
+SUSPECT_SCORE = 4.0
 CERTAIN_SCORE = 6.0
+# Further standard errors for a response so slow that its sender's earlier trials still show, like drift.
+SLOW_MARGIN = 0.15
 
 
 def _list_senders(segment: Segment) -> set[int]:
@@ -43,13 +45,17 @@ def update_tests(channel: ChannelState, senders: set[int] | None) -> None:
 
     counts = np.cumsum([len(segment.times) // 4 for segment in reversed(segments)])
     recent = segments[-1 - min(int(counts.searchsorted(calibration.MAX_SPECTRUM_COUNT)), len(counts) - 1) :]
-    is_due, line_count = counts[-1] >= REFIT_GROWTH * noise.fitted_count, len(noise.lines)
+    is_doubtful = noise.is_stale or noise.is_unexplained or not channel.is_calibrated
+    is_due = counts[-1] >= REFIT_GROWTH ** (0.25 if is_doubtful else 1) * noise.fitted_count
+    is_due |= not channel.is_calibrated and np.isfinite(channel.tests["error"]).all()
+    line_count = len(noise.lines)
     if is_due or noise.lines:  # A frequency must fit the newest hold too.
         noise.lines = find_lines(recent, channel.period_seconds, noise.unit)
-    if senders is None or is_due or len(noise.lines) > line_count or not channel.is_calibrated:
+    if senders is None or is_due or len(noise.lines) > 2 * line_count:
+        noise.is_stale = False
         for _ in range(3):
             previous = noise.scale
-            if fits := fit_segments(recent):
+            if fits := fit_segments(segments):
                 calibration.update_noise(channel, fits)
             if abs(math.log(noise.scale / previous)) < 0.3:
                 break
@@ -66,7 +72,8 @@ def update_tests(channel: ChannelState, senders: set[int] | None) -> None:
         if fits[-1].segment is segments[-1]:
             calibration.attribute_excess_noise(channel, fits[-1])
         calibration.update_covariate_sizes(channel, fits)
-    segments[-1].logs = [log for log in segments[-1].logs if log.sender in channel.model.neighbors]
+    noisy = {sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size}
+    segments[-1].logs = [log for log in segments[-1].logs if log.sender in noisy]
 
 
 class _Evaluation:
@@ -175,7 +182,9 @@ class _Evaluation:
             not channel.configuration.min_effect_absolute,
         )
         # `min_effect` inherits the relative error of the noise unit.
-        unit_variance = is_relative * channel.is_calibrated / max(channel.model.noise.difference_count, 1)
+        unit_variance = (
+            0.75 * is_relative * channel.is_calibrated / max(channel.model.noise.difference_count, 1)
+        )
         errors = np.sqrt(self.errors**2 + unit_variance * sizes**2)
         deflections, scores = sizes / errors, np.abs(self.effects) / errors
         ranges = family.ranges * (~self.is_partial[:, None] | (family.factors == 1))
@@ -187,6 +196,7 @@ class _Evaluation:
             least * (least >= screening.MIN_DEFLECTION),
         )
         margins = screening.compute_margins(deflections, np.maximum(first, 1e-9)[:, None], miss_rate)
+        margins += SLOW_MARGIN * (family.lags[:, 0] > MAX_LONG_DELAY_TRIALS * channel.trial_seconds)
         margins += 0.75 * (self.previous_effects != 0)[:, None]  # A wrong "resolved" is worse than a miss.
         is_excluded = (scores + margins < deflections) & (first > 0)[:, None]
         # A clearance is withdrawn if later estimates of the noise, lag or effect take half its margin.
@@ -212,6 +222,7 @@ class _Evaluation:
         ratios = (channel.min_effect / sizes[:, 0]) ** 2
         least_deficit = screening.compute_first_deficit(miss_rate) / 4
         tests["deficit"] = np.maximum(deficits.max(axis=1), least_deficit) * ratios * ~is_cleared
+        tests["delay"] = ((is_pending | is_unexplained) * family.lags[:, 1]).max(axis=1)
         return np.asarray(is_pending | is_unexplained | is_certain)
 
     def _update_neighbor(
@@ -221,7 +232,7 @@ class _Evaluation:
         channel, sender, tests = self.channel, self.senders[row], self.tests
         neighbor = channel.model.neighbors.pop(sender, None) or Neighbor()
         was_noisy, gains = bool(neighbor.largest_size), self.log_likelihoods[row]
-        best = int(gains.argmax()) if gains.max() > gains[0] + LAG_PENALTY else 0
+        best = int(gains.argmax()) if gains.max() > max(gains[0], SUSPECT_SCORE**2 / 2) + LAG_PENALTY else 0
         score = self.scores[is_selected, best].max(initial=0.0)
         neighbor.lag, neighbor.size, neighbor.is_slower = None, 0.0, None
         if score > VISIBLE_SCORE:
@@ -260,8 +271,13 @@ class _Evaluation:
         neighbor.size = neighbor.size or float(spreads.max(initial=0.0))
         if neighbor != Neighbor():
             channel.model.neighbors[sender] = neighbor
-        if neighbor.size and not was_noisy and (channel.model.noise.is_exposed or neighbor.lag):
-            channel.model.noise.fitted_count = 0
+        if (
+            neighbor.size
+            and not was_noisy
+            and (channel.model.noise.is_exposed or neighbor.lag)
+            and score > CERTAIN_SCORE
+        ):
+            channel.model.noise.is_stale = True
 
     def _mark_suspects(self) -> None:
         tests, model = self.tests, self.channel.model

@@ -10,11 +10,13 @@ from scipy.special import ndtri
 from vantra.experiment.lag import FloatArray
 
 # With a smaller deflection, a look would fix a threshold that too few uncoupled tests pass.
-MIN_DEFLECTION = 2.5
+MIN_DEFLECTION = 2.2
+# The share of the miss budget that the first look spends. It would be 1/2 if the looks were continuous.
+FIRST_MISS_SHARE = 0.55
 # The share of the miss budget that a late look may spend, so that a weak effect is cleared in the end.
 LATE_MISS_SHARE = 0.08
 # Standard deviations by which an uncoupled test should pass its next look.
-PASS_MARGIN = 1.6
+PASS_MARGIN = 1.5
 _ADDED = np.geomspace(1.5, 24.0, 16)[:, None]
 
 
@@ -22,10 +24,10 @@ def compute_margins(deflections: FloatArray, first_deflections: FloatArray, miss
     """Return the margins, given each test's deflection at its first look.
 
     The first look fixes a threshold on the estimate. Later estimates of an effect follow a Brownian motion
-    in their variance. By the reflection principle, they ever cross the threshold with twice the
+    in their variance. By the reflection principle, they ever cross the threshold with at most twice the
     probability that the first one does, however the later looks are sized.
     """
-    first, late = -ndtri(miss_rate / 2), -ndtri(LATE_MISS_SHARE * miss_rate)
+    first, late = -ndtri(FIRST_MISS_SHARE * miss_rate), -ndtri(LATE_MISS_SHARE * miss_rate)
     margins = np.minimum(first * np.maximum(deflections / first_deflections, 1.0), late)
     # A quarter of the size is left for responses between the members of the lag family.
     return np.asarray(np.maximum(margins, deflections / 4))
@@ -33,7 +35,7 @@ def compute_margins(deflections: FloatArray, first_deflections: FloatArray, miss
 
 def compute_first_deficit(miss_rate: float) -> float:
     """Return the squared deflection to request for a test without evidence."""
-    return float(max(PASS_MARGIN - ndtri(miss_rate / 2), MIN_DEFLECTION + 0.5) ** 2)
+    return float(max(PASS_MARGIN - ndtri(FIRST_MISS_SHARE * miss_rate), MIN_DEFLECTION + 0.5) ** 2)
 
 
 def compute_deficits(

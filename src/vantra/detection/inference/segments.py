@@ -1,5 +1,6 @@
 """Turn one channel's part of an observation into a segment, and validate its experiments (P5)."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -93,7 +94,12 @@ class SegmentBuilder:
         others = [push for push in pushes if push.sender != self._observation.loop]
         pulses = _compute_offsets(own, origin), _compute_offsets(others, origin)
         channel.model.own_lag = learn_own_lag(
-            known, readings.times - origin, readings.values, *pulses, channel.trial_seconds
+            known,
+            readings.times - origin,
+            readings.values,
+            *pulses,
+            channel.trial_seconds,
+            channel.model.noise.unit or math.inf,
         )
 
     def build_segment(

@@ -62,7 +62,7 @@ def build_filter(trials: FloatArray, spectrum: FloatArray, extras: FloatArray) -
         shift = spectrum[WALK] * step + extras[SHIFTS, index] if index else FREE_VARIANCE
         covariance[0, 0] += min(shift, FREE_VARIANCE)
         covariance[1, 1] += spectrum[CORRELATED] * (1 - row[0] ** 2)
-        covariance[2, 2] += (extras[EXPOSURE, index] + 1e-12) * (1 - row[1] ** 2)
+        covariance[2, 2] += min(extras[EXPOSURE, index] + 1e-12, FREE_VARIANCE) * (1 - row[1] ** 2)
         for state in range(3, size):
             covariance[state, state] += spectrum[PEAK] * (1 - row[2] ** 2 - row[3] ** 2)
         variance = spectrum[WHITE] + extras[SPIKES, index]

@@ -5,6 +5,7 @@ from collections.abc import Sequence
 
 import numpy as np
 from scipy.fft import next_fast_len, rfft
+from scipy.ndimage import uniform_filter1d
 
 from vantra.detection.evidence import Segment
 from vantra.detection.signal.design import LINE_COUNT, compute_median
@@ -38,8 +39,12 @@ def find_lines(segments: Sequence[Segment], trial_seconds: float, unit: float) -
         powers = (
             np.abs(rfft(np.bincount(cells, changes).astype(np.float32), size)[: width * BAND_COUNT + 1]) ** 2
         )
-        levels = np.median(powers[:-1].reshape(BAND_COUNT, width)[:, ::OVERSAMPLING], axis=1) / math.log(2)
-        ratios = powers[:-1] / np.repeat(levels + 1e-9, width)
+        bands = powers[:-1].reshape(BAND_COUNT, width)
+        levels = np.repeat(np.median(bands[:, ::OVERSAMPLING], axis=1) / math.log(2), width)
+        # In the first band the noise may rise like a random walk's, though not above the local mean.
+        walk = levels[0] * (width / 2 / np.arange(1, width + 1)) ** 2
+        levels[:width] = np.maximum(levels[0], np.minimum(walk, uniform_filter1d(bands[0], width // 4 + 1)))
+        ratios = powers[:-1] / (levels + 1e-9)
         best = width // 8 + 1 + int(ratios[width // 8 + 1 :].argmax())
         # The level rests on few independent frequencies, so the ratio has an F distribution.
         count = len(changes) / BAND_COUNT / 4

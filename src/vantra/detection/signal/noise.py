@@ -31,7 +31,7 @@ _SHAPES = np.array(
         (0.1, 25, 3),
     ]
 )
-INITIAL_SPECTRUM = (0.95, 0.02, 0.2, 5.0, 0.0, 0.0, 1.0)
+INITIAL_SPECTRUM = (0.98, 0.008, 0.1, 5.0, 0.0, 0.0, 1.0)
 
 
 class Residuals(NamedTuple):
@@ -56,7 +56,9 @@ def _score_spectra(holds: Sequence[Residuals], spectra: FloatArray) -> FloatArra
     total, exposures = np.zeros(len(spectra)), np.ones(len(spectra))
     for hold in holds:
         sums, log_determinants = kalman.score_noise(hold.trials, hold.values, spectra, hold.extras, exposures)
-        total -= ((len(hold.trials) - 1) * np.log(sums + 0.01 * len(hold.trials)) + log_determinants) / 2
+        # The shape of a hold that is much calmer than the channel hardly matters.
+        count, weight = len(hold.trials) - 2, min(2 * sums.min() / len(hold.trials), 1.0)
+        total -= weight * (count * np.log(sums + 0.01 * count) + log_determinants) / 2
     return total
 
 
@@ -104,11 +106,8 @@ def _fit_peak(holds: Sequence[Residuals], spectrum: FloatArray, frequency: float
     return _average_shapes(holds, spectrum)
 
 
-def fit_spectrum(holds: Sequence[Residuals], previous: FloatArray) -> tuple[FloatArray, FloatArray]:
-    """Return a spectrum with a noise unit of 1, and each hold's sum of squared innovations under it.
-
-    The peak of the `previous` spectrum is tried too.
-    """
+def fit_spectrum(holds: Sequence[Residuals], previous: FloatArray) -> FloatArray:
+    """Return a spectrum with a noise unit of 1. The peak of the `previous` one is tried too."""
     plain = previous.copy()
     plain[PEAK] = 0.0
     plain, score = _average_shapes(holds, plain)
@@ -121,16 +120,22 @@ def fit_spectrum(holds: Sequence[Residuals], previous: FloatArray) -> tuple[Floa
     ):
         frequencies.append(previous[PEAK_FREQUENCY])
     options = [(plain, score + PEAK_PENALTY), *(_fit_peak(holds, plain, x) for x in frequencies)]
-    spectrum = max(options, key=lambda option: option[1])[0]
-    sums = [kalman.score_noise(x.trials, x.values, spectrum[None], x.extras, np.ones(1))[0, 0] for x in holds]
-    return spectrum, np.array(sums)
+    return max(options, key=lambda option: option[1])[0]
+
+
+def add_white_noise(spectrum: FloatArray, fraction: float) -> FloatArray:
+    """Return `spectrum` with `fraction` of its squared noise unit replaced by white noise."""
+    result = spectrum.copy()
+    result[_VARIANCES] *= 1 - fraction
+    result[WHITE] += fraction
+    return result
 
 
 def estimate_unit(differences: FloatArray) -> float:
     """Return the noise unit from changes between consecutive readings.
 
     An overestimate would enlarge `min_effect` and so cause misses. The few largest changes are therefore
-    capped, and a mean that rests on few changes is lowered by two standard errors.
+    capped, and a mean that rests on few changes is lowered by its standard error.
     """
     if not (count := len(differences)):
         return 0.0
@@ -139,4 +144,4 @@ def estimate_unit(differences: FloatArray) -> float:
     if not (mean := float(squares.mean())):
         return 0.0
     excess = max(float(((squares / mean) ** 2).mean()) - 4, 0.0)  # Normal noise gives a moment of 3.
-    return math.sqrt(mean * math.exp(-2 * math.sqrt(2 * excess / count)))
+    return math.sqrt(mean * math.exp(-math.sqrt(2 * excess / count)))

@@ -29,6 +29,7 @@ class OwnLag(msgspec.Struct, array_like=True, frozen=True):
     error: float = 1.0  # Relative, of the time constant.
     is_verified: bool = False  # An own pulse has shown `lag`.
     is_absent: bool = False  # Own pulses showed no response, or the loop does not push.
+    was_missed: bool = False  # An experiment showed none.
     is_outdated: bool = False  # It is from an earlier sweep.
 
     @property
@@ -88,9 +89,22 @@ class _Transients:
             time_constants = np.maximum((fit.lag.time_constant + floor) * ratio**offsets - floor, 0.0)
             delays = np.maximum(fit.lag.delay + delay_step * offsets, 0.0)
             previous, fit = fit, self.fit_grid(time_constants, delays)
-            if fit.residual_sum > 0.8 * previous.residual_sum:
+            if fit.residual_sum > 0.9 * previous.residual_sum:
                 ratio, delay_step = math.sqrt(ratio), delay_step / 2
         return fit
+
+    def compute_error(self, fit: _Fit, trial_seconds: float) -> float:
+        """Return the relative standard error of the time constant."""
+        # The derivative of a decay by its log time constant has at most a third of its norm.
+        error, (time_constant, delay) = 3 / fit.quality, (fit.lag.time_constant, fit.lag.delay)
+        if time_constant < trial_seconds:
+            return error
+        delays = np.maximum(delay + np.linspace(-0.1, 0.1, 9) * time_constant, 0.0)
+        other = self.fit_grid(time_constant * np.array([0.8, 1.25]), delays)
+        variance = fit.residual_sum / max(len(self.times) - len(self.pulses) - len(self.fixed) - 4, 0.5)
+        return max(
+            error, 0.22 * math.sqrt(variance / max(other.residual_sum - fit.residual_sum, variance / 100))
+        )
 
     def search_lag(self, trial_seconds: float, max_delay: float) -> _Fit:
         """Return the fit without a delay, unless a delay explains the readings clearly better."""
@@ -142,6 +156,7 @@ def learn_own_lag(
     pulses: FloatArray,
     neighbor_pulses: FloatArray,
     trial_seconds: float,
+    noise_unit: float,
 ) -> OwnLag:
     """Return the better of `known` and one hold's fit. Times count from the start of the hold."""
     is_current = known.is_verified and not known.is_outdated
@@ -150,23 +165,27 @@ def learn_own_lag(
         times, values, pulses = times[:count], values[:count], pulses[:MAX_PULSE_COUNT]
     if len(times) < 10 + len(pulses):
         return known
-    values = (values - values[-1]) / (np.abs(values - values[-1]).max() or 1.0)
+    size = np.abs(values - values[-1]).max() or 1.0
+    values = (values - values[-1]) / size
     if not len(pulses):
         is_visible = abs(values[1]) > MIN_QUALITY * np.sort(np.abs(np.diff(values)))[len(values) // 2]
         if known.is_verified or known.is_absent or known.error < FINAL_ERROR or not is_visible:
             return known
     max_delay = times[-1] / 3
-    fit = _Transients(times, values, pulses, np.empty((len(times), 0))).search_lag(trial_seconds, max_delay)
+    transients = _Transients(times, values, pulses, np.empty((len(times), 0)))
+    fit = transients.search_lag(trial_seconds, max_delay)
     is_doubtful = fit.lag.delay > trial_seconds / 2 or (_has_misfit(fit) and fit.quality < 3 / FINAL_ERROR)
     if len(neighbor_pulses) and is_doubtful:
         others = _select_neighbor_responses(times, neighbor_pulses, fit, values)
-        fit = _Transients(times, values, pulses, others).search_lag(trial_seconds, max_delay)
+        transients = _Transients(times, values, pulses, others)
+        fit = transients.search_lag(trial_seconds, max_delay)
     if not fit.quality >= MIN_QUALITY:
-        return (
-            known if known.is_verified or not len(pulses) else msgspec.structs.replace(known, is_absent=True)
-        )
-    if not len(pulses) and (3 * fit.lag.total_seconds > times[-1] or fit.quality < 2 * MIN_QUALITY):
-        return known  # A neighbor's late response, or drift.
-    # The derivative of a decay by its log time constant has a third of its norm, apart from the amplitude.
-    result = OwnLag(fit.lag, 3 / fit.quality, is_verified=len(pulses) > 0)
+        if known.is_verified or not len(pulses) or fit.residuals.std() * size > 2 * noise_unit:
+            return known
+        # One experiment may have met a stuck sensor.
+        return OwnLag(is_absent=known.is_absent or known.was_missed, was_missed=True)
+    error = transients.compute_error(fit, trial_seconds)
+    if error > 3 / MIN_QUALITY or (not len(pulses) and error > 1 / MIN_QUALITY):
+        return known  # The hold is too short for this lag, or it shows drift.
+    result = OwnLag(fit.lag, error, is_verified=len(pulses) > 0)
     return result if (result.is_verified, known.error) > (is_current, result.error) else known

@@ -14,13 +14,18 @@ from vantra.detection.signal import kalman, responses
 from vantra.experiment.demand import PULSE_CELLS, compute_reference_cells
 from vantra.experiment.lag import FloatArray
 
-_Pattern = tuple[tuple[int, int, int, float], ...]
-# (input, start, end, height) in widths, with one cell between two probes.
-_TWO_PROBES = ((0, 0, 1, 1.0), (1, 1, 2, 1.0))
-_ONE_PULSE = ((0, 0, 1, 1.0),)
-_REPEATED = ((0, 0, 1, 1.0), (0, 2, 3, 1.0), (0, 4, 5, 1.0))
+
+class _Pattern(NamedTuple):
+    pulses: tuple[tuple[int, int, float], ...]  # (start, end, height), in widths.
+    reference_factor: float = 1.0
+
+
+# In a first pass, the other senders' pulses are references too.
+_FIRST_LOOK = _Pattern(((0, 1, 1.0),), 2.5)
+_RETEST = _Pattern(((0, 1, 1.0),))
+_REPEATED = _Pattern(((0, 1, 1.0), (2, 3, 1.0), (4, 5, 1.0)))
 # A de Bruijn sequence, less the mean of all schedules, which says nothing about the draw.
-_TRAIN = ((0, 1, 2, 1.0), (0, 3, 6, 1.0), (0, 0, 8, -0.5))
+_TRAIN = _Pattern(((1, 2, 1.0), (3, 6, 1.0), (0, 8, -0.5)), 0.0)
 TRAIN_CELL_COUNT = 8
 
 
@@ -38,23 +43,16 @@ def _build_timeline(
     pattern: _Pattern, time_constants: tuple[float, ...], sampling: Sampling
 ) -> tuple[FloatArray, NDArray[np.intp], FloatArray]:
     """Return the times and responses of `pattern` at each useful width in turn, and where each starts."""
-    lags = responses.repeat_lags(np.array([(x, 0.0) for x in time_constants]), 2)
+    lags = responses.repeat_lags(np.array([(x, 0.0) for x in time_constants]), 1)
     max_width = min(sampling.max_hold / 4, 16 * sampling.period + 4 * time_constants[0])
     parts, series = [], []
     for cells in PULSE_CELLS[: max(1, PULSE_CELLS.searchsorted(max_width / sampling.cell, "right"))]:
         width = cells * sampling.cell
-        pulses = np.array(
-            [
-                (x, y * width + x * sampling.cell, z * width + x * sampling.cell, height)
-                for x, y, z, height in pattern
-            ]
+        pulses = np.array([(0, start * width, end * width, height) for start, end, height in pattern.pulses])
+        reference = max(
+            pattern.reference_factor * compute_reference_cells(width, sampling.period), sampling.period
         )
-        reference = sampling.cell * float(compute_reference_cells(cells, sampling.period / sampling.cell))
-        if pattern is _TWO_PROBES:  # In a first pass, the other senders' pulses are references too.
-            reference = min(2 * reference + 4 * sampling.period, max(sampling.max_hold / 6, reference))
-        end = pulses[-1, 2] + reference + time_constants[0]
-        if pattern is _TRAIN:  # It contains its own references.
-            reference, end = sampling.period, TRAIN_CELL_COUNT * width + sampling.period
+        end = pulses[-1, 2] + reference + time_constants[0] * bool(pattern.reference_factor)
         first, last = -math.ceil(reference / sampling.period), math.ceil(end / sampling.period)
         parts.append((np.arange(first, last) + 0.5) * sampling.period)
         series.append(responses.compute_responses(parts[-1], pulses, lags))
@@ -67,17 +65,12 @@ def _measure_pattern(
     spectrum: FloatArray,
     sampling: Sampling,
 ) -> FloatArray:
-    """Return the gain by width and time constant, for the worse of two probes that are fitted together."""
+    """Return the gain by width and time constant."""
     times, starts, series = _build_timeline(pattern, time_constants, sampling)
     extras, restarts = np.zeros((3, len(times))), np.zeros(len(times))
     extras[kalman.SHIFTS, starts], restarts[starts] = kalman.FREE_VARIANCE, 1e7
     rows = kalman.build_filter(times / sampling.trial + restarts.cumsum(), spectrum, extras)
-    whitened = kalman.whiten_series(rows, series)
-    first, second = whitened[:, : len(time_constants)], whitened[:, len(time_constants) :]
-    gains = np.add.reduceat(first**2, starts)
-    if pattern is _TWO_PROBES:
-        others, products = np.add.reduceat(second**2, starts), np.add.reduceat(first * second, starts)
-        gains = (gains * others - products**2) / (np.maximum(gains, others) + 1e-30)
+    gains = np.add.reduceat(kalman.whiten_series(rows, series) ** 2, starts)
     return np.asarray(gains[np.minimum(np.arange(len(PULSE_CELLS)), len(gains) - 1)])
 
 
@@ -94,11 +87,13 @@ def compute_pulse_gains(spectrum: tuple[float, ...], lag_seconds: float, samplin
     time_constants = tuple((bound + excess_trials * sampling.trial).tolist())
     factors = (1 + excess_trials / responses.EXCESS_TRIALS) ** 2
     first, retest, repeated = (
-        _measure_pattern(pattern, time_constants, np.array(spectrum), sampling) * factors / count
-        for pattern, count in ((_TWO_PROBES, 1), (_ONE_PULSE, 1), (_REPEATED, len(_REPEATED)))
+        _measure_pattern(pattern, time_constants, np.array(spectrum), sampling)
+        * factors
+        / len(pattern.pulses)
+        for pattern in (_FIRST_LOOK, _RETEST, _REPEATED)
     )
     least = repeated.min(axis=1)
-    return np.array([[first.min(axis=1), least], [retest.min(axis=1), least], [first[:, 0], repeated[:, 0]]])
+    return np.array([[first.min(axis=1), least], [retest.min(axis=1), least], [retest[:, 0], repeated[:, 0]]])
 
 
 def compute_cell_gains(spectrum: FloatArray, time_constant: float, sampling: Sampling) -> FloatArray:

@@ -110,6 +110,11 @@ class SegmentFit:
             count, 2, COVARIATE_SIZE // 2
         )
 
+    def compute_lines(self) -> FloatArray:
+        end = len(self.coefficients) - COVARIATE_SIZE * len(self.design.covariates)
+        lines = slice(end - COVARIATE_SIZE * bool(self.model.lines), end)
+        return self.design.columns[:, lines] @ self.coefficients[lines]
+
     def get_residuals(self) -> Residuals:
         """Return the residuals with the looks that noise alone may have made stand out."""
         is_doubtful = self.is_selected & (self.design.deviations == 0)
@@ -150,7 +155,7 @@ class SegmentFit:
         norms, scores = (whitened * residuals).sum(axis=0)[:-1] + 1e-3, residuals[:, -1] @ whitened[:, :-1]
         fractions = np.clip(scores**2 / norms / max(self.residual_sum, self.degrees_of_freedom), 0.0, 0.999)
         gains = -self.degrees_of_freedom / 2 * np.log1p(-fractions).reshape(len(logs), -1)
-        is_known = np.array([log.sender in model.neighbors for log in logs])
+        is_known = np.array([bool((x := model.neighbors.get(log.sender)) and x.size) for log in logs])
         gains += np.log(np.where(is_known, MIN_DISTURBANCE_RATE, SURVEY_PROBABILITY))[:, None]
         best = int(gains.argmax())
         size = abs(float(scores[best] / norms[best])) * self.design.scale

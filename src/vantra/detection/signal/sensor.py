@@ -34,6 +34,12 @@ class Sensor(msgspec.Struct, array_like=True):
     sampled_seconds: float = 0.0  # In which these readings were taken.
 
     @property
+    def is_often_stuck(self) -> bool:
+        """Short stuck runs cannot be told from chance, but together they make consecutive readings agree."""
+        near, far = self.change_counts
+        return bool(self.quantum) and self.dither > 0.2 and near < 0.9 * far - math.sqrt(far)
+
+    @property
     def is_coarse(self) -> bool:
         return bool(self.quantum and self.dither < _DITHERS[-1])
 
@@ -59,7 +65,7 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     gaps = gaps[gaps > 1e-12 * gaps.sum() + 1e-15]
     if len(gaps) < 1 or len(gaps) + 3 > len(values):
         return
-    if len(gaps) > sensor.is_continuous:
+    if len(gaps) > 3 * sensor.is_continuous or sensor.quantum:
         quantum = sensor.quantum and _find_lattice(np.append(gaps, sensor.quantum))
         sensor.quantum = quantum or _find_lattice(gaps)
         sensor.is_continuous |= not sensor.quantum and len(gaps) > 3
@@ -78,7 +84,9 @@ def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]
         return np.zeros(len(values), bool)
     starts = _find_run_starts(values)
     lengths = np.diff(starts, append=len(values))
-    if sensor.quantum:
+    if sensor.is_often_stuck:
+        is_stuck = lengths > 3
+    elif sensor.quantum:
         # Noise repeats a reading most often at a level midway between two boundaries.
         probability = math.erf(0.5 / math.sqrt(2) / max(sensor.dither, 1e-3))
         is_stuck = probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
@@ -106,25 +114,31 @@ def _score_blocks(quantum: float, values: FloatArray) -> FloatArray:
 
 def estimate_dither(quantum: float, series: Sequence[FloatArray], unit: float) -> float:
     """Return `Sensor.dither`. A level on a boundary flickers without noise, so the variance cannot tell."""
-    scores = [_score_blocks(quantum, x).max(axis=1).sum(axis=1) for x in series if len(x)]
-    totals = sum(scores, np.zeros(len(_DITHERS)))
+    totals, priors = np.zeros(len(_DITHERS)), {}
+    for values in series:
+        if len(values):
+            scores = _score_blocks(quantum, values)
+            best = scores.max(axis=1)
+            totals += best.sum(axis=1)
+            # A level is rarely on a boundary, but only a new level is new evidence of that.
+            priors[round(values.mean() / quantum)] = np.log(np.exp(scores - best[:, None]).mean(axis=1)).mean(
+                axis=1
+            )
+    totals += sum(priors.values())
     dither = float(_DITHERS[(totals > totals.max() - 1).argmax()])
     return math.sqrt(max((unit / quantum) ** 2 - 1 / 12, dither**2)) if dither == _DITHERS[-1] else dither
 
 
 def compute_visible_fraction(sensor: Sensor, values: FloatArray, effect: float) -> float:
     """Return the least fraction of an `effect` of either sign that shows in the mean of such `values`."""
-    # Short stuck runs cannot be told from chance one by one, but they make consecutive readings agree.
-    near, far = sensor.change_counts
-    live_fraction = near / far if near < 0.85 * far - math.sqrt(far) else 1.0
+    if sensor.is_often_stuck:
+        return math.sqrt(sensor.change_counts[0] / sensor.change_counts[1])  # Its shortest runs remain.
     if not sensor.is_coarse:
-        return live_fraction
+        return 1.0
     row, size = int(np.abs(_DITHERS - sensor.dither).argmin()), effect / sensor.quantum
     levels = _LEVELS + np.array([[-size], [0.0], [size]])
     nearest = np.rint(levels)
     means = nearest + ndtr(((levels - nearest)[..., None] - _STEPS[:-1] - 0.5) / _DITHERS[row]).sum(axis=2)
     fractions = np.minimum(np.diff(means, axis=0).min(axis=0) / size, 1.0)
     scores = _score_blocks(sensor.quantum, values)[row]
-    return live_fraction * float(
-        np.where(scores > scores.max(axis=0) - 1, fractions[:, None], 1.0).min(axis=0).mean()
-    )
+    return float(np.where(scores > scores.max(axis=0) - 1, fractions[:, None], 1.0).min(axis=0).mean())

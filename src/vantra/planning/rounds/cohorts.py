@@ -50,11 +50,18 @@ def select_cohort(
     """Return the requests that at most `fleet.held_limit` loops can serve together."""
     if fleet.held_limit >= len(fleet.loop_ids) or not len(requests.senders):
         return requests
+    # While other loops have work for a round, it does not wait for those that rest.
+    ready_at = np.maximum(demand.ready_at[requests.senders], demand.ready_at[requests.receivers])
+    is_rested = ready_at <= ready_at.min() + fleet.settings.min_rest_seconds / 4
+    if requests.cells[is_rested].sum() >= min(
+        requests.cells.sum() / 3, fleet.held_limit * demand.cap_cells.max()
+    ):
+        requests = requests.select_rows(is_rested)
     is_member, lock_count = np.zeros(len(fleet.loop_ids), bool), len(fleet.lock_indexes)
     by_resource = group_values(requests.resources, np.arange(len(requests.senders)), lock_count)
-    waits = demand.ready_at[requests.receivers] - demand.ready_at[requests.receivers].min()
-    weights = requests.cells / (1 + 4 * waits / (fleet.settings.min_rest_seconds + fleet.cell_seconds))
-    priorities = np.bincount(requests.resources, weights, lock_count) * rng.uniform(0.5, 1.0, lock_count)
+    priorities = np.bincount(requests.resources, requests.cells, lock_count) * rng.uniform(
+        0.5, 1.0, lock_count
+    )
     room = fleet.held_limit
     for resource in np.argsort(-priorities)[: np.count_nonzero(priorities)].tolist():
         indexes = by_resource.values[by_resource.offsets[resource] : by_resource.offsets[resource + 1]]
@@ -64,9 +71,9 @@ def select_cohort(
         added = np.unique(loops[~is_member[loops]])
         if len(added) <= room:
             is_member[added], room = True, room - len(added)
-        elif room == fleet.held_limit:
+        elif 3 * room >= min(fleet.held_limit, 2 * len(added)):
             _add_densest_part(is_member, room, rows, loops)
-            room -= int(is_member.sum())
+            room = fleet.held_limit - int(is_member.sum())
         if room < 2:
             break
     requests = requests.select_rows(is_member[requests.senders] & is_member[requests.receivers])

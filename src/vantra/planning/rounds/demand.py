@@ -1,6 +1,7 @@
 """Collect the receivers' requests that the loops' constraints allow in this round."""
 
-from typing import NamedTuple
+from collections.abc import Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
@@ -15,10 +16,14 @@ from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 UNLIMITED_PULSES = 1 << 30
 MAX_CELLS = 1e6
 MAX_HOLD_SLACK_FRACTION = 0.025
+BATCH_SIZE = 500_000  # Bounds the temporary arrays, which take hundreds of bytes per request.
 
 
 class Requests(NamedTuple):
-    """Columns of `REQUEST_DTYPE`, with fleet-wide loop and channel indexes."""
+    """Columns of `REQUEST_DTYPE`, with fleet-wide loop and channel indexes.
+
+    A large fleet has 10 million rows, so the integers have at most 32 bits. Widen them to compute a key.
+    """
 
     receivers: IntArray
     senders: IntArray
@@ -26,7 +31,7 @@ class Requests(NamedTuple):
     probes: IntArray
     is_first: NDArray[np.bool_]
     is_partial: NDArray[np.bool_]
-    deficits: FloatArray
+    deficits: NDArray[np.float32]
     cell_counts: IntArray
     min_cell_counts: IntArray
     width_cells: IntArray
@@ -37,6 +42,20 @@ class Requests(NamedTuple):
 
     def select_rows(self, selection: NDArray[np.bool_]) -> "Requests":
         return self if selection.all() else Requests._make(column[selection] for column in self)
+
+    def iterate_batches(self, jobs: IntArray) -> Iterator[tuple["Requests", IntArray]]:
+        """Yield about `BATCH_SIZE` rows and their `jobs` at a time, for consecutive ranges of senders."""
+        if len(jobs) <= BATCH_SIZE:
+            yield self, jobs
+            return
+        batches = (np.cumsum(np.bincount(self.senders)) // BATCH_SIZE).astype(np.int16)[self.senders]
+        for batch in range(batches.max() + 1):
+            if len(rows := np.flatnonzero(batches == batch)):
+                yield Requests._make(column[rows] for column in self), jobs[rows]
+
+
+def _narrow_integers(values: NDArray[Any]) -> IntArray:
+    return values.astype(np.int16 if values.itemsize == 1 else np.int32)
 
 
 @compile_kernel
@@ -126,9 +145,16 @@ class RoundDemand:
             parts: list[bytes], dtype: np.dtype[np.void]
         ) -> tuple[NDArray[np.void], IntArray, IntArray, IntArray]:
             rows = np.frombuffer(b"".join(parts), dtype)
-            receivers = np.repeat(loops, [len(part) // dtype.itemsize for part in parts])
-            senders = fleet.senders.values[fleet.senders.offsets[receivers] + rows["sender"]]
-            return rows, receivers, senders, fleet.channel_offsets[receivers] + rows["channel"]
+            receivers = np.repeat(_narrow_integers(loops), [len(part) // dtype.itemsize for part in parts])
+            senders = _narrow_integers(
+                fleet.senders.values[fleet.senders.offsets[receivers] + rows["sender"]]
+            )
+            return (
+                rows,
+                receivers,
+                senders,
+                _narrow_integers(fleet.channel_offsets[receivers] + rows["channel"]),
+            )
 
         rows, _, senders, channels = read_table([p.neighbors for p in payloads], demand.NEIGHBOR_DTYPE)
         self.covariates, self.surveyed_neighbors = (
@@ -155,19 +181,21 @@ class RoundDemand:
         can_send = (self.cap_cells > 0) & (self.pulse_limits > 0)
         is_possible = (self.cap_cells[receivers] > 0) & can_send[senders]
         is_possible &= (rows["cell_count"] == 0) | ~is_blocked[channels]
+        rows = rows[is_possible]
+        receivers, senders, channels = (x[is_possible] for x in (receivers, senders, channels))
         probes, counts, min_counts, widths, lags = (
-            rows[name].astype(np.int64)
+            _narrow_integers(rows[name])
             for name in ("probe", "cell_count", "min_cell_count", "width_cells", "lag_cells")
         )
-        deficits = rows["deficit"].astype(float)
-        gain_rows = 3 * channels + np.where(rows["is_partial"], 2, ~rows["is_first"])
+        deficits = rows["deficit"].astype(np.float32)
+        gain_rows = _narrow_integers(3 * channels + np.where(rows["is_partial"], 2, ~rows["is_first"]))
         rates = (self.gains / np.outer([1, 2], demand.PULSE_CELLS)).max(axis=2)[gain_rows]
         # The first pulse needs no gap of its own.
         first = np.minimum(deficits, self.gains[:, 0].max(axis=1)[gain_rows])
         cells = np.maximum(first / rates[:, 0] + (deficits - first) / rates[:, 1], counts * widths).clip(
             1, MAX_CELLS
         )
-        requests = Requests(
+        self.requests = Requests(
             receivers,
             senders,
             channels,
@@ -183,7 +211,6 @@ class RoundDemand:
             cells,
             _find_shared_resources(fleet.locks, fleet.channel_resources, senders, channels),
         )
-        self.requests = requests.select_rows(is_possible)
 
     def _describe_channels(self) -> None:
         channels, loops = self.channels, self._fleet.channel_loops

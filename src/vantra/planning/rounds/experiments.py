@@ -6,7 +6,6 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.experiment.trains import draw_pulses
-from vantra.fleet.probes import FULL_PROBE_COUNT
 from vantra.planning.rounds.arrays import IntArray
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import Jobs
@@ -63,8 +62,6 @@ def build_experiments(
         blocks[job].append(block)
     shapes = (x[selected] for x in (starts, jobs.senders, jobs.lead_cells, jobs.lengths, jobs.part_counts))
     for job, cell, sender, lead, length, part_count in np.column_stack([selected, *shapes]).tolist():
-        # Partial probes come last, because they need the shortest time after them.
-        rows = sorted(blocks[job], key=lambda block: (block[1] >= FULL_PROBE_COUNT, rng.random()))
         concurrency_index = free_cells.index(min(free_cells)) if free_cells else None
         if concurrency_index is not None:
             free_cells[concurrency_index] = cell + length
@@ -72,7 +69,7 @@ def build_experiments(
         amplitude = request.constraints.get(loop_id, LoopConstraint()).amplitude
         for part, experiment_id in enumerate(experiment_ids[job]):
             start = origin + (cell + part * length // part_count + lead) * cell_seconds
-            pulses, train = _build_pulses(rows, start, cell_seconds, rng)
+            pulses, train = _build_pulses(blocks[job], start, cell_seconds, rng)
             experiments.append(
                 Experiment(experiment_id, loop_id, pulses, amplitude, train, concurrency_index)
             )

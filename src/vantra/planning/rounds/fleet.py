@@ -33,8 +33,6 @@ class FleetArrays:
             ]
         )
         self.channel_loops = np.repeat(np.arange(len(loops)), np.diff(self.channel_offsets))
-        is_mixed = np.diff(self.channel_resources.offsets) > 1
-        self.has_mixed_channel = np.bincount(self.channel_loops, is_mixed, len(loops)) > 0
         self.trial_seconds = np.array([loop.get_trial_seconds(settings) for loop in loops], float)
         self.max_hold_seconds = np.array([loop.get_max_hold_seconds(settings) for loop in loops], float)
         ramp_seconds = np.array([loop.compute_ramp_seconds() for loop in loops], float)

@@ -15,9 +15,7 @@ MAX_OPEN_RETEST_FRACTION = 0.03
 # They wait further while more senders than this keep one of its locks busy with screening.
 MAX_SCREENING_SENDERS = 30
 # Requests that need this many times longer pulses than the sender's easiest get their own experiment.
-SPLIT_RATIO = 3.0
-# A sender pushes once per resource if more than this fraction of its receivers have mixed channels.
-MAX_MIXED_FRACTION = 0.5
+SPLIT_RATIO = 3.5
 
 
 def select_due_requests(fleet: FleetArrays, requests: Requests) -> Requests:
@@ -53,22 +51,22 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) 
 
     Keys that differ only modulo `PROBE_KEY_COUNT`, which is the probe, may share an experiment.
     """
-    senders, is_train = requests.senders, requests.cell_counts > 0
-    # A first pass has the same receivers for every probe, so the probes share a lease.
-    is_first_pass = (2 * np.bincount(senders, requests.is_first) > np.bincount(senders))[senders] & ~is_train
+    senders, is_train = requests.senders.astype(np.int64), requests.cell_counts > 0
     probe_keys = senders * PROBE_KEY_COUNT + requests.probes
-    is_first_pass &= (2 * np.bincount(probe_keys, requests.is_first) > np.bincount(probe_keys))[probe_keys]
+    is_first_pass = (2 * np.bincount(probe_keys, requests.is_first) > np.bincount(probe_keys))[probe_keys]
+    is_first_pass &= ~is_train
     classes = _classify_needs(fleet, requests, is_first_pass)
-    is_split = np.bincount(
-        senders, fleet.has_mixed_channel[requests.receivers]
-    ) > MAX_MIXED_FRACTION * np.bincount(senders)
-    resources = requests.resources * (is_split[senders] & is_first_pass)
     # A train also serves the retests of its probe, if its cells are wide enough for them.
     shortest = is_train & (classes == 0)
     widths = reduce_groups(
         np.maximum, probe_keys[shortest], requests.width_cells[shortest], np.full(probe_keys.max() + 1, -1)
     )
     is_joined = ~is_train & ~is_first_pass & (demand.lag_cells[requests.channels] <= widths[probe_keys])
-    variants = np.where(is_first_pass, PROBE_KEY_COUNT, requests.probes) * 2 + (is_train | is_joined)
-    keys = (senders * len(fleet.lock_indexes) + resources) * 3 + classes * ~is_joined
+    # Short experiments pack better, and two long pulses of one sender would hide each other's slow response.
+    # Only the partial probes of a first pass, which have the same receivers, share an experiment.
+    is_shared = is_first_pass & requests.is_partial
+    variants = np.where(is_shared, PROBE_KEY_COUNT, requests.probes).astype(np.int64) * 2 + (
+        is_train | is_joined
+    )
+    keys = senders * 3 + classes * ~is_joined
     return np.asarray((keys * (2 * PROBE_KEY_COUNT + 2) + variants) * PROBE_KEY_COUNT + requests.probes)

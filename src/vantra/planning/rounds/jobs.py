@@ -15,7 +15,7 @@ from vantra.planning.rounds.pulses import choose_pulses
 
 PROBE_KEY_COUNT = MAX_PROBES_PER_LOOP
 # Probes share an experiment up to this fraction of a hold. Longer jobs leave more of a hold unused.
-MAX_JOB_FRACTION = 0.3
+MAX_JOB_FRACTION = 0.28
 
 # A fault voids a whole experiment. While that is frequent, a job repeats a part of about this length.
 MAX_PLAIN_VOID_FRACTION = 0.25
@@ -67,14 +67,6 @@ def compute_settling_cells(demand: RoundDemand, requests: Requests) -> IntArray:
     )
 
 
-def compute_tail_cells(demand: RoundDemand, requests: Requests) -> IntArray:
-    """Return for how long after the start of a pulse its latest response begins."""
-    cells = np.where(
-        requests.is_partial, demand.lag_cells[requests.channels], demand.delay_cells[requests.channels]
-    )
-    return round_up(np.maximum(cells * (requests.cell_counts == 0), requests.lag_cells))
-
-
 class _Limits(NamedTuple):
     """What each block must respect."""
 
@@ -102,7 +94,7 @@ def _compute_limits(
     # A request that cannot fit the shortest experiment is left out later, and does not shrink the block.
     shortest = phases[blocks] * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
     is_feasible = totals >= shortest
-    totals = np.maximum(totals - np.minimum(compute_tail_cells(demand, requests), caps // 3), shortest)
+    totals = np.maximum(totals - np.minimum(requests.lag_cells, caps // 3), shortest)
     sender_totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
     totals = reduce_groups(np.minimum, blocks[is_feasible], totals[is_feasible], sender_totals)
     totals -= trials - 1

@@ -9,10 +9,13 @@ from vantra.experiment.demand import compute_reference_cells
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
-from vantra.planning.rounds.jobs import Jobs, compute_settling_cells, compute_tail_cells
+from vantra.planning.rounds.jobs import Jobs, compute_settling_cells
 
 # Readings that show the latest response of the detection contract.
 LATE_READING_COUNT = 3
+# A sender holds for these fractions of its receivers' references.
+SENDER_LEAD_FRACTION = 1.3
+SENDER_TAIL_FRACTION = 0.35
 
 
 class Participants(NamedTuple):
@@ -57,7 +60,7 @@ def _list_receivers(
     lags = np.where(
         requests.cell_counts > 0, requests.lag_cells, round_nearest(demand.lag_cells)[requests.channels]
     )
-    late = compute_tail_cells(demand, requests) + round_up(LATE_READING_COUNT * periods) - widths
+    late = requests.lag_cells + round_up(LATE_READING_COUNT * periods) - widths
     tails = np.maximum(references + lags, late * (requests.cell_counts == 0)) - jobs.gap_cells[request_jobs]
     tails = np.minimum(tails, np.maximum(demand.cap_cells[requests.receivers] // 3, round_up(periods)))
     leads = references - lags // 2 - jobs.lead_cells[request_jobs] - 1
@@ -77,6 +80,8 @@ def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Par
         round_nearest(np.bincount(receivers.jobs, cells, job_count) / counts)
         for cells in (receivers.befores, receivers.afters)
     )
+    afters = jobs.lengths + round_nearest(SENDER_TAIL_FRACTION * (afters - jobs.lengths))
+    befores = round_nearest(SENDER_LEAD_FRACTION * befores)
     afters = np.maximum(np.minimum(afters, caps[jobs.senders] - 1 - dwells), jobs.lengths + dwells)
     return Participants(np.arange(job_count), jobs.senders, np.maximum(befores, 1 + dwells), afters)
 

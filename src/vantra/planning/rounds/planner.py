@@ -5,6 +5,8 @@ from collections.abc import Mapping
 
 import numpy as np
 
+from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.cohorts import select_cohort
@@ -16,7 +18,7 @@ from vantra.planning.rounds.jobs import shape_jobs
 from vantra.planning.rounds.problem import build_problem
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 from vantra.planning.rounds.schedule import NO_HOLD, UNSCHEDULED
-from vantra.planning.rounds.search import compile_planner, search_schedule
+from vantra.planning.rounds.search import search_schedule
 from vantra.protocol.rounds import Hold, RoundPlan
 
 __all__ = ["LoopConstraint", "RoundPlanner", "RoundRequest", "compile_planner", "shift_round"]
@@ -126,3 +128,13 @@ class RoundPlanner:
             loops = {self._fleet.loop_ids[index] for index in demand.required_neighbors.list_row(channel)}
             required_loops[receiver] = tuple(sorted(loops.union(required_loops.get(receiver, ()))))
         return confirmations, required_loops
+
+
+def compile_planner() -> None:
+    """Compile or load all of the planner's kernels by planning a round for two loops."""
+    loops = tuple(Loop(name, ("r",), (Channel("c"),), {"p": Parameter(0.0, 1.0, 2.0)}) for name in "ab")
+    topology = Topology(Fleet((Resource("r"),), loops))
+    demands = {x: summarize_demand(topology, open_pairs(topology, x, None, 1)) for x in topology.loops}
+    RoundPlanner(topology).plan_round(
+        RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands=demands)
+    )

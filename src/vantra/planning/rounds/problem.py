@@ -1,5 +1,7 @@
 """State a round's jobs as a scheduling problem: who holds for how long around each, and what conflicts."""
 
+from functools import reduce
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -9,7 +11,6 @@ from vantra.planning.rounds.arrays import (
     gather_rows,
     group_values,
     reduce_groups,
-    round_nearest,
     round_up,
 )
 from vantra.planning.rounds.demand import Requests, RoundDemand
@@ -21,14 +22,11 @@ from vantra.planning.rounds.schedule import HOLD_OVERHEAD, Problem
 # A job's urgency is what running it in this round is worth beyond its own held time. It trades held
 # time against the sweep's duration: a fraction of that time, plus a term for the busiest locks.
 URGENCY = 0.06
-CRITICAL_URGENCY = 1.0
+CRITICAL_URGENCY = 0.6
 # A train that waits may be shared by more suspects.
 TRAIN_URGENCY_RATIO = 0.3
 # A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
 CROWDED_MEMBER_COUNT = 150
-# Neutral time on a lagged resource after a job.
-PADDING_TIME_CONSTANTS = 0.0
-PADDING_CELLS = 0.0
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
 # A round is at most this long unless a job needs more, so that results guide the next one.
@@ -64,28 +62,6 @@ def _list_quiet_resources(
     return group_values(job_indexes, resources, len(jobs.senders)), costs[is_other].astype(float)
 
 
-def _compute_lock_lengths(
-    fleet: FleetArrays,
-    demand: RoundDemand,
-    requests: Requests,
-    request_jobs: IntArray,
-    jobs: Jobs,
-    lock_keys: IntArray,
-) -> IntArray:
-    """Extend each lock past its job, so that the channels on it settle and get a reference window."""
-    lock_count = len(fleet.lock_indexes)
-    rows, resources = gather_rows(fleet.channel_resources, requests.channels)
-    keys = request_jobs[rows] * lock_count + resources
-    entries = np.searchsorted(lock_keys, keys).clip(max=len(lock_keys) - 1)
-    lag_cells = demand.lag_cells[requests.channels[rows]]
-    paddings = (PADDING_TIME_CONSTANTS * lag_cells + np.minimum(lag_cells, PADDING_CELLS)) * (
-        lock_keys[entries] == keys
-    )
-    paddings = reduce_groups(np.maximum, entries, paddings, np.zeros(len(lock_keys)))
-    lengths = jobs.lengths[lock_keys // lock_count].clip(min=0)
-    return round_nearest(lengths + np.minimum(paddings, lengths))
-
-
 def _compute_start_ranges(
     fleet: FleetArrays, demand: RoundDemand, jobs: Jobs, participants: Participants, is_sparse: bool
 ) -> tuple[IntArray, IntArray, int]:
@@ -99,7 +75,9 @@ def _compute_start_ranges(
     if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):
         waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
         earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, earliest_starts)
-        horizon += waits.max()
+        # A few resting neighbors do not lengthen a full round. Their jobs come late, or not at all.
+        shortest = (earliest_starts + job_afters)[job_indexes].min()
+        horizon = max(horizon + int(waits.max() if is_sparse else np.median(waits)), shortest)
     return earliest_starts, horizon - job_afters, int(horizon)
 
 
@@ -108,14 +86,20 @@ def build_problem(
 ) -> Problem | None:
     """Return the scheduling problem, or None if no job is feasible."""
     job_count, loop_count, lock_count = len(jobs.senders), len(fleet.loop_ids), len(fleet.lock_indexes)
-    participants = list_participants(fleet, demand, requests, request_jobs, jobs)
+    batches = (
+        list_participants(fleet, demand, *batch, jobs) for batch in requests.iterate_batches(request_jobs)
+    )
+    participants = Participants._make(map(np.concatenate, zip(*batches, strict=True)))
     job_indexes, loops, befores, afters = participants
     if not len(loops):
         return None
     costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
-    lock_lengths = _compute_lock_lengths(fleet, demand, requests, request_jobs, jobs, lock_keys)
+    lock_lengths = reduce(
+        np.maximum,
+        (jobs.lengths[lock_jobs] for batch in requests.iterate_batches(request_jobs)),
+    )
     lock_member_counts = np.bincount(fleet.locks.values)
     member_counts = reduce_groups(np.maximum, lock_jobs, lock_member_counts[locks], np.zeros(job_count))
     # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.

@@ -9,9 +9,11 @@ from vantra.planning.rounds.arrays import IntArray, group_values
 from vantra.planning.rounds.demand import Requests, RoundDemand
 
 # Loops that hold for a request that is served alone: its receiver, its sender, and neighbors or idle time.
-RETEST_LOOP_COUNT = 3.0
+RETEST_LOOP_COUNT = 2.8
+# Of the settling and reference time of a retest, which it shares with other requests.
+OVERHEAD_FACTOR = 1.2
 # Held time per cell of a pulse, relative to that of the receivers that it serves.
-IDLE_FACTOR = 1.4
+IDLE_FACTOR = 1.7
 
 
 @compile_kernel
@@ -59,10 +61,10 @@ def choose_pulses(demand: RoundDemand, requests: Requests, groups: IntArray, lim
     """Return the width and the count of each group's pulses. `limits` lacks the kernel's first column."""
     channels = requests.channels
     # A receiver's channels are measured at the same time, so each bears a share of its hold.
-    cell_costs = 1 + IDLE_FACTOR * np.bincount(groups, demand.hold_shares[channels])
+    cell_costs = 1 + np.bincount(groups, demand.hold_shares[channels] * IDLE_FACTOR)
     overheads = (demand.settling_cells + 2 * demand.delay_cells + 4 * demand.period_cells)[channels]
     needs = np.column_stack(
-        [requests.deficits, RETEST_LOOP_COUNT * requests.cells, RETEST_LOOP_COUNT * overheads]
+        [requests.deficits, RETEST_LOOP_COUNT * requests.cells, OVERHEAD_FACTOR * overheads]
     )
     offsets, order = group_values(groups, np.arange(len(groups)), len(limits))
     rows = requests.gain_rows[order]

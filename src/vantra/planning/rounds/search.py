@@ -2,7 +2,7 @@
 
 import numpy as np
 
-from vantra.planning.rounds.arrays import IntArray, RaggedArray, reduce_groups
+from vantra.planning.rounds.arrays import IntArray, reduce_groups
 from vantra.planning.rounds.schedule import (
     UNSCHEDULED,
     Problem,
@@ -47,12 +47,3 @@ def search_schedule(problem: Problem, resources: IntArray, rng: np.random.Genera
         anneal_schedule(problem, schedule, jobs, rng.random((len(jobs), 4)), temperature, moved)
     insert_jobs(problem, schedule, by_urgency[schedule.starts[by_urgency] == UNSCHEDULED])
     return schedule
-
-
-def compile_planner() -> None:
-    """Compile or load the planner's kernels by scheduling a problem with one job."""
-    zero, one, cost = np.zeros(1, np.int64), np.ones(1, np.int64), np.ones(1)
-    row = RaggedArray(np.arange(2), zero)
-    value = 10 * cost  # Annealing runs only if a job is scheduled.
-    by_job, by_entry = (one, zero, zero, value, cost, row, row, row), (one, cost, zero, zero, one)
-    search_schedule(Problem(*by_job, *by_entry, row, one, 1, 1, 1), zero, np.random.default_rng(0))
