@@ -13,7 +13,9 @@ The warning about undecided pairs came from the last sweep's counts, so a retest
   list and cached counts. Reordering one list lazily was rejected without a trial: each page would scan from the top.
 - **Changes.** Effects are matched by channel, moment and direction, because the probe with the largest effect
   varies with noise. The first rule resolved a channel if any of its effects was ruled out; that cleared a variance by
-  the bound on a mean, so now every harm needs its own bound.
+  the bound on a mean, so now every harm needs its own bound. Two sweeps of an unchanged plant (40 generated loops,
+  seeds 11 and 12) listed 5 of 101 couplings as changed, each for a small effect that only one sweep listed. A margin
+  would remove these, but could keep a newly found harm from ever being reported.
 - **Bounds in archives.** Archives had no uncoupled verdicts, and all of them would be 33 times as many records at
   3% coupled. An archive keeps those of pairs that any earlier archive has as coupled, and passes that set on.
 - **Coverage.** Counting the pair codes of all receivers is exact for added loops and retests, but its first run took

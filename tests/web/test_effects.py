@@ -24,6 +24,7 @@ async def test_all_effects_and_the_possible_relay_appear_on_every_page(empty_ser
         Effect("temp", 0, -2.0, 0.1, 20.0, 30.0),
         Effect("power", 1, -56.0, 1.0, 200.0, 0.0),
         Effect("flow", 0, 3.0, 0.1, 50.0, 0.0, "variance"),
+        Effect("power", 0, 50.0, 1.0, 200.0, 0.0),
     )
     await save_sweep(empty_server, 1, [])
     verdict = build_verdict("a", "b", -2.0, 2, effects=effects, unheld_loops=("c",), probe_count=2)
@@ -43,7 +44,10 @@ async def test_all_effects_and_the_possible_relay_appear_on_every_page(empty_ser
                 "the standard deviation of flow of b rises by 3, directly or through c.",
             ]
         )
-        await expect(page.locator(".effects li.info")).to_contain_text("temp of b falls by 2 °C")
+        await page.get_by_text("1 more effect").click()
+        await expect(page.locator(".effects li.info:visible")).to_contain_text(
+            ["temp of b falls by 2 °C", "power of b rises by 50 kW"]
+        )
     await open_route(page, empty_server, "resource?id=feed-1")
     await expect(page.get_by_label("a → b: Harmful, directly or through c")).to_be_visible()
     await open_route(page, empty_server, "loop?id=a")

@@ -193,7 +193,7 @@ def _print_coupling_table(verdicts: list[Document], empty_message: str) -> None:
             _format_path(verdict),
         )[: len(headers)]
         for verdict in verdicts
-        for effect in verdict["effects"]
+        for effect in sorted(verdict["effects"], key=lambda effect: effect["harmful"] is False)
     )
     print_table(headers, rows, empty_message)
 
@@ -231,7 +231,7 @@ def _print_pair_table(pairs: list[Document]) -> None:
 def _print_page_footer(page: Document) -> None:
     if page["next_cursor"]:
         total = f" of {page['total_count']}" if page["total_count"] else ""
-        print(f"\nThe first {len(page['items'])}{total} rows; --limit 0 shows all.")
+        print(f"\nThe first {len(page['items'])}{total} results; --limit 0 shows all.")
 
 
 def _print_trace(trace: Document) -> None:

@@ -10,6 +10,7 @@ import {
   sortEffects,
 } from "../descriptions.js";
 import { createElement } from "../dom.js";
+import { formatPlural } from "../format.js";
 import { buildUrl } from "../routes.js";
 import {
   createBadge,
@@ -33,18 +34,36 @@ export function createVerdictBadges(verdict) {
   ];
 }
 
+/** Show the worst effect on each channel, and the others on request. */
 export function createEffectList(verdict) {
-  const items = sortEffects(verdict).map((effect, index) => {
+  const effects = sortEffects(verdict);
+  const isWorst = (effect) =>
+    effect === effects.find(({ channel, moment }) => channel === effect.channel && moment === effect.moment);
+  const createItem = (effect) => {
     const { label, severity } = classifyEffect(effect);
-    const hasOwnLabel = index > 0 && label !== classifyCoupling(verdict).label;
+    const hasOwnLabel = label !== classifyEffect(effects[0]).label;
     return createElement(
       `li.${severity}`,
       {},
       describeEffect(verdict, effect),
-      hasOwnLabel && [" ", createBadge(label, severity)],
+      hasOwnLabel && [" ", createEffectBadge(effect)],
     );
-  });
-  return createElement("ul.effects", {}, items);
+  };
+  const otherItems = effects.filter((effect) => !isWorst(effect)).map(createItem);
+  return [
+    createElement("ul.effects", {}, effects.filter(isWorst).map(createItem)),
+    otherItems.length > 0 &&
+      createElement(
+        "details",
+        {},
+        createElement(
+          "summary.muted.small",
+          {},
+          `${formatPlural(otherItems.length, "more effect")} of other pushes`,
+        ),
+        createElement("ul.effects", {}, otherItems),
+      ),
+  ];
 }
 
 function createCouplingItem(verdict, rank) {

@@ -24,7 +24,7 @@ const navigation = createElement("nav", { "aria-label": "Pages" });
 const searchInput = createElement("input", {
   type: "search",
   name: "query",
-  placeholder: SEARCH_LABEL,
+  placeholder: "Loop, owner or resource",
   "aria-label": SEARCH_LABEL,
 });
 

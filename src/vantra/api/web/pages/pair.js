@@ -76,7 +76,7 @@ function createEvidenceCard({ verdict, trace }) {
 function createMeasurements(verdict) {
   const { unit, coupled } = verdict;
   return createDefinitionList("details", [
-    coupled && ["Fitted level at neutral", formatQuantity(verdict.baseline, unit)],
+    coupled && ["Fitted level at neutral", `${Number(verdict.baseline?.toPrecision(6))} ${unit}`],
     !coupled && [
       `Effect on ${verdict.channel} ± standard error`,
       `${formatChange(verdict.effect)} ± ${formatQuantity(verdict.effect_error, unit)}`,
