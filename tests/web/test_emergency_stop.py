@@ -2,8 +2,10 @@
 
 from playwright.async_api import expect
 
-from tests.api.harness import serve_api
+from tests.api.harness import create_credential, serve_api
 from tests.web.browser import confirm_action, open_route, start_session, submit_dialog
+from vantra.agent.async_agent import AsyncAgent
+from vantra.api.credentials import Role
 
 
 async def test_revoked_credential_reports_that_no_stop_was_made(server, page):
@@ -47,6 +49,24 @@ async def test_sweep_is_shown_as_stopped_during_a_stop(server, page):
     await expect(page.get_by_role("heading", name="Sweep 2: stopped")).to_be_visible()
     await confirm_action(page, "Release stop")
     await expect(page.get_by_role("banner")).to_contain_text("Sweep 2 running")
+
+
+async def test_connected_loop_is_online_during_a_stop(tmp_path, server, page):
+    await start_session(page, server)
+    await open_route(page, server, "operations")
+    async with AsyncAgent(
+        "fan",
+        server.url,
+        apply=lambda values: None,
+        read=lambda: {"temp": 20.0},
+        credential=create_credential(Role.LOOP, "fan"),
+        state_directory=tmp_path / "agent",
+    ):
+        await expect(page.get_by_role("main")).to_contain_text("1 of 5 loops online")
+        await confirm_action(page, "Emergency stop")
+        await expect(page.get_by_role("main")).to_contain_text("Not confirmed by 4 loops")
+        await page.reload()
+        await expect(page.get_by_role("main")).to_contain_text("1 of 5 loops online")
 
 
 async def test_dialog_of_an_earlier_sweep_does_not_cancel_the_current_one(server, page):

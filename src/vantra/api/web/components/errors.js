@@ -32,7 +32,7 @@ async function findSimilarNames(kind, text) {
 }
 
 /** Explain an invalid parameter of the current page, with links to the page for similar names. */
-export async function loadCorrectionNotice(error) {
+async function loadCorrectionNotice(error) {
   const { page, parameters } = parseRoute();
   const kinds = {
     id: page,

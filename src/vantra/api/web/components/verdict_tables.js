@@ -45,13 +45,16 @@ export function createBoundsTable(bounds) {
 
 export function createScopeCard(verdict) {
   const pushes = verdict.covered_pushes.map((values) =>
-    createElement("p", {}, capitalizeText(describePush(values, verdict.neutral_values))),
+    createElement("li.neutral", {}, capitalizeText(describePush(values, verdict.neutral_values))),
   );
   const isComplete = verdict.probe_count !== null;
   return createCard(
     "What this verdict covers",
     createDefinitionList("details", [
-      ["Pushes", pushes.length > 0 ? pushes : "Those of an earlier configuration"],
+      [
+        "Pushes",
+        pushes.length > 0 ? createElement("ul.effects", {}, pushes) : "Those of an earlier configuration",
+      ],
       isComplete && [
         "Loops that could not be held",
         verdict.unheld_loops.length > 0 ? joinNodes(verdict.unheld_loops.map(createLoopLink)) : "None",
