@@ -73,6 +73,6 @@ def diagnose_response(
         values = rng.normal(100 + response) if moment == "mean" else rng.normal(100, 1 + response)
         pushes = [convert_values(sender, values) for values in experiment.push_values]
         series = {"c": Series(plan.start, times.tolist(), values.tolist())}
-        recordings.append(Recording("sender", "receiver", round_id, pushes, edges, series))
+        recordings.append(Recording("sender", "receiver", [round_id], pushes, edges, series))
         experiments.append(experiment)
     return build_diagnosis(assessment, 2, 0.0, {}), experiments

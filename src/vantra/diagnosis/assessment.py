@@ -121,7 +121,7 @@ class Assessment:
         self.case = case
         self.max_level = math.floor(MAX_LEVEL * amplitude)
         self.requests: list[PushRequest] = []
-        self._recordings = sorted(recordings, key=lambda recording: recording.token)
+        self._recordings = sorted(recordings, key=lambda recording: recording.tokens)
         self._abandoned = abandoned
         # The same recordings must give the same corners, or their checks would be repeated.
         self._rng = np.random.default_rng(0)
@@ -150,7 +150,7 @@ class Assessment:
         self.unexplained_targets = [] if self.requests else [x for x in targets if self._search_slow_harm(x)]
 
     def list_tokens(self) -> tuple[int, ...]:
-        return tuple(dict.fromkeys(recording.token for recording in self._recordings))
+        return tuple(sorted({token for recording in self._recordings for token in recording.tokens}))
 
     def _select_recordings(self, target: Target, is_joint: bool) -> list[Recording]:
         return [

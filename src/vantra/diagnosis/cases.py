@@ -89,7 +89,7 @@ def list_targets(
             and _may_exceed(other, channel, MIN_HELD_NEIGHBOR_EFFECT * tolerance)
         )
         moments: dict[Moment, list[Effect]] = {}
-        if not verdict.effects or tolerance < summary.min_effect:  # The verdict does not rule out harm.
+        if tolerance < summary.min_effect:  # The verdict does not rule out harm.
             moments["mean"] = []
         for effect in verdict.list_effects():
             if (

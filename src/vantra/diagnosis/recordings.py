@@ -1,9 +1,10 @@
 """Selects the readings of a hold that a diagnosis may use (P2, P5)."""
 
-from collections.abc import Sequence
+from collections.abc import Sequence, Set
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
 from vantra.detection.inference import phases
 from vantra.diagnosis.directions import Direction, convert_values
@@ -21,11 +22,11 @@ class Series(msgspec.Struct, frozen=True, array_like=True):
 
 
 class Recording(msgspec.Struct, frozen=True, array_like=True):
-    """What one receiver read during one completed experiment."""
+    """What one receiver read during consecutive completed experiments of one sender."""
 
     sender: str
     receiver: str
-    token: int
+    tokens: list[int]
     pushes: list[Direction]
     edges: list[tuple[float, float]]  # The (start, end) of each push.
     series: dict[str, Series]  # By channel id.
@@ -42,19 +43,25 @@ def record_hold(
         return [], {}
     pushes, voids = phases.list_pushes(observation, context)
     recordings = []
+    trial_seconds = loop.get_trial_seconds(topology.settings)
     for push in pushes:
-        if not isinstance(push, phases.CompletedPush) or push.experiment.id not in planned.keys() - voids:
-            continue
+        if isinstance(push, phases.CompletedPush) and not phases.is_covered(push, observation, trial_seconds):
+            voids.setdefault(push.experiment.id, VoidReason.MISSING_PHASE)
+    for parts in _group_parts(pushes, planned.keys() - voids):
+        push = replace(
+            parts[-1],
+            start=parts[0].start,
+            edges=np.concatenate([part.edges for part in parts]),
+            possible_edges=np.concatenate([part.possible_edges for part in parts]),
+        )
         experiment, series = push.experiment, {}
-        if not phases.is_covered(push, observation, loop.get_trial_seconds(topology.settings)):
-            voids[experiment.id] = VoidReason.MISSING_PHASE
-            continue
+        other_pushes = [x for x in pushes if not any(x is part for part in parts)]
         sender_hold = context.reported_holds.get(push.sender, push.sender_hold)
         for channel in loop.channels:
             if (neighbors := planned[experiment.id].get(channel.id)) is None:
                 continue
             resources = loop.get_channel_resources(channel)
-            others = [x for x in pushes if x is not push and not x.resources.isdisjoint(resources)]
+            others = [x for x in other_pushes if not x.resources.isdisjoint(resources)]
             holds = [sender_hold, *(context.reported_holds.get(x, (0.0, 0.0)) for x in neighbors)]
             if phases.is_contaminated(push, others):
                 voids[experiment.id] = VoidReason.CONTAMINATED
@@ -64,10 +71,26 @@ def record_hold(
                 holds += [(x.end, np.inf) if x.start < push.start else (-np.inf, x.start) for x in others]
                 series[channel.id] = _select_series(observation, channel.id, push, holds)
         if series:
-            directions = [convert_values(topology.loops[push.sender], x) for x in experiment.push_values]
+            sender, tokens = topology.loops[push.sender], [part.token for part in parts]
+            directions = [convert_values(sender, x) for part in parts for x in part.experiment.push_values]
             edges = [(start, end) for start, end in push.edges.tolist()]
-            recordings.append(Recording(push.sender, loop.id, push.token, directions, edges, series))
+            recordings.append(Recording(sender.id, loop.id, tokens, directions, edges, series))
     return recordings, {name: reason for name, reason in voids.items() if name in planned}
+
+
+def _group_parts(pushes: Sequence[phases.Push], usable_ids: Set[str]) -> list[list[phases.CompletedPush]]:
+    """Return each sender's runs of consecutive usable experiments."""
+    runs: list[list[phases.CompletedPush]] = []
+    previous_sender = None
+    for push in sorted(pushes, key=lambda push: (push.sender, push.start)):
+        if isinstance(push, phases.CompletedPush) and push.experiment.id in usable_ids:
+            if push.sender != previous_sender:
+                runs.append([])
+            runs[-1].append(push)
+            previous_sender = push.sender
+        else:
+            previous_sender = None
+    return runs
 
 
 def _select_series(

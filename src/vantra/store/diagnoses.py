@@ -119,7 +119,7 @@ class DiagnosisRepository:
 
     async def save_recording(self, sweep_id: int, recording: Recording, round_guard: Compare) -> int | None:
         """The key has the experiment's token, so a repeated save never counts twice."""
-        key = f"{_get_recording_prefix(sweep_id, recording.sender)}{recording.token}-{recording.receiver}"
+        key = f"{_get_recording_prefix(sweep_id, recording.sender)}{recording.tokens[0]}-{recording.receiver}"
         put = Put(key, compress_value(_RECORDING_CODEC.encode(recording)))
         return await self._store.commit([round_guard, Compare(key, 0)], [put])
 

@@ -42,9 +42,9 @@ class Couplings:
             verdicts = [x for x in self.outgoing.get(sender, ()) if receiver in (None, x.receiver)]
             if not verdicts:
                 raise ConflictError(f"the map has no coupling from {name}")
-            if all(_is_reconfigured(self.fleet, verdict) for verdict in verdicts):
+            if all(_needs_retest(self.fleet, verdict) for verdict in verdicts):
                 raise ConflictError(
-                    f"the fleet has changed since {name} was measured: run 'vantra sweep retest' first"
+                    f"{name} was measured before a fleet change or an upgrade: run 'vantra sweep retest'"
                 )
 
     def select_verdicts(
@@ -54,7 +54,8 @@ class Couplings:
         senders, pairs = set(request.senders), set(request.pairs)
         selected = {}
         for sender in sorted(senders.union(sender for sender, _ in pairs) or self.outgoing):
-            outgoing, summary = self.outgoing.get(sender, []), summaries.get(sender)
+            outgoing = [x for x in self.outgoing.get(sender, ()) if not _needs_retest(self.fleet, x)]
+            summary = summaries.get(sender)
             if (
                 summary
                 and not summary.incomplete_receivers
@@ -64,8 +65,7 @@ class Couplings:
             selected[sender] = [
                 x
                 for x in outgoing
-                if not _is_reconfigured(self.fleet, x)
-                and (sender in senders or (sender, x.receiver) in pairs or _may_harm(self.fleet, x))
+                if sender in senders or (sender, x.receiver) in pairs or _may_harm(self.fleet, x)
             ]
         return {sender: verdicts for sender, verdicts in selected.items() if verdicts}
 
@@ -75,7 +75,7 @@ def is_outdated(fleet: FleetVersion, diagnosis: DiagnosisRecord, outgoing: Seque
     current = {verdict.receiver: verdict for verdict in outgoing}
     for old in diagnosis.verdicts:
         new = current.pop(old.receiver, None)
-        if new is None or _is_reconfigured(fleet, old):
+        if new is None or _needs_retest(fleet, old):
             return True
         if new.version != old.version and list_effect_changes(fleet.topology, old, new):
             return True
@@ -97,8 +97,9 @@ def _may_harm(fleet: FleetVersion, verdict: Verdict) -> bool:
     return is_harmful(fleet.topology, verdict) is not False
 
 
-def _is_reconfigured(fleet: FleetVersion, verdict: Verdict) -> bool:
-    return verdict.decided_at <= max(
+def _needs_retest(fleet: FleetVersion, verdict: Verdict) -> bool:
+    """A verdict of format 1 has no `effects`, and its receiver no noise unit or lag."""
+    return not verdict.effects or verdict.decided_at <= max(
         fleet.record.sender_change_times.get(verdict.sender, -math.inf),
         fleet.record.receiver_change_times.get(verdict.receiver, -math.inf),
     )

@@ -160,8 +160,9 @@ class DiagnosisService:
         channels = await self._load_channels(topology, receivers[:max_receiver_count])
 
         def get_channels(receiver: str) -> dict[str, ChannelSummary]:
-            approximations = _approximate_channels(topology, receiver, couplings.rows[receiver].values())
-            return approximations | channels.get(receiver, {})
+            if receiver in channels:
+                return channels[receiver]
+            return _approximate_channels(topology, receiver, couplings.rows[receiver].values())
 
         def build_case(sender: str, verdicts: list[Verdict]) -> Case:
             tolerances = (summaries[sender].tolerances if sender in summaries else ()) + request.tolerances

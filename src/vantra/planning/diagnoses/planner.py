@@ -17,6 +17,9 @@ from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse, RoundPlan
 
 ROUND_LENGTH_CAPS = 3  # A round lasts at most this many times the longest hold.
+MAX_PLAIN_VOID_FRACTION = 0.05
+
+ScheduledJob = tuple[int, int | None, Job]  # With the start and the concurrency index.
 
 
 class _Schedule:
@@ -32,7 +35,7 @@ class _Schedule:
         self._pushed_cells: dict[str | int, int] = defaultdict(int)  # By lock or concurrency index.
         self._recorded_cells: dict[str, int] = defaultdict(int)  # By resource.
         self.holds: dict[str, tuple[int, int]] = {}
-        self.jobs: list[tuple[int, int | None, Job]] = []  # With the start and the concurrency index.
+        self.jobs: list[ScheduledJob] = []
 
     def add_job(self, job: Job) -> None:
         """Leave `job` for a later round if it would hold more here than on its own."""
@@ -97,6 +100,17 @@ class _Schedule:
         return True
 
 
+def _split_jobs(jobs: list[ScheduledJob], void_fraction: float) -> list[ScheduledJob]:
+    """A fault voids a whole experiment. While that is frequent, each pulse is an experiment of its own."""
+    if void_fraction <= MAX_PLAIN_VOID_FRACTION:
+        return jobs
+    return [
+        (start, concurrency_index, job._replace(pushes=[push], edges=[edges]))
+        for start, concurrency_index, job in jobs
+        for push, edges in zip(job.pushes, job.edges, strict=True)
+    ]
+
+
 class DiagnosisPlanner:
     def __init__(self, topology: Topology) -> None:
         self._topology = topology
@@ -112,9 +126,7 @@ class DiagnosisPlanner:
             amplitude = request.constraints.get(sender, LoopConstraint()).amplitude
             for pushes, lags in alternatives:
                 allowed = [push for push in pushes if all(abs(x) <= amplitude for _, x in push)]
-                # A fault voids a whole experiment, so experiments are shorter while faults are frequent.
-                pulse_limit = max(math.ceil(len(allowed) * (1 - request.void_fraction)), 1)
-                pulse_limit = min(pulse_limit, int(demand.pulse_limits[fleet.loop_indexes[sender]]))
+                pulse_limit = int(demand.pulse_limits[fleet.loop_indexes[sender]])
                 if job := size_job(
                     fleet, sender, PushRequest(allowed, lags), demand.cap_cells, pulse_limit, rng
                 ):
@@ -148,7 +160,7 @@ class DiagnosisPlanner:
         experiments: list[Experiment] = []
         recordings: dict[str, dict[str, dict[str, tuple[str, ...]]]] = defaultdict(dict)
         required_loops: dict[str, set[str]] = defaultdict(set)
-        for start, concurrency_index, job in schedule.jobs:
+        for start, concurrency_index, job in _split_jobs(schedule.jobs, request.void_fraction):
             times = (origin + cell_seconds * (start + np.array(job.edges, float))).tolist()
             experiment = Experiment(
                 f"{request.round_id}-{len(experiments)}",
