@@ -8,6 +8,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import RoundPlanner
 from vantra.planning.sweeps.effort import compute_round_limit
 from vantra.planning.sweeps.ledger import compute_takeover_seconds
+from vantra.planning.sweeps.projections import ProjectionHistory
 from vantra.planning.sweeps.workload import WorkloadModel
 
 
@@ -20,6 +21,7 @@ class Component:
         self.topology = topology
         self.planner: Planner = RoundPlanner(topology)
         self.workloads: Workloads = WorkloadModel(topology)
+        self.projections = ProjectionHistory()
         self.guardrail_loops = [loop for loop in loops if any(x.has_guardrail for x in loop.channels)]
         self.round_limit = compute_round_limit(topology)
         self.takeover_seconds = max(compute_takeover_seconds(loop, settings) for loop in loops)

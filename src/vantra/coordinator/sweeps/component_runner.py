@@ -31,6 +31,7 @@ from vantra.planning.sweeps.blocking import (
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import forecast_completion
 from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.planning.sweeps.projections import OPENING_MARGIN, ProjectionHistory
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
 from vantra.planning.sweeps.workload import Workload
@@ -179,9 +180,18 @@ class ComponentRunner:
             return {}
         now, seconds = self.cluster.service_clock.get_time(), self._timing.compute_remaining_seconds()
         budgets = await run_blocking(self.rules.compute_hold_budgets, component.topology, now, deadline)
-        return await run_blocking(
-            component.workloads.select_infeasible_pairs, demands, workload, seconds, budgets
+        select_pairs = component.workloads.select_infeasible_pairs
+        if not self.effort.held_seconds:
+            component.projections = ProjectionHistory()
+            budgets = {x: OPENING_MARGIN * budget for x, budget in budgets.items()}
+            return await run_blocking(select_pairs, demands, workload, OPENING_MARGIN * seconds, budgets)
+        reasons = await run_blocking(select_pairs, demands, workload, seconds, budgets)
+        receiver_ids = component.projections.record_projections(
+            {x: workload.receiver_seconds[x] for x in reasons},
+            self.publisher.compute_active_seconds(),
+            seconds,
         )
+        return {x: reasons[x] for x in receiver_ids}
 
     async def _abandon_overdue_pairs(self, constraints: RoundConstraints) -> None:
         # Some pairs may wait only for their lag policy.

@@ -23,7 +23,7 @@ MAX_PROJECTED_SECONDS = 1e9
 
 @dataclass(frozen=True)
 class Workload:
-    """Lower bounds: no hold idles, and no test needs more than the detector projects."""
+    """What the open pairs take if no hold idles, and each test needs what the detector projects."""
 
     open_count: int
     receiver_seconds: dict[str, float]  # Of the receiver's costliest channel.
