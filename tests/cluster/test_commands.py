@@ -69,7 +69,7 @@ def test_init_refuses_invalid_option(tmp_path, options, message):
     assert not (tmp_path / "cluster").exists()
 
 
-@pytest.mark.parametrize("option", ["--host", "--etcd-endpoint"])
+@pytest.mark.parametrize("option", ["--host", "--etcd-endpoint", "--alertmanager-url"])
 @pytest.mark.parametrize(
     "url", ["htps://user:hunter2@a", "user:hunter2@a", "http://u:hunter2/x@[a", "a?k=hunter2"]
 )
@@ -77,6 +77,14 @@ def test_init_does_not_print_the_password_of_a_url(tmp_path, option, url):
     with pytest.raises(CommandError) as error:
         run_init(tmp_path / "cluster", option, url)
     assert "hunter2" not in str(error.value)
+
+
+def test_alertmanager_settings_reach_each_node_and_are_absent_by_default(tmp_path):
+    run_init(tmp_path / "plain")
+    assert "alertmanager" not in (tmp_path / "plain/node-0/node.json").read_text()
+    run_init(tmp_path / "cluster", "--alertmanager-url=http://localhost:9093")
+    settings = load_node_config(tmp_path / "cluster/node-1").alertmanager
+    assert (settings.urls, settings.web_url) == (("http://localhost:9093",), "http://127.0.0.1:7404")
 
 
 async def fetch_status(url, context=True):

@@ -1,8 +1,9 @@
 """Keeps the stored alerts in step with the live map. It compares states, so it has no event to miss."""
 
 import asyncio
+import itertools
+import logging
 from collections.abc import Callable, Mapping
-from contextlib import suppress
 
 from vantra.coordinator.alerts.rules import compute_alerts
 from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
@@ -12,6 +13,8 @@ from vantra.protocol.verdicts import Verdict
 from vantra.store.alerts import Alert, Pair, load_alerts, save_alerts
 from vantra.store.diagnoses import DiagnosisRepository
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
+
+logger = logging.getLogger(__name__)
 
 UPDATE_INTERVAL_SECONDS = 5.0
 # A full update also finds expired resolutions, and uncoupled verdicts that replace uncoupled ones.
@@ -37,12 +40,15 @@ class AlertTracker:
 
     async def run(self) -> None:
         while True:
-            with suppress(StoreError):  # A failed save may have committed, so the alerts are loaded again.
-                self.alerts = await load_alerts(self._store)
-                while True:
-                    for index in range(UPDATES_PER_FULL_UPDATE):
-                        await self.update_alerts(is_full_update=index == 0)
-                        await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+            try:
+                self.alerts = await load_alerts(self._store)  # A save that failed may have committed.
+                for index in itertools.count():
+                    await self.update_alerts(is_full_update=index % UPDATES_PER_FULL_UPDATE == 0)
+                    await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+            except StoreError as error:
+                logger.warning("Alerts are delayed: %s", error)
+            except Exception:  # A corrupt record must not stop the leader's other work.
+                logger.exception("Updating the alerts failed")
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
 
     async def update_alerts(self, *, is_full_update: bool) -> None:
