@@ -74,6 +74,7 @@ class _HoldAnalyzer:
                 ledger.pairs[sender].sizing_count += ledger.pairs[sender].is_confirmed
         self._forfeit_aborted_trains()
         self._void_interrupted_experiments()
+        self._close_attenuated_couplings()
         builder = SegmentBuilder(ledger, self.observation, self.context)
         for index, channel in enumerate(ledger.channels):
             if ledger.is_open[channel.tests["sender"]].any():
@@ -101,6 +102,15 @@ class _HoldAnalyzer:
                     budget.forfeit_attempt(
                         ledger.evidence, ledger.pairs[sender], ledger.settings.false_alarm_rate
                     )
+
+    def _close_attenuated_couplings(self) -> None:
+        """A push at a smaller amplitude cannot refute a confirmed coupling, or complete its effects."""
+        for push in self.pushes:
+            sender = self.ledger.sender_indexes.get(push.sender)
+            if sender is not None and isinstance(push, CompletedPush):
+                pair = self.ledger.pairs[sender]
+                if pair.is_confirmed and push.experiment.amplitude < pair.amplitude:
+                    self.decisions.abandon_pair(sender, UndecidedReason.GUARDRAIL)
 
     def _void_interrupted_experiments(self) -> None:
         trial_seconds = self.ledger.loop.get_trial_seconds(self.ledger.settings)
@@ -164,7 +174,7 @@ class _HoldAnalyzer:
                     other.reset_tests(
                         (other.tests["sender"] == sender) & other.mark_uncleared(other.planned_ranges)
                     )
-                pair.amplitude, pair.attempt, pair.is_confirmed = push.experiment.amplitude, None, False
+                pair.amplitude, pair.attempt = push.experiment.amplitude, None
             if push.token not in pair.tokens:
                 pair.tokens.append(push.token)
             if unavailable:
@@ -199,7 +209,8 @@ class _HoldAnalyzer:
             if result := confirm_suspect(
                 ledger, suspect, self._cut_later_trains(segment, push, train), look, push, train
             ):
-                pair.unheld_loops = self._list_unavailable_loops(channel)
+                earlier = pair.unheld_loops if len(result[1]) > 1 else ()  # Of the attempt's other trains.
+                pair.unheld_loops = sorted({*earlier, *self._list_unavailable_loops(channel)})
                 channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True
                 self.decisions.add_coupling(suspect, *result)
             if pair.attempt is None:
@@ -217,7 +228,8 @@ class _HoldAnalyzer:
     ) -> bool:
         """Return whether every available loop that could relay the push to the channel held throughout."""
         train_end = train.end + self.ledger.settings.trial_seconds / 2
-        for sender in set(channel.tests["sender"][channel.mark_uncleared(channel.planned_ranges)].tolist()):
+        uncleared = channel.tests["sender"][channel.mark_uncleared(channel.planned_ranges)].tolist()
+        for sender in {*uncleared, *(x for x, y in channel.model.neighbors.items() if y.largest_size)}:
             loop_id = self.ledger.pairs[sender].sender
             start, end = self.context.reported_holds.get(loop_id, (math.inf, -math.inf))
             if loop_id not in (push.sender, *self.hold.unavailable_loops) and (

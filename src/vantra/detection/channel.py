@@ -170,5 +170,7 @@ class ChannelState:
         for segment in self.model.segments if selection.any() else ():
             looks = np.frombuffer(bytearray(segment.looks), LOOK_DTYPE)
             indexes, is_found = self.find_tests(looks)
-            looks["is_valid"] &= ~(selection[indexes] & is_found)
+            # A look without a test may be of a probe that its sender no longer has.
+            is_reset = np.isin(looks["sender"], self.tests["sender"][selection])
+            looks["is_valid"] &= ~np.where(is_found, selection[indexes], is_reset)
             segment.looks = looks.tobytes()

@@ -117,12 +117,13 @@ def rebuild_evidence(
         model.tests = tests[np.argsort(tests["sender"], kind="stable")].tobytes()
         model.neighbors = {int(new_indexes[x]): y for x, y in model.neighbors.items() if new_indexes[x] >= 0}
         models.append(model)
-    pairs = [
-        kept.get(sender) or PairEvidence(sender, topology.settings.false_alarm_rate) for sender in indexes
-    ]
+    rate = topology.settings.false_alarm_rate
+    pairs = [kept.get(sender) or PairEvidence(sender, rate) for sender in indexes]
     for sender in restarted & kept.keys():
         pairs[indexes[sender]] = PairEvidence(sender, kept[sender].false_alarm_budget, kept[sender].amplitude)
     pool = old.false_alarm_pool if kept and not is_new_sweep else 0.0
+    # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
+    pool = max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
     ledger = Ledger(topology, state, Evidence(models, pairs, pool, old.lag_policies))
     for channel_state in ledger.channels:
         for sender in sorted(restarted if channel_state.model.id in old_models else uncleared):
