@@ -130,7 +130,7 @@ class Assessment:
             x: estimate_effects(x, self._select_recordings(x, False), x.expected_lag) for x in case.targets
         }
         self.lags = {target: x.lag for target, x in estimates.items()}
-        self.measured_targets = targets = [target for target, x in estimates.items() if x.pushes]
+        self.measured_targets = targets = [target for target, x in estimates.items() if x.has_readings]
         self.curves = {
             side: {
                 x: fit_curve(_select_points(x, estimates[x], side), _build_prior(case, x, side), self._rng)

@@ -6,13 +6,15 @@ from typing import NamedTuple
 
 import numpy as np
 
+from vantra.detection.signal import kalman
+from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.diagnosis.cases import Target
 from vantra.diagnosis.directions import Direction
 from vantra.diagnosis.recordings import Recording
 from vantra.experiment.lag import FloatArray, Lag
 
-# Candidates for the correlated noise: its variance relative to the white noise, and its trials of memory.
-_NOISE_MODELS = np.array([(0.5, 80.0), (1.0, 6.0), (4.0, 60.0), (6.0, 6.0)])
+# A noise model is the sweep's spectrum or a generic one, plus one of these variances from unheld neighbors.
+_EXPOSURE_VARIANCES = (0.0, 1.0, 8.0)
 # A lag replaces the expected one if it lowers the chi-square by this much: the 99% point for 2 parameters.
 LAG_CHANGE_CHI_SQUARE = 9.2
 MAX_LAG_STEPS = 6
@@ -32,6 +34,7 @@ class Estimates(NamedTuple):
     effects: FloatArray
     covariance: FloatArray
     lag: Lag
+    has_readings: bool = True  # Pulses that are too short for `lag` have readings, but no estimate.
 
 
 class _Segment(NamedTuple):
@@ -56,7 +59,7 @@ def estimate_effects(target: Target, recordings: Sequence[Recording], lag: Lag) 
     pushes = sorted({push for recording in recordings for push in recording.pushes})
     segments = _build_segments(target, recordings, pushes, lag)
     if not segments:
-        return Estimates([], np.zeros(0), np.zeros((0, 0)), lag)
+        return Estimates([], np.zeros(0), np.zeros((0, 0)), lag, has_readings=False)
     if target.moment == "variance":
         effects, covariance = _estimate_deviations(segments, lag)
         is_estimated = np.isfinite(effects)
@@ -148,17 +151,23 @@ def _compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[Float
     if not 0.7 * own_seconds < lag.time_constant < 1.5 * own_seconds:
         time_constants.append(lag.time_constant)
     elapsed = times - times[0]
-    columns = [np.ones_like(times), *(np.exp(-elapsed / x) for x in time_constants if x > trial / 12)]
-    nuisances = np.linalg.qr(np.column_stack([*columns, elapsed][: len(times) - 1]))[0]
-    variances, memories = _NOISE_MODELS.T[:, :, None, None]
-    covariances = variances * np.exp(-np.abs(times - times[:, None]) / (memories * trial))
-    covariances = (covariances + np.eye(len(times))) / (1 - variances * np.expm1(-1 / memories))
-    precisions = np.linalg.inv(covariances)
-    weighted = precisions @ nuisances
-    information = nuisances.T @ weighted
-    precisions -= weighted @ np.linalg.solve(information, weighted.mT)
-    log_determinants = np.linalg.slogdet(covariances)[1] + np.linalg.slogdet(information)[1]
-    return precisions, log_determinants, len(times) - nuisances.shape[1]
+    columns = [*(np.exp(-elapsed / x) for x in time_constants if x > trial / 12), elapsed][: len(times) - 2]
+    filters = [
+        kalman.build_filter(
+            times / trial,
+            np.array([*spectrum, max(lag.time_constant / trial, 0.01)]),
+            np.outer(np.arange(3) == kalman.EXPOSURE, np.full(len(times), variance)),
+        )
+        for spectrum in (target.summary.spectrum, INITIAL_SPECTRUM)
+        for variance in _EXPOSURE_VARIANCES
+    ]
+    # The first innovation only determines the level.
+    whiteners = np.array([kalman.whiten_series(rows, np.eye(len(times)))[1:] for rows in filters])
+    bases, triangles = np.linalg.qr(whiteners @ np.column_stack(columns))
+    log_determinants = 2 * np.log(np.abs(triangles.diagonal(0, 1, 2)) + _RIDGE).sum(axis=1)
+    log_determinants -= 2 * np.log(whiteners.diagonal(1, 1, 2)).sum(axis=1)
+    whiteners -= bases @ (bases.mT @ whiteners)
+    return whiteners.mT @ whiteners, log_determinants, len(times) - 1 - len(columns)
 
 
 def _fit_candidates(segments: list[_Segment], weights: Sequence[FloatArray], lags: list[Lag]) -> _Fit:
