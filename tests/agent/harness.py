@@ -115,6 +115,7 @@ class ScriptedService:
         self.busy_until = -math.inf
         self.tokens = {}
         self.timeline = 0
+        self.clock_step = 0.0
         self.connection = None
 
     async def connect(self):
@@ -176,7 +177,7 @@ class ScriptedService:
             connection.deliver_message(reply)
 
     def build_reply(self, message):
-        now = self.get_time() + SERVICE_OFFSET
+        now = self.get_time() + SERVICE_OFFSET + self.clock_step
         match message:
             case messages.Hello():
                 return self.welcome

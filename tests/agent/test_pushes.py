@@ -258,6 +258,29 @@ async def test_daily_pulse_limit_survives_a_crash():
     assert harness.service.list_void_reasons() == [VoidReason.AGENT_RESTARTED, VoidReason.LOCAL_LIMIT, None]
 
 
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize(("service_step", "local_step"), [(100_000, 0), (0, 100_000), (0, -6000)])
+@use_virtual_time
+async def test_daily_pulse_limit_survives_a_clock_step(service_step, local_step, has_restarted):
+    harness = await start_push(replace(LOOP, max_pushes_per_day=1))
+    await sleep_until(2000)
+    harness.service.clock_step = service_step
+    harness.clock.origin += local_step
+    if has_restarted:
+        harness.agent.terminate()
+        await harness.start_agent()
+    else:
+        harness.service.connection.close()
+    for round_id, time in ((2, 20_000), (3, 88_000 if has_restarted else 94_000)):
+        await sleep_until(time - 300)
+        start = time + service_step
+        harness.service.assign_round(
+            [(start + 100, start + 130)], round_id=round_id, hold=(start, start + 200)
+        )
+    await asyncio.sleep(1000)
+    assert harness.service.list_void_reasons() == [None, VoidReason.LOCAL_LIMIT, None]
+
+
 @pytest.mark.parametrize(
     ("temperature", "reason"),
     [

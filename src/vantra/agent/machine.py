@@ -18,6 +18,7 @@ from vantra.agent.marker import Marker
 from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.neighbors import NeighborPushes
 from vantra.agent.outbox import Outbox
+from vantra.agent.pulse_history import PulseHistory
 from vantra.agent.recovery import Recovery
 from vantra.agent.sampling import Sample, Sampler, list_violations
 from vantra.agent.sender import Sender
@@ -33,18 +34,6 @@ MAX_KNOWN_ROUND_COUNT = 64
 MAX_VIOLATION_TRIALS = 4
 # A node repeats `RevokeLease` until the lease is closed, at shorter intervals than these event-loop seconds.
 REVOCATION_TIMEOUT_SECONDS = 60.0
-
-
-def is_valid_assignment(assignment: messages.Assignment) -> bool:
-    """Return whether each experiment has a pulse, and each interval is finite and ordered."""
-    intervals = [(pulse.start, pulse.end) for e in assignment.experiments for pulse in e.pulses]
-    intervals += assignment.neighbor_pushes
-    if assignment.report_window:
-        intervals.append(assignment.report_window)
-    if assignment.hold:
-        intervals.append((assignment.hold.start, assignment.hold.end))
-    has_pulses = all(experiment.pulses for experiment in assignment.experiments)
-    return has_pulses and all(-math.inf < start <= end < math.inf for start, end in intervals)
 
 
 class AgentMachine:
@@ -124,7 +113,8 @@ class AgentMachine:
         self._configure_loop(marker.loop, marker.settings)
         self._incarnations = (*marker.incarnations, self.incarnation)[-MAX_INCARNATION_COUNT:]
         self._epoch, self.stop_ids = marker.epoch, marker.stop_ids
-        self.sender.pulse_times, self.sender.highest_token = marker.pulse_times, marker.highest_token
+        self.sender.pulse_history = PulseHistory.from_marker(marker, self.context.now)
+        self.sender.highest_token = marker.highest_token
         self.recovery.adopt_marker(marker)
         self.marker_writer.adopt_marker(marker)
         if marker.resume_deadline is not None:
@@ -287,7 +277,7 @@ class AgentMachine:
         context.messages.append(messages.RoundReceived(round_id))
         if not self._register_round(round_id):
             return
-        if not is_valid_assignment(assignment):
+        if not messages.is_valid_assignment(assignment):
             context.warnings.append(f"ignored the invalid assignment of round {round_id}")
             return
         self.neighbors.add_round(round_id, assignment.neighbor_pushes)
@@ -466,7 +456,9 @@ class AgentMachine:
             hold=hold_marker,
             push=push_marker,
             tuner_values=self.tuner.compute_values(self.context) if push_marker and not hold_marker else None,
-            pulse_times=self.sender.list_reserved_pulse_times(),
+            pulse_times=self.sender.pulse_history.service_times,
+            local_pulse_times=self.sender.pulse_history.local_times,
+            pulses_updated_at=self.sender.pulse_history.updated_at,
             highest_token=self.sender.highest_token,
             is_state_unknown=self.recovery.is_state_unknown,
             resume_deadline=self.controller.resume_deadline,

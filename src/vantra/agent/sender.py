@@ -10,6 +10,7 @@ from vantra.agent.context import Context
 from vantra.agent.limits import SECONDS_PER_DAY, Values
 from vantra.agent.marker import PushMarker
 from vantra.agent.outbox import Outbox
+from vantra.agent.pulse_history import PulseHistory
 from vantra.agent.push import ACQUIRE_LEAD_TRIALS, MAX_EDGE_DELAY_TRIALS, Push
 from vantra.fleet.model import Loop
 from vantra.protocol.messages import GuardrailViolation, HoldProgress, LeaseDenied, LeaseGranted, ReleaseLease
@@ -32,7 +33,7 @@ class Sender:
         self._loop = context.configuration.loop
         self._experiments: deque[Experiment] = deque()
         self.push: Push | None = None
-        self.pulse_times: tuple[float, ...] = ()  # Service times, for `max_pushes_per_day`.
+        self.pulse_history = PulseHistory()  # With all pulses of `push`, which a crash must not forget.
         self.highest_token = 0
         self.acquire_delay_seconds = 0.0
         self._closing_ends: dict[str, float] = {}  # By completed experiment: the end of its neutral phase.
@@ -106,6 +107,8 @@ class Sender:
             targets = self._compute_targets(experiment)
             if reason := self._find_refusal(experiment, targets, held_at):
                 self.skip_experiment(experiment, reason)
+            elif not self._reserve_pulses(experiment):
+                self.skip_experiment(experiment, VoidReason.LOCAL_LIMIT)
             else:
                 self.push = Push(
                     context, self._actuator, experiment, self._loop.get_neutral_values(), targets
@@ -132,12 +135,6 @@ class Sender:
             for release in self._unproven_releases.values():
                 self._outbox.add_release(release)
             self._unproven_releases.clear()
-
-    def list_reserved_pulse_times(self) -> tuple[float, ...]:
-        """Return `pulse_times` with all pulses of the current push, which a crash must not forget."""
-        if self.push is None or self._loop.max_pushes_per_day is None:
-            return self.pulse_times
-        return self.pulse_times + tuple(pulse.start for pulse in self.push.experiment.pulses)
 
     def build_push_marker(self, incarnation: str) -> PushMarker | None:
         if self.push and self.push.token is not None:
@@ -187,14 +184,23 @@ class Sender:
             if violation := context.configuration.owner_limits.find_violation(target):
                 context.warnings.append(f"refused experiment {experiment.id}: {violation}")
                 return VoidReason.LOCAL_LIMIT
-        if self._loop.max_pushes_per_day is not None:
-            window_start = experiment.start - SECONDS_PER_DAY - 2 * tolerance
-            self.pulse_times = tuple(time for time in self.pulse_times if time > window_start)
-            if len(self.pulse_times) + len(targets) > self._loop.max_pushes_per_day:
-                return VoidReason.LOCAL_LIMIT
         if self._actuator.move is None or self._actuator.move.finished_at is None:
             return VoidReason.ACTUATOR_ERROR
         return self._classify_violation(self._violation) if self._violation else None
+
+    def _reserve_pulses(self, experiment: Experiment) -> bool:
+        """Count the pulses of `experiment`, or return False if they exceed `max_pushes_per_day`."""
+        if (limit := self._loop.max_pushes_per_day) is None:
+            return True
+        context = self._context
+        tolerance = MAX_EDGE_DELAY_TRIALS * context.configuration.settings.trial_seconds
+        window_start = experiment.start - SECONDS_PER_DAY - 2 * tolerance
+        history = self.pulse_history.remove_expired(window_start, context.clock.offset)
+        if len(history.service_times) + len(experiment.pulses) > limit:
+            return False
+        start_times = [pulse.start for pulse in experiment.pulses]
+        self.pulse_history = history.add_pulses(start_times, context.now, context.clock.offset)
+        return True
 
     def _classify_violation(self, violation: GuardrailViolation) -> VoidReason:
         if math.isnan(violation.value):
@@ -223,8 +229,9 @@ class Sender:
         release = push.release
         assert release is not None
         self.push = None
-        if self._loop.max_pushes_per_day is not None:
-            self.pulse_times += tuple(p.start for p in push.experiment.pulses[: push.started_pulse_count])
+        unused_count = len(push.experiment.pulses) - push.started_pulse_count
+        if unused_count and self._loop.max_pushes_per_day is not None:
+            self.pulse_history = self.pulse_history.remove_last(unused_count)
         if not push.started_pulse_count:
             self._outbox.add_release(release)
             return

@@ -4,6 +4,8 @@ Any message may be lost, repeated, delayed or reordered. Agents repeat a request
 answered, and every handler is idempotent. Times are service time unless named `local_`.
 """
 
+import math
+
 import msgspec
 
 from vantra.fleet.model import Loop, Settings
@@ -282,3 +284,15 @@ CoordinatorMessage = (
 encode_message = msgspec.msgpack.Encoder().encode
 decode_agent_message = msgspec.msgpack.Decoder(AgentMessage).decode
 decode_coordinator_message = msgspec.msgpack.Decoder(CoordinatorMessage).decode
+
+
+def is_valid_assignment(assignment: Assignment) -> bool:
+    """Return whether each experiment has a pulse, and each interval is finite and ordered."""
+    intervals = [(pulse.start, pulse.end) for e in assignment.experiments for pulse in e.pulses]
+    intervals += assignment.neighbor_pushes
+    if assignment.report_window:
+        intervals.append(assignment.report_window)
+    if assignment.hold:
+        intervals.append((assignment.hold.start, assignment.hold.end))
+    has_pulses = all(experiment.pulses for experiment in assignment.experiments)
+    return has_pulses and all(-math.inf < start <= end < math.inf for start, end in intervals)
