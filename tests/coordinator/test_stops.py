@@ -178,3 +178,23 @@ async def test_loop_that_confirmed_before_its_node_had_the_stop_counts_as_confir
     await asyncio.sleep(5)
     (status,) = await cluster.nodes[2].stops.list_statuses()
     assert status.unconfirmed_loops == []
+
+
+@pytest.mark.parametrize("node_index", [0, 1])
+@run_on_cluster
+async def test_each_process_of_a_duplicated_loop_must_confirm(cluster, node_index):
+    await cluster.start_fleet()
+    silent, second = (
+        await cluster.connect_agent(0, "d"),
+        await cluster.connect_agent(node_index, "d", "second"),
+    )
+    silent.is_acknowledging, stops = False, cluster.nodes[2].stops
+    await stops.create_stop(["r3"], "", "operator")
+    await asyncio.sleep(1)
+    assert (await stops.list_statuses())[0].unconfirmed_loops == ["d"]
+    second.connection.close()
+    await asyncio.sleep(1)
+    assert (await stops.list_statuses())[0].unconfirmed_loops == ["d"]
+    silent.is_acknowledging = True
+    await asyncio.sleep(60)
+    assert (await stops.list_statuses())[0].unconfirmed_loops == []

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import sys
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -44,6 +45,11 @@ class Revocation(msgspec.Struct, frozen=True):
 _CODEC = Codec(Revocation)
 
 
+def _build_fallback_revocation(_name: str) -> Revocation:
+    """An unreadable record may revoke any credential of its subject."""
+    return Revocation(min_generation=sys.maxsize)
+
+
 class AccessControl:
     def __init__(self, store: Store, signing_key: str, directory: Path) -> None:
         """`directory` has the node's copy of the revocations, for a worker that has no quorum."""
@@ -52,7 +58,13 @@ class AccessControl:
         self._directory = directory
         self._store = store
         self._signing_key = signing_key
-        self._mirror = Mirror(store, REVOCATION_PREFIX, _CODEC.decode, self._close_revoked_connections)
+        self._mirror = Mirror(
+            store,
+            REVOCATION_PREFIX,
+            _CODEC.decode,
+            self._close_revoked_connections,
+            _build_fallback_revocation,
+        )
         self._connections: dict[str, dict[Callable[[], None], Principal]] = {}
 
     @property

@@ -1,13 +1,17 @@
 """Follow a key prefix: load it, watch it, and reload it after a compaction."""
 
 import asyncio
+import logging
 from collections.abc import AsyncGenerator, Callable
 from contextlib import aclosing
 from typing import Generic, TypeVar
 
 import msgspec
 
+from vantra.store.codec import StoredFormatError
 from vantra.store.interface import Change, CompactedError, Page, Store, StoreError
+
+logger = logging.getLogger(__name__)
 
 PAGE_SIZE = 2000
 RETRY_SECONDS = 0.2
@@ -84,6 +88,9 @@ class Mirror(Generic[Value]):
     `values` and `revisions` are indexed by name: the key without `prefix`. After each update has been
     applied in full, `on_change(name, old_value, new_value)` is called for its changes in order; None
     stands for an absent key.
+
+    A record that cannot be decoded is logged and listed in `corrupt_names`. Its value is that of
+    `build_fallback(name)`; without that function, the previous value remains.
     """
 
     def __init__(
@@ -92,14 +99,17 @@ class Mirror(Generic[Value]):
         prefix: str,
         decode: Callable[[bytes], Value],
         on_change: Callable[[str, Value | None, Value | None], None] | None = None,
+        build_fallback: Callable[[str], Value] | None = None,
     ) -> None:
         self.values: dict[str, Value] = {}
         self.revisions: dict[str, int] = {}
+        self.corrupt_names: set[str] = set()
         self.revision = 0
         self._store = store
         self._prefix = prefix
         self._decode = decode
         self._on_change = on_change
+        self._build_fallback = build_fallback
         self._next_update = asyncio.Event()
 
     async def run(self) -> None:
@@ -123,11 +133,18 @@ class Mirror(Generic[Value]):
         for change in update.changes:
             name = change.key.removeprefix(self._prefix)
             old_value = self.values.get(name)
+            self.corrupt_names.discard(name)
             if change.value is None:
                 self.values.pop(name, None)
                 self.revisions.pop(name, None)
             else:
-                self.values[name] = self._decode(change.value)
+                try:
+                    self.values[name] = self._decode(change.value)
+                except StoredFormatError as error:
+                    logger.error("Cannot read key=%r: %s", change.key, error)
+                    self.corrupt_names.add(name)
+                    if self._build_fallback:
+                        self.values[name] = self._build_fallback(name)
                 self.revisions[name] = change.revision
             notifications.append((name, old_value, self.values.get(name)))
         self.revision = update.revision

@@ -15,8 +15,8 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
-from vantra.store.codec import Codec
-from vantra.store.interface import Compare, Delete, Put, Store
+from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.interface import Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import Mirror, load_prefix
 from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import SweepRepository
@@ -43,8 +43,8 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
     restore_count: int = 0
 
     def applies_to(self, loop: Loop | None) -> bool:
-        if loop is None:
-            return False
+        if loop is None or not self.amplitude:
+            return loop is not None
         values = _compute_push_values(loop, self.amplitude)
         # A later release may append default probes, which must not lift a reduction.
         return self.push_values == (values if loop.probes else values[: len(self.push_values)])
@@ -56,6 +56,18 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
 
 
 _CODEC = Codec(ReducedAmplitude)
+
+
+def _build_fallback_record(loop_id: str) -> ReducedAmplitude:
+    """No amplitude is known to be safe if the record is unreadable, until an operator resets it."""
+    return ReducedAmplitude(loop_id, 0.0, (), 0.0)
+
+
+def _decode_entry(entry: Entry) -> ReducedAmplitude:
+    try:
+        return _CODEC.decode(entry.value)
+    except StoredFormatError:
+        return _build_fallback_record(entry.key.removeprefix(AMPLITUDE_PREFIX))
 
 
 def _compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
@@ -85,7 +97,7 @@ class Amplitudes:
         self._clock = clock
 
     def create_mirror(self) -> Mirror[ReducedAmplitude]:
-        return Mirror(self._store, AMPLITUDE_PREFIX, _CODEC.decode)
+        return Mirror(self._store, AMPLITUDE_PREFIX, _CODEC.decode, build_fallback=_build_fallback_record)
 
     async def record_violation(self, sender: Loop, amplitude: float, reporter: str | None = None) -> int:
         """Reduce the amplitude after a violation at `amplitude`, once. Return the record's revision."""
@@ -120,7 +132,7 @@ class Amplitudes:
         """
         revision = 0
         for entry in (await load_prefix(self._store, AMPLITUDE_PREFIX)).entries:
-            record = _CODEC.decode(entry.value)
+            record = _decode_entry(entry)
             sender = topology.loops.get(record.loop)
             due_at = record.reduced_at + (RESTORE_BACKOFF**record.restore_count - 1) * _WEEK_SECONDS
             if not (sender and record.applies_to(sender)) or self._clock.get_time() < due_at:
@@ -137,7 +149,7 @@ class Amplitudes:
 
     async def list_amplitudes(self, topology: Topology) -> list[ReducedAmplitude]:
         page = await load_prefix(self._store, AMPLITUDE_PREFIX)
-        records = (_CODEC.decode(entry.value) for entry in page.entries)
+        records = (_decode_entry(entry) for entry in page.entries)
         return [
             record
             for record in records
@@ -159,7 +171,7 @@ class Amplitudes:
 
     async def delete_outdated_amplitudes(self, topology: Topology, compares: Sequence[Compare]) -> None:
         for entry in (await load_prefix(self._store, AMPLITUDE_PREFIX)).entries:
-            record = _CODEC.decode(entry.value)
+            record = _decode_entry(entry)
             if not record.applies_to(topology.loops.get(record.loop)):
                 await self._store.commit([*compares, Compare(entry.key, entry.revision)], [Delete(entry.key)])
 
@@ -178,7 +190,7 @@ class Amplitudes:
         key = AMPLITUDE_PREFIX + sender_id
         while True:
             entry = await self._store.get(key)
-            old_record, old_revision = (_CODEC.decode(entry.value), entry.revision) if entry else (None, 0)
+            old_record, old_revision = (_decode_entry(entry), entry.revision) if entry else (None, 0)
             record = update(old_record)
             if record is None or record == old_record:
                 return old_revision

@@ -1,7 +1,9 @@
 """Quarantined and recently voided leases: alerts, proofs from outside the lease, contamination."""
 
+import asyncio
 import logging
 from collections.abc import Callable, Iterable
+from functools import partial
 
 import msgspec
 
@@ -9,12 +11,13 @@ from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.tasks import Observable
+from vantra.coordinator.tasks import Observable, retry_store_errors
 from vantra.fleet.topology import Topology
 from vantra.leasing import rules
 from vantra.leasing.tokens import raise_token_offset
 from vantra.protocol.records import Lease, LeaseState, VoidReason
-from vantra.store.interface import Compare, Put, Store
+from vantra.store.codec import StoredFormatError
+from vantra.store.interface import Compare, Delete, Put, Store
 from vantra.store.leases import (
     INCIDENT_PREFIX,
     INCIDENT_VERSION_KEY,
@@ -24,7 +27,7 @@ from vantra.store.leases import (
     format_restore_id,
     is_restore_lease,
 )
-from vantra.store.mirror import Mirror
+from vantra.store.mirror import RETRY_SECONDS, Mirror
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +71,15 @@ class Quarantines(Observable[[str]]):
         self._incidents_by_lock: dict[str, dict[str, Lease]] = {}
         self._quarantined_by_sender: dict[str, dict[str, LeaseRecord]] = {}
 
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self.mirror.run())
+            while True:
+                revision = self.mirror.revision
+                for name in sorted(self.mirror.corrupt_names):
+                    await retry_store_errors(partial(self._repair_incident, name), RETRY_SECONDS)
+                await self.mirror.wait_for_revision(revision + 1)
+
     def list_sender_leases(self, sender: str) -> list[Lease]:
         """Return the quarantined leases of `sender`."""
         return [record.lease for record in self._quarantined_by_sender.get(sender, {}).values()]
@@ -84,6 +96,8 @@ class Quarantines(Observable[[str]]):
         return list(leases.values())
 
     def is_blocked(self, locks: Iterable[str]) -> bool:
+        if self.mirror.corrupt_names:  # It may be a quarantine of any lock.
+            return True
         return any(lease.state is LeaseState.QUARANTINED for lease in self.list_incidents(locks))
 
     def list_blocked_resources(self) -> frozenset[str]:
@@ -135,6 +149,25 @@ class Quarantines(Observable[[str]]):
             if raised_epoch == epoch or await self._store.commit([Compare(EPOCH_KEY, entry.revision)], [put]):
                 break
         await self._close_lease(record)
+
+    async def _repair_incident(self, name: str) -> None:
+        """Copy the lease record again. It exists as long as its lease is open or its round is unfinished."""
+        if name not in self.mirror.corrupt_names:
+            return
+        key = INCIDENT_PREFIX + name
+        compare = Compare(key, self.mirror.revisions[name])
+        try:
+            record = await self._repository.read_record(name)
+        except StoredFormatError as error:
+            logger.error(
+                "No lease is granted while the lease of experiment_id=%r is unreadable: %s", name, error
+            )
+            return
+        operations: dict[str, Put | Delete] = {
+            key: Put(key, RECORD_CODEC.encode(record)) if record else Delete(key),
+            INCIDENT_VERSION_KEY: Put(INCIDENT_VERSION_KEY, b""),
+        }
+        await self._store.commit([compare], list(operations.values()))
 
     async def _close_lease(self, record: LeaseRecord, *extra_puts: Put) -> None:
         lease = rules.void_lease(

@@ -15,6 +15,7 @@ from contextlib import suppress
 import msgspec
 
 from vantra.coordinator.audit import AuditLog, validate_text
+from vantra.coordinator.membership.presence import Presence, compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.safety.stop_storage import StopStorage
 from vantra.coordinator.tasks import Observable
@@ -23,7 +24,7 @@ from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.batch_writer import BatchWriter
-from vantra.store.codec import Codec
+from vantra.store.codec import Codec, StoredFormatError
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError
 from vantra.store.leases import SENDER_LOCK_PREFIX
 from vantra.store.mirror import Mirror, load_prefix
@@ -59,8 +60,20 @@ _STOP_CODEC = Codec(Stop)
 _LOOPS_CODEC = Codec(list[str])
 
 
-def _decode_stop(value: bytes) -> Stop | None:
+def _build_fallback_stop(name: str) -> Stop | None:
+    """The scope of an unreadable stop is unknown, so it binds the whole fleet until it is cleared."""
+    return None if name == _VERSION_NAME else Stop(name, (), "the stored stop is unreadable", "", 0.0)
+
+
+def _decode_value(value: bytes) -> Stop | None:
     return _STOP_CODEC.decode(value) if value else None
+
+
+def _decode_stop(key: str, value: bytes) -> Stop | None:
+    try:
+        return _decode_value(value)
+    except StoredFormatError:
+        return _build_fallback_stop(key.removeprefix(STOP_PREFIX))
 
 
 class Stops(Observable[[]]):
@@ -69,6 +82,7 @@ class Stops(Observable[[]]):
         store: Store,
         storage: StopStorage,
         get_topology: Callable[[], Topology | None],
+        presence: Presence,
         audit: AuditLog,
         clock: ServiceClock,
         rng: random.Random,
@@ -78,12 +92,15 @@ class Stops(Observable[[]]):
         self._store = store
         self._storage = storage
         self._get_topology = get_topology
+        self._presence = presence
         self._audit = audit
         self._clock = clock
         self._rng = rng
         self._timing = timing
         self._worker_id = f"{rng.getrandbits(48):012x}"
-        self._mirror: Mirror[Stop | None] = Mirror(store, STOP_PREFIX, _decode_stop, self._apply_change)
+        self._mirror: Mirror[Stop | None] = Mirror(
+            store, STOP_PREFIX, _decode_value, self._apply_change, _build_fallback_stop
+        )
         self._writer = BatchWriter(store, timing.retry_seconds)
         self._local_stops: dict[str, Stop] = {}
         self._confirmations: dict[str, set[str]] = {}  # Of this worker's sessions, by stop id.
@@ -161,7 +178,7 @@ class Stops(Observable[[]]):
         """Return the stops in force. Without a quorum, return what this node knows."""
         try:
             page = await self._store.get_range(STOP_PREFIX)
-            saved = [stop for entry in page.entries if (stop := _decode_stop(entry.value))]
+            saved = [stop for entry in page.entries if (stop := _decode_stop(entry.key, entry.value))]
             statuses = {stop.id: await self._read_status(stop) for stop in saved}
             for stop in list(self._local_stops.values()):
                 if stop.id not in statuses and not await self._store.get(CLEARED_PREFIX + stop.id):
@@ -170,11 +187,13 @@ class Stops(Observable[[]]):
         except StoreError:
             return [self._build_local_status(stop) for stop in self.list_stops()]
 
-    def record_confirmation(self, loop_id: str, stop_ids: Sequence[str]) -> None:
+    def record_confirmation(self, loop_id: str, incarnation: str, stop_ids: Sequence[str]) -> None:
+        names = (loop_id, f"{loop_id}/{compute_process_id(incarnation)}")
         for stop in self.list_stops():
             if stop.id in stop_ids:
-                self._confirmations.setdefault(stop.id, set()).add(loop_id)
-                self._writer.enqueue_value(f"{CONFIRMED_PREFIX}{stop.id}/{loop_id}", b"")
+                self._confirmations.setdefault(stop.id, set()).update(names)
+                for name in names:
+                    self._writer.enqueue_value(f"{CONFIRMED_PREFIX}{stop.id}/{name}", b"")
                 self._has_confirmations.set()
 
     async def wait_until_loaded(self) -> None:
@@ -229,7 +248,9 @@ class Stops(Observable[[]]):
     def _load_local_stops(self) -> None:
         for name, value in self._storage.load_values().items():
             if name.endswith(".stop"):
-                self._add_local_stop(_STOP_CODEC.decode(value))
+                stop_id = name.removesuffix(".stop")
+                if stop := _decode_stop(stop_id, value) or _build_fallback_stop(stop_id):
+                    self._add_local_stop(stop)
 
     async def _poll_stops(self) -> None:
         """A watch can stall while requests succeed, and a stop must not wait for it."""
@@ -237,7 +258,9 @@ class Stops(Observable[[]]):
             await asyncio.sleep(HEARTBEATS_PER_POLL * self._timing.heartbeat_seconds)
             with suppress(StoreError):
                 for entry in (await self._store.get_range(STOP_PREFIX)).entries:
-                    if entry.revision > self._mirror.revision and (stop := _decode_stop(entry.value)):
+                    if entry.revision > self._mirror.revision and (
+                        stop := _decode_stop(entry.key, entry.value)
+                    ):
                         self._add_local_stop(stop)
 
     def _add_local_stop(self, stop: Stop) -> None:
@@ -300,14 +323,22 @@ class Stops(Observable[[]]):
         confirmed = set(self._confirmations.get(stop.id, ()))
         for name, value in self._storage.load_values().items():
             if name.startswith(f"{stop.id}.") and name.endswith(".confirmed"):
-                confirmed.update(_LOOPS_CODEC.decode(value))
+                with suppress(StoredFormatError):
+                    confirmed.update(_LOOPS_CODEC.decode(value))
         return self._build_status(stop, stop.id not in self._mirror.values, confirmed)
+
+    def _is_confirmed(self, loop_id: str, confirmed: set[str]) -> bool:
+        """Each connected process of a loop confirms for itself."""
+        process_ids = self._presence.list_process_ids(loop_id)
+        return loop_id in confirmed and all(f"{loop_id}/{x}" in confirmed for x in process_ids)
 
     def _build_status(self, stop: Stop, is_partial: bool, confirmed: set[str]) -> StopStatus:
         topology = self._get_topology()
         unconfirmed = [
             loop.id
             for loop in (topology.loops.values() if topology else ())
-            if loop.parameters and loop.id not in confirmed and self._affects_loop(stop, loop)
+            if loop.parameters
+            and not self._is_confirmed(loop.id, confirmed)
+            and self._affects_loop(stop, loop)
         ]
         return StopStatus(stop, is_partial, unconfirmed, self._list_unknown_resources(stop.resources))

@@ -182,7 +182,9 @@ class Session:
                 return
             self._confirmed_stop_ids = message.stop_ids
             if not self.hello.is_watchdog:
-                self._services.stops.record_confirmation(self.hello.loop, message.stop_ids)
+                self._services.stops.record_confirmation(
+                    self.hello.loop, self.hello.incarnation, message.stop_ids
+                )
                 self._restart_timer()
         elif self.welcome:
             if not self.hello.is_watchdog:
