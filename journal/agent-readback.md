@@ -28,7 +28,9 @@ Rejected on paper, without a measurement:
 - Passing every whole number as `int`. Typed protocols such as OPC UA reject an integer for a float node.
 - Enlarging a reduced push to one step. That repeats the push that violated the guardrail.
 
-The price: an actuator that is clamped at two thirds of an extreme or more passes as rounding.
+By itself, that rule took a clamp at two thirds of an extreme for rounding. So a shortfall of more than an eighth now needs a step that exceeds it
+and fits every other reading of the hold, the pre-hold one included. Of clamps at 60%, 68%, 75% and 85% of a push, one was refused before and all four are now.
+The price: a clamp still passes if those readings happen to fit such a step, and an actuator with uneven steps needs extremes within an eighth of one.
 
 ## The watchdog's last write
 

@@ -3,6 +3,7 @@
 import asyncio
 import math
 import random
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
@@ -136,6 +137,14 @@ async def test_rounding_actuator_completes_holds_and_reduced_pushes(convert, hol
     assert plant.writes[-1].value == convert(TUNED)
 
 
+@pytest.mark.parametrize(("convert", "high"), [(round, 20.4), (math.floor, 20.9), (math.floor, 23.99)])
+@use_virtual_time
+async def test_extreme_between_two_steps_is_not_taken_for_a_clamp(convert, high):
+    harness = await start_round(ConvertingPlant(convert), Parameter(LOW, NEUTRAL, high))
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+
+
 @use_virtual_time
 async def test_watchdog_proves_a_rounded_neutral():
     harness = await start_round(ConvertingPlant(round))
@@ -147,7 +156,14 @@ async def test_watchdog_proves_a_rounded_neutral():
     assert harness.service.list_void_reasons() == [VoidReason.LEASE_EXPIRED]
 
 
-@pytest.mark.parametrize(("convert", "amplitude"), [(round, 1 / 64), (lambda value: min(value, 20.4), 1.0)])
+@pytest.mark.parametrize(
+    ("convert", "amplitude"),
+    [
+        (round, 1 / 64),
+        *((partial(min, limit), 1.0) for limit in (20.4, 20.7, 21.0, 21.4)),
+        (partial(max, 16.6), 1.0),
+    ],
+)
 @use_virtual_time
 async def test_push_that_vanishes_or_is_clamped_is_no_evidence(convert, amplitude):
     harness = await start_round(ConvertingPlant(convert), amplitude=amplitude)

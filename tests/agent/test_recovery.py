@@ -221,6 +221,22 @@ async def test_push_that_only_the_service_knows_is_ended_once_after_the_dwell_ti
 
 
 @use_virtual_time
+async def test_dwell_time_separates_the_end_of_a_foreign_push_from_the_trials_around_it():
+    harness = Harness(replace(LOOP, min_dwell_seconds=60))
+    await harness.start_agent()
+    for _ in range(3):
+        async with harness.agent.trial():  # This tuner does not record its writes.
+            harness.plant.apply(Actuation({"setpoint": TUNED}))
+            await asyncio.sleep(70)
+            harness.plant.apply(Actuation({"setpoint": TUNED}))
+        harness.service.send_message(FOREIGN_REVOCATION)
+        await asyncio.sleep(0.015)
+    [index] = [index for index, write in enumerate(harness.plant.writes) if write.value == NEUTRAL]
+    before, neutral, after = harness.plant.writes[index - 1 : index + 2]
+    assert (neutral.time - before.time, after.time - neutral.time) == pytest.approx((60, 60), abs=0.02)
+
+
+@use_virtual_time
 async def test_emergency_stop_overrides_the_dwell_time_of_a_push_that_only_the_service_knows():
     harness = Harness(replace(LOOP, min_dwell_seconds=60))
     await harness.start_agent()

@@ -15,7 +15,7 @@ from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.marker import Marker
-from vantra.agent.readback import compute_tolerance, is_plausible_rounding
+from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
 
 RAMP_STEPS_PER_TRIAL = 5
 MAX_BACKOFF_EXPONENT = 4
@@ -67,6 +67,7 @@ class Actuator:
         self.push_deadline = 0.0
         self.push_levels: tuple[Values, ...] = ()  # The latest experiment's neutral, and then its targets.
         self.rounded_readings: dict[tuple[str, float], float] = {}  # By parameter and target.
+        self._settled_readings: dict[str, set[float]] = {}  # By parameter, since the agent took control.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
         self._call: Call | None = None
         self._call_move: Move | None = None
@@ -134,6 +135,13 @@ class Actuator:
         """Return the actuator to the tuner."""
         self.move = self.position = None
         self.rounded_readings.clear()
+        self._settled_readings.clear()
+
+    def record_settled_reading(self, reading: Values) -> None:
+        """Record values at which the actuator has come to rest. They bound its step."""
+        for name, value in reading.items():
+            if math.isfinite(value):
+                self._settled_readings.setdefault(name, set()).add(value)
 
     def revoke_token(self, token: int) -> None:
         self.revoked_token = max(token, self.revoked_token or 0)
@@ -316,6 +324,7 @@ class Actuator:
             if not (move.yields_to_writer and error_growth > compute_tolerance(parameters[name], target)):
                 return False
         self.rounded_readings |= rounded_readings
+        self.record_settled_reading(reading)
         return True
 
     def _may_be_rounded(self, name: str, value: float, move: Move) -> bool:
@@ -325,7 +334,16 @@ class Actuator:
             is_known = target == self.push_levels[0].get(name) if move.token else not move.follows_tuner
             if is_known or (name, target) in self.rounded_readings:
                 return False
-        return is_plausible_rounding(self._context.configuration.loop.parameters[name], target, value)
+        parameter = self._context.configuration.loop.parameters[name]
+        if not is_plausible_rounding(parameter, target, value):
+            return False
+        if move.token and is_clamped(parameter, target, value, self._settled_readings.get(name, ())):
+            self._context.warnings.append(
+                f"the actuator stops at {name}={value!r} instead of {target!r}; "
+                "set the parameter's low and high to values that it reaches"
+            )
+            return False
+        return True
 
     def _get_expected_reading(self, name: str, target: float) -> float:
         return self.rounded_readings.get((name, target), target)

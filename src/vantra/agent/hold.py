@@ -265,6 +265,7 @@ class LocalHold:
                     return
                 if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
                     tuner.values = self._call.result
+                    actuator.record_settled_reading(self._call.result)
             actuator.changed_at = max(actuator.changed_at, tuner.get_last_write_time(context.now))
             neutral = self._loop.get_neutral_values()
             restore_values = tuner.compute_values(context) if tuner.values else None

@@ -1,5 +1,8 @@
 """Decides whether a reading of the parameters confirms a write. Pure functions."""
 
+import math
+from collections.abc import Collection
+
 from vantra.fleet.model import Parameter
 
 # A reading may be off by this fraction of the parameter's range,
@@ -40,3 +43,23 @@ def is_plausible_rounding(parameter: Parameter, target: float, reading: float) -
         <= reading
         <= upper + MAX_LEVEL_ROUNDING * compute_span(parameter, upper)
     )
+
+
+def is_clamped(
+    parameter: Parameter, target: float, reading: float, settled_readings: Collection[float]
+) -> bool:
+    """Return whether `reading` falls short of the extreme `target` by more than rounding explains.
+
+    Rounding loses less than one step, and all `settled_readings` are whole steps from `reading`.
+    """
+    if target not in (parameter.low, parameter.high):
+        return False
+    span = abs(target - parameter.neutral)
+    shortfall = span - abs(reading - parameter.neutral)
+    if shortfall <= SPAN_TOLERANCE * span:  # This also admits uneven steps, such as a frequency table's.
+        return False
+    tolerance = compute_tolerance(parameter, target)
+    distances = [distance for other in settled_readings if (distance := abs(other - reading)) > tolerance]
+    min_distance = min([*distances, 2 * span])
+    steps = (min_distance / count for count in range(1, math.ceil(round(min_distance / shortfall, 9))))
+    return not any(all(abs(math.remainder(x, step)) <= tolerance for x in distances) for step in steps)
