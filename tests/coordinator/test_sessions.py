@@ -57,14 +57,13 @@ async def test_malformed_experiment_id_is_denied(cluster, experiment_id):
     assert await agent.send_request(AcquireLease(experiment_id)) == LeaseDenied(experiment_id, False)
 
 
-@pytest.mark.parametrize("accepts_hints", [True, False])
 @run_on_cluster
-async def test_starting_node_reports_that_it_is_not_ready_and_welcomes_later(cluster, accepts_hints):
+async def test_starting_node_reports_that_it_is_not_ready_and_welcomes_later(cluster):
     await cluster.start_fleet()
     await cluster.crash_nodes(*cluster.list_leaders())
     cluster.start_node(3)
-    agent = await cluster.connect_agent(3, "a", accepts_hints=accepts_hints)
-    assert agent.received == [NotReady()] * accepts_hints
+    agent = await cluster.connect_agent(3, "a")
+    assert agent.received == [NotReady()]
     await cluster.nodes[3].wait_until_ready()
     assert agent.list_messages(Welcome) and not agent.is_closed
 
@@ -108,19 +107,16 @@ async def test_presence_follows_an_agent_and_ends_with_its_node(cluster):
     assert not presence.is_online("a")
 
 
-@pytest.mark.parametrize("accepts_hints", [True, False])
 @run_on_cluster
-async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster, accepts_hints):
+async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster):
     fleet = build_fleet(*(build_loop(f"loop-{index}", "r1") for index in range(296)))
     await cluster.start_fleet(fleet)
-    agents = {
-        loop.id: await cluster.connect_agent(0, loop.id, accepts_hints=accepts_hints) for loop in fleet.loops
-    }
+    agents = {loop.id: await cluster.connect_agent(0, loop.id) for loop in fleet.loops}
     await cluster.save_round("a", delay=2)
     await asyncio.sleep(10)
     assert sum(agent.is_closed for agent in agents.values()) == 100
     for agent in agents.values():
-        assert (Rebalance() in agent.received) == (agent.is_closed and accepts_hints)
+        assert (Rebalance() in agent.received) == agent.is_closed
     assert not agents["a"].is_closed
 
 

@@ -6,7 +6,14 @@ import pytest
 
 from tests.coordinator.scripted_cluster import ScriptedCluster, run_on_cluster
 from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
-from vantra.protocol.messages import LeaseDenied, LeaseGranted, RevokeLease, StopConfirmed, StopState
+from vantra.protocol.messages import (
+    LeaseDenied,
+    LeaseGranted,
+    NotReady,
+    RevokeLease,
+    StopConfirmed,
+    StopState,
+)
 from vantra.protocol.records import VoidReason
 from vantra.store.interface import StoreError
 
@@ -87,7 +94,7 @@ async def test_stop_without_quorum_is_partial_durable_and_forwarded(cluster):
     await cluster.crash_nodes(0)
     cluster.start_node(0)
     cluster.links[0].connected.clear()
-    assert (await cluster.connect_agent(0, "c")).received == [StopState(("s1",))]
+    assert (await cluster.connect_agent(0, "c")).received == [StopState(("s1",)), NotReady()]
     cluster.links[0].connected.set()
     await asyncio.sleep(3)
     assert get_stop_ids(remote) == ("s1",)

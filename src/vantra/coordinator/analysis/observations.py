@@ -208,7 +208,14 @@ class ObservationRouter:
         ):
             return analysis
         async with self._analysis_lock:
-            return await self._run_blocking(analyze_stored_hold, compressed_state, observation, context)
+            try:
+                return await self._run_blocking(analyze_stored_hold, compressed_state, observation, context)
+            except Exception as error:
+                description = (
+                    f"the service's detector failed with {type(error).__name__} (see the node's log)"
+                )
+                self._faults.record_fault(observation.loop, description, is_analysis_error=True)
+                raise
 
     def _open_round(self, active_round: ActiveRound) -> _RoundState:
         index, plan, clock = active_round.index, active_round.index.plan, self._clock

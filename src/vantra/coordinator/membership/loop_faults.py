@@ -25,6 +25,7 @@ MAX_DESCRIPTION_LENGTH = 200
 class _LoopFault(msgspec.Struct, frozen=True, array_like=True):
     time: float
     description: str
+    is_analysis_error: bool = False  # The service failed on a valid observation; the loop is not at fault.
 
 
 _CODEC = Codec(_LoopFault)
@@ -40,21 +41,35 @@ class LoopFaults:
         self._clock = clock
         self._publish_times: dict[str, float] = {}
 
-    def record_fault(self, loop_id: str, description: str) -> None:
+    def record_fault(self, loop_id: str, description: str, is_analysis_error: bool = False) -> None:
         now = asyncio.get_running_loop().time()
         if now >= self._publish_times.get(loop_id, -math.inf) + MIN_PUBLISH_INTERVAL_SECONDS:
             self._publish_times[loop_id] = now
-            fault = _LoopFault(self._clock.get_time(), description[:MAX_DESCRIPTION_LENGTH])
+            fault = _LoopFault(
+                self._clock.get_time(), description[:MAX_DESCRIPTION_LENGTH], is_analysis_error
+            )
             logger.warning("Loop %s: %s", loop_id, fault.description)
             self._writer.enqueue_value(FAULT_PREFIX + loop_id, _CODEC.encode(fault))
 
     def list_faults(self) -> dict[str, str]:
         """Return, by loop id, the description of each current or recent fault."""
         since = self._clock.get_time() - FAULT_RETENTION_SECONDS
-        faults = {loop_id: x.description for loop_id, x in self._mirror.values.items() if x.time > since}
+        faults = {
+            loop_id: x.description
+            for loop_id, x in self._mirror.values.items()
+            if x.time > since and not x.is_analysis_error
+        }
         for loop_id in self._presence.duplicated_loops:
             faults[loop_id] = "several processes are connected with its credential"
         return dict(sorted(faults.items()))
+
+    def list_analysis_errors(self) -> dict[str, tuple[float, str]]:
+        """Return, by loop id, the time and description of the last failure to analyze its observation."""
+        return {
+            loop_id: (x.time, x.description)
+            for loop_id, x in self._mirror.values.items()
+            if x.is_analysis_error
+        }
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:

@@ -92,10 +92,6 @@ class AgentConnection:
         if not self._is_closed:
             self._send(message)
 
-    def send_hint(self, hint: NotReady | Rebalance) -> None:
-        if self.session and self.session.hello.accepts_hints:
-            self.send_message(hint)
-
     def reject(self, reason: str) -> None:
         logger.warning("Rejected an agent: %s", reason)
         self.send_message(Rejected(reason))
@@ -152,7 +148,7 @@ class Connections:
             self._configure_session(session)
         else:
             session.send_unacknowledged()
-            connection.send_hint(NotReady())
+            connection.send_message(NotReady())
 
     def remove_session(self, session: Session) -> None:
         session.close()
@@ -257,6 +253,6 @@ class Connections:
                 and not any(x.start - margin < now < x.end + margin for x in assignment.experiments)
                 and not has_guardrail(index.topology.loops[session.hello.loop])
             ):
-                self._connections[session].send_hint(Rebalance())
+                self._connections[session].send_message(Rebalance())
                 self._connections[session].disconnect()
                 await asyncio.sleep(SHED_INTERVAL_SECONDS)
