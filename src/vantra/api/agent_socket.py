@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import random
 from collections import deque
 
 import msgspec
@@ -84,7 +85,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     socket = web.WebSocketResponse(
         autoping=False,  # So that pings count toward the message rate.
         timeout=CLOSE_TIMEOUT_SECONDS,
-        heartbeat=HEARTBEAT_SECONDS,
+        heartbeat=HEARTBEAT_SECONDS * random.uniform(0.5, 1.0),  # Agents fall silent together after a hold.
         compress=False,
         max_msg_size=MAX_MESSAGE_BYTES,
     )

@@ -6,6 +6,7 @@ In a thread, a burst of analyses holds the interpreter lock and delays every lea
 import asyncio
 import logging
 import math
+import time
 from collections.abc import Sequence
 
 import psutil
@@ -60,10 +61,13 @@ class AnalysisProcess:
         results = asyncio.create_task(asyncio.to_thread(child.analyze_batch, batch))
         try:
             while self.priority is Priority.IDLE:
+                started_at = time.monotonic()
                 await asyncio.wait([results], timeout=STARVATION_INTERVAL_SECONDS)
                 if results.done():
                     break
                 previous_seconds, cpu_seconds = cpu_seconds, _read_cpu_seconds(child)
+                if time.monotonic() - started_at > 1.25 * STARVATION_INTERVAL_SECONDS:
+                    continue  # The whole node was paused.
                 if cpu_seconds - previous_seconds < MIN_CORE_SHARE * STARVATION_INTERVAL_SECONDS:
                     self.priority = Priority.NICE
                     raise TimeoutError("the machine has no idle core")
