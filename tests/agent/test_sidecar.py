@@ -88,6 +88,17 @@ async def test_abandoned_trial_expires_and_a_veto_ends_the_push(live, call_sidec
         ({"listen_host": "0.0.0.0"}, "loopback address, got '0.0.0.0'"),
         ({"apply": {"command": ["set", "--value={concurency}"]}}, "unknown placeholder {concurency}"),
         ({"apply": {"command": ["set", "{concurrency:.1f}"]}}, "unknown placeholder"),
+        ({"apply": {"command": ["sh", "-c", "set ${concurrency}"]}}, "unknown placeholder"),
+        *(
+            ({"apply": {"command": ["set", f"--value={text}"]}}, "unknown placeholder")
+            for text in (
+                "$concurrency",
+                "{{ concurrency }}",
+                "{concurrency",
+                "concurrency}",
+                "%(concurrency)s",
+            )
+        ),
         ({"apply": {"http": {"url": "http://127.0.0.1/?a={Concurrency}"}}}, "unknown placeholder"),
         ({"apply": {"http": {"url": "http://127.0.0.1/", "body": "{}"}}}, "no placeholder for"),
         ({"read_parameters": {"concurency": {"http": {"url": "http://127.0.0.1/"}}}}, "no source for"),

@@ -13,6 +13,17 @@ def fill_placeholders(template: str, values: Mapping[str, float]) -> str:
     return template
 
 
+def _find_malformed_placeholder(template: str, names: Collection[str]) -> re.Match[str] | None:
+    """Find a parameter's name in another template syntax, or with one brace."""
+    for name in map(re.escape, names):
+        foreign = rf"\$\{{{name}\}}|\{{\{{\s*\.?{name}\s*\}}\}}|%\({name}\)"
+        # A script may use these, but not an argument that is one word.
+        incomplete = "" if " " in template else rf"|[{{$]{name}$|(?<![\w{{.-]){name}\}}$"
+        if match := re.search(foreign + incomplete, template):
+            return match
+    return None
+
+
 def validate_placeholders(
     field: str, templates: Sequence[str], names: Collection[str], has_json: bool
 ) -> None:
@@ -21,7 +32,8 @@ def validate_placeholders(
     A target that `has_json` with all values may have no placeholder at all.
     """
     for template in templates:
-        if match := _PLACEHOLDER_PATTERN.search(fill_placeholders(template, dict.fromkeys(names, 0))):
+        filled = fill_placeholders(template, dict.fromkeys(names, 0))
+        if match := _find_malformed_placeholder(template, names) or _PLACEHOLDER_PATTERN.search(filled):
             expected = ", ".join(f"{{{name}}}" for name in names)
             raise ValueError(
                 f"{field} has the unknown placeholder {match[0]}; it may have {expected or 'none'}. "
