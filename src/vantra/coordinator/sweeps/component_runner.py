@@ -234,6 +234,7 @@ class ComponentRunner:
                 if any(x.channel_index is not None or x.is_silence for x in presence.list_alarms(loop.id))
             },
             frozenset(presence.duplicated_loops),
+            analysis_errors=self.cluster.faults.list_analysis_errors(),
         )
 
     async def _plan_round(

@@ -9,6 +9,7 @@ from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import RoundFeed
@@ -32,6 +33,7 @@ class ClusterState(Protocol):
 
     amplitudes: Amplitudes
     election: Election
+    faults: LoopFaults
     fleets: FleetRegistry
     history: HistoryRepository
     leases: Leases

@@ -42,6 +42,12 @@ class SweepReceivers:
 
     async def synchronize_demands(self) -> None:
         """Wait until `demands` reflects every save that has committed."""
+        await self._wait_for_barrier()
+        if corrupt_ids := sorted(self._mirror.corrupt_names & self._cluster.fleets.topology.loops.keys()):
+            await self.rebuild_demands(self._cluster.fleets.topology, corrupt_ids)
+            await self._wait_for_barrier()
+
+    async def _wait_for_barrier(self) -> None:
         revision = await self._cluster.receivers.write_demand_barrier(self._fence)
         await self._mirror.wait_for_revision(require_commit(revision))
 

@@ -2,7 +2,7 @@
 
 import math
 
-from vantra.planning.sweeps.ledger import Failures
+from vantra.planning.sweeps.ledger import Failures, SweepAccount
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -50,6 +50,16 @@ def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool, trial
         return -math.inf
     seconds = FIRST_BACKOFF_TRIALS * trial_seconds * BACKOFF_FACTOR ** min(exponent, 16)
     return failures.last_time + min(seconds, MAX_BACKOFF_SECONDS)
+
+
+def is_push_infeasible(account: SweepAccount) -> bool:
+    """Return whether the actuator holds but refuses or ignores the push, also after a backoff."""
+    failures = account.send_failures
+    return (
+        not account.hold_failures.count
+        and failures.last_reason in (VoidReason.LOCAL_LIMIT, VoidReason.ACTUATOR_ERROR)
+        and failures.count > IMMEDIATE_SEND_RETRIES[failures.last_reason] + 1
+    )
 
 
 def classify_failure(reason: VoidReason) -> UndecidedReason:

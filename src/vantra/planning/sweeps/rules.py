@@ -8,7 +8,7 @@ import msgspec
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.request import LoopConstraint
-from vantra.planning.sweeps.backoff import classify_failure, compute_retry_time
+from vantra.planning.sweeps.backoff import classify_failure, compute_retry_time, is_push_infeasible
 from vantra.planning.sweeps.blocking import BlockingCondition
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, Failures, SweepAccount, SweepLedger
 from vantra.planning.sweeps.scope import compute_loop_digest, list_guarded_resources
@@ -48,6 +48,8 @@ class FleetStatus(msgspec.Struct, frozen=True):
     # By loop id: the resources of a guardrail whose last reading was stale or beyond its limits.
     alarms: Mapping[str, tuple[str, ...]] = {}
     duplicated_loops: frozenset[str] = frozenset()  # Several processes are connected for each.
+    # By loop id: the time and description of the detector's last failure on its observation.
+    analysis_errors: Mapping[str, tuple[float, str]] = {}
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -156,14 +158,16 @@ class SweepRules:
         if self._limits is not None and loop.id not in self._limits:
             detail = "the plan omits it, or it has changed since"
             return [BlockingCondition(UndecidedReason.PLAN_LIMIT, is_final=True, detail=detail)]
-        if status.amplitudes.get(loop.id, 1.0) < MIN_AMPLITUDE:
+        amplitude = status.amplitudes.get(loop.id, 1.0)
+        if amplitude < MIN_AMPLITUDE:
             detail = f"its push violates a guardrail even at an amplitude of {MIN_AMPLITUDE}"
-            return [
-                BlockingCondition(
-                    UndecidedReason.GUARDRAIL, affects_holds=False, is_final=True, detail=detail
-                )
-            ]
-        return []
+        elif amplitude < 1 and is_push_infeasible(account):
+            detail = f"a guardrail limits its amplitude to {amplitude:g}, which its actuator does not apply"
+        else:
+            return []
+        return [
+            BlockingCondition(UndecidedReason.GUARDRAIL, affects_holds=False, is_final=True, detail=detail)
+        ]
 
     def _list_transient_conditions(
         self, loop: Loop, status: FleetStatus, resource_conditions: Mapping[str, BlockingCondition]
@@ -276,5 +280,8 @@ def _describe_blocking_loop(
             event = f"its {'hold' if is_hold else 'experiments'} failed with {void_reason}"
             if void_reason is VoidReason.MISSING_PHASE:
                 event = "its agent sent no usable observation"
+            error = status.analysis_errors.get(loop_id)
+            if is_hold and error and error[0] >= failures.last_time:
+                event = error[1]
             return BlockingLoop(loop_id, reason, f"{event} in {failures.count} consecutive rounds")
     return None
