@@ -4,7 +4,7 @@ from zoneinfo import ZoneInfo
 
 import pytest
 
-from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.protocol.sweeps import Blackout, SweepPolicy, WeeklySchedule
 
 

@@ -43,7 +43,7 @@ async def set_schedule(
     deadline_hours: Annotated[float | None, typer.Option(help="Limit on the duration of a sweep.")] = None,
 ) -> None:
     """Change the given settings and keep the others."""
-    from vantra.planning.sweeps.calendar import normalize_timezone
+    from vantra.planning.sweep_calendar import normalize_timezone
 
     expected = await session.client.get(_PATH)
     policy = copy.deepcopy(expected)
@@ -109,7 +109,7 @@ async def apply_schedule(
     from msgspec.structs import replace
 
     from vantra.documents.loading import load_document
-    from vantra.planning.sweeps.calendar import normalize_timezone
+    from vantra.planning.sweep_calendar import normalize_timezone
     from vantra.protocol.sweeps import SweepPolicy
 
     policy = load_document(path, SweepPolicy, "schedule")

@@ -20,7 +20,7 @@ from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.sweeps.operations import SweepService
 from vantra.coordinator.sweeps.work import SenderWork
 from vantra.coordinator.tasks import RunBlocking
-from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.store.fleets import FleetHead
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store

@@ -14,7 +14,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.planning.sweeps.requests import convert_plan, validate_policy
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import merge_scopes, validate_scope

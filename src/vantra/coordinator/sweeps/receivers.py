@@ -45,7 +45,6 @@ class SweepReceivers:
         await self._wait_for_barrier()
         if corrupt_ids := sorted(self._mirror.corrupt_names & self._cluster.fleets.topology.loops.keys()):
             await self.rebuild_demands(self._cluster.fleets.topology, corrupt_ids)
-            await self._wait_for_barrier()
 
     async def _wait_for_barrier(self) -> None:
         revision = await self._cluster.receivers.write_demand_barrier(self._fence)
@@ -172,7 +171,7 @@ class SweepReceivers:
         self, topology: Topology, receiver_ids: Sequence[str], transform: Transform
     ) -> None:
         await self._updater.update_receivers(topology, receiver_ids, transform)
-        await self.synchronize_demands()
+        await self._wait_for_barrier()
 
     def _count_change(self, _: str, old: ReceiverDemand | None, new: ReceiverDemand | None) -> None:
         for demand, sign in ((old, -1), (new, 1)):

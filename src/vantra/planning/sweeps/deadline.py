@@ -4,7 +4,7 @@ import itertools
 import math
 from collections.abc import Iterator
 
-from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.planning.sweep_calendar import SweepCalendar
 
 MAX_SEARCHED_WINDOW_COUNT = 400
 

@@ -4,7 +4,7 @@ import math
 
 from vantra.documents.errors import format_value
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.calendar import SweepCalendar
+from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import compute_fleet_digest, compute_loop_digest
 from vantra.protocol.sweeps import ConflictError, SweepPlan, SweepPolicy
