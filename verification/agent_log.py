@@ -19,7 +19,7 @@ CHECKED_MESSAGES = (
 class Lease:
     loop: str
     experiment_id: str
-    host: str
+    host: str  # Of the holder.
     tokens: set[int] = dataclasses.field(default_factory=set)
     acquire_times: list[float] = dataclasses.field(default_factory=list)
     renew_times: list[float] = dataclasses.field(default_factory=list)
@@ -78,7 +78,7 @@ class AgentLog:
     def _add_message(self, loop: str, host: str, time: float, message: Message) -> None:
         if message.type in LEASE_MESSAGES and message.experiment_id:
             key = loop, message.experiment_id
-            _update_lease(self.leases.setdefault(key, Lease(*key, host)), time, message)
+            _update_lease(self.leases.setdefault(key, Lease(*key, host)), host, time, message)
         elif message.type == "Welcome" and loop not in self._connected_loops:
             self._connected_loops.add(loop)
             if intervals := self.disconnections[loop]:
@@ -140,18 +140,20 @@ def _qualify_ids(events: Iterable[AgentEvent]) -> Iterator[AgentEvent]:
         yield event
 
 
-def _update_lease(lease: Lease, time: float, message: Message) -> None:
+def _update_lease(lease: Lease, host: str, time: float, message: Message) -> None:
     match message.type:
         case "AcquireLease":
             lease.acquire_times.append(time)
         case "RenewLease":
             lease.renew_times.append(time)
         case "LeaseGranted" if message.token is not None:
+            if host != lease.host:  # Another process has refused the experiment before.
+                lease.host, lease.released_at, lease.release = host, math.inf, None
             lease.grant_times.append(time)
             lease.tokens.add(message.token)
         case "RevokeLease":
             lease.revoked_at = min(lease.revoked_at, time)
-        case "ReleaseLease" if lease.release is None:
+        case "ReleaseLease" if lease.release is None and (host == lease.host or message.incarnation):
             lease.released_at, lease.release = time, message
 
 

@@ -60,6 +60,7 @@ class Message(msgspec.Struct, omit_defaults=True):
     # In service time: the earliest and latest time of the rise, then of the fall.
     pulses: list[tuple[float, float, float, float]] = []
     void_reason: str | None = None
+    incarnation: str | None = None  # In a release: the holder, if the proof is on its behalf.
     round_id: int | None = None
     observation: Observation | None = None
     stop_ids: list[str] = []

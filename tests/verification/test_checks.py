@@ -167,6 +167,13 @@ def accept_restore_proof_of_process_without_state(history):
     history.find_event("a", "NeutralProven").host = "replacement"
 
 
+@expect_failures("P1 exclusive leases")
+def accept_refusal_of_duplicate_process_as_proof(history):
+    grant_after_unreleased_lease(history)
+    history.add_message(1495, "a", "ReleaseLease", experiment_id="1-1400", void_reason="not_started")
+    history.events[-1].host = "duplicate"
+
+
 @expect_failures("P5 phases")
 def cite_push_that_a_second_writer_reset(history):
     history.actuations.append(Actuation(1101, "a", "hold"))

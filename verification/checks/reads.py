@@ -94,7 +94,9 @@ def check_acknowledged_verdicts(history: History) -> Iterator[str]:
         submissions = history.agents.submissions[verdict.receiver].values()
         submission = next((x for x in submissions if x.service_end == verdict.decided_at), None)
         if submission is None:
-            yield f"no observation ends at decided_at of {verdict}"
+            # A lag that other receivers' couplings bound can clear a pair from earlier evidence.
+            if verdict.coupled or all(x.service_end > verdict.decided_at for x in submissions):
+                yield f"no observation ends at decided_at of {verdict}"
             continue
         for read in reads[verdict.pair]:
             if read.value < verdict.version and read.start > submission.acknowledged_at + history.clock_error:
