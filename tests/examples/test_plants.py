@@ -2,6 +2,7 @@
 
 from examples.plants.heaters import HeaterPlant
 from examples.plants.power_grid import GridPlant
+from examples.plants.power_grid_curves import compare_curves, diagnose_grid
 from examples.plants.runner import compare_map, map_in_virtual_time
 
 
@@ -20,3 +21,10 @@ def test_loads_are_coupled_only_within_their_feeder():
     feeders = {(verdict.sender[:6], verdict.receiver[:6]) for verdict in verdicts if verdict.coupled}
     assert feeders == {("load-R", "load-R"), ("load-C", "load-C")}
     assert comparison.median_effect_error < 0.15
+
+
+def test_response_curves_agree_with_the_solver():
+    comparison = compare_curves(diagnose_grid(seed=1, senders=("load-R15", "load-R18", "load-C12")))
+    assert comparison.curve_count >= 15
+    assert comparison.coverage >= 0.9
+    assert comparison.max_harm_at_limits <= 1.25

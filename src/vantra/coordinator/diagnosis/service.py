@@ -81,7 +81,7 @@ class DiagnosisService:
         topology = couplings.fleet.topology
         cases = await self.load_cases(couplings, request, MAX_ESTIMATE_RECEIVERS)
         amplitudes = {x.loop: x.amplitude for x in await self._amplitudes.list_amplitudes(topology)}
-        return await self._run_blocking(estimate_diagnosis, topology, cases.values(), amplitudes)
+        return await self._run_blocking(estimate_diagnosis, topology, list(cases.values()), amplitudes)
 
     async def start_diagnosis(self, request: DiagnosisRequest, actor: str = "") -> Sweep:
         await self._validate_request(request)

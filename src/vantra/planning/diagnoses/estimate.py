@@ -1,8 +1,10 @@
 """The cost of a diagnosis, before it starts."""
 
-from collections.abc import Collection, Mapping
+import math
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from vantra.diagnosis.assessment import (
     CHECK_PULSE_COUNT,
@@ -11,14 +13,16 @@ from vantra.diagnosis.assessment import (
     split_by_lag,
 )
 from vantra.diagnosis.cases import Case
-from vantra.diagnosis.directions import MAX_LEVEL, Direction, compute_values
+from vantra.diagnosis.directions import MAX_LEVEL, Direction, compute_bounded_value
+from vantra.experiment.demand import compute_held_limit
 from vantra.fleet.topology import Topology
 from vantra.planning.diagnoses.jobs import compute_cap_cells, size_job
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.protocol.diagnoses import DiagnosisPlan, SenderPlan
 
 # The mean over generated fleets. Most of them serve only the target that is harmed most.
-EXPECTED_REFINEMENT_PULSES = 24
+EXPECTED_REFINEMENT_PULSES = 28
+MAX_SAMPLED_SENDERS = 500
 
 
 def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushRequest]:
@@ -34,34 +38,40 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
     ]
 
 
+def _describe_sender(case: Case, amplitude: float) -> SenderPlan:
+    sender, receivers = case.sender, {verdict.receiver for verdict in case.verdicts}
+    neighbors = {loop_id for target in case.targets for loop_id in target.neighbors} - receivers
+    values = {name: [parameter.neutral] for name, parameter in sender.parameters.items()}
+    for ((name, sign),) in case.sides:
+        values[name].append(compute_bounded_value(sender.parameters[name], sign * amplitude))
+    ranges = {name: (min(pushed), max(pushed)) for name, pushed in values.items()}
+    return SenderPlan(sender.id, sender.owner, tuple(sorted(receivers)), tuple(sorted(neighbors)), ranges)
+
+
+def _list_held_loops(senders: Sequence[SenderPlan]) -> set[str]:
+    return {loop_id for x in senders for loop_id in (x.sender, *x.receivers, *x.held_neighbors)}
+
+
 def estimate_diagnosis(
-    topology: Topology, cases: Collection[Case], amplitudes: Mapping[str, float]
+    topology: Topology, cases: Sequence[Case], amplitudes: Mapping[str, float]
 ) -> DiagnosisPlan:
-    fleet, rng = FleetArrays(topology), np.random.default_rng(0)
-    caps = compute_cap_cells(fleet)
-    senders, held_loops, held_cells, pulse_count = [], set(), 0.0, 0
-    for case in cases:
-        sender = case.sender
-        pushes = list_scan_pushes(case, int(MAX_LEVEL * amplitudes.get(sender.id, 1.0)))
-        receivers, neighbors = sorted(verdict.receiver for verdict in case.verdicts), set()
-        for request in _list_expected_requests(case, pushes):
-            if job := size_job(fleet, sender.id, request, caps, len(request.pushes), rng):
+    """`cases` must not be empty."""
+    senders = [_describe_sender(case, amplitudes.get(case.sender.id, 1.0)) for case in cases]
+    step, rng = math.ceil(len(cases) / MAX_SAMPLED_SENDERS), np.random.default_rng(0)
+    loops = tuple(topology.loops[loop_id] for loop_id in _list_held_loops(senders[::step]))
+    fleet = FleetArrays(Topology(replace(topology.fleet, loops=loops)))
+    fleet.held_limit = compute_held_limit(topology)
+    caps, held_cells, pulse_count = compute_cap_cells(fleet), 0.0, 0
+    for case in cases[::step]:
+        for request in _list_expected_requests(case, list_scan_pushes(case, MAX_LEVEL)):
+            if job := size_job(fleet, case.sender.id, request, caps, len(request.pushes), rng):
                 held_cells += len(job.loops) * job.length * len(request.pushes) / len(job.pushes)
                 pulse_count += len(request.pushes)
-                held_loops.update(job.loops)
-                neighbors |= set(job.loops) - {sender.id, *receivers}
-        values = [compute_values(sender, push) for push in pushes]
-        ranges = {}
-        for name, parameter in sender.parameters.items():
-            pushed = [parameter.neutral, *(x[name] for x in values if name in x)]
-            ranges[name] = min(pushed), max(pushed)
-        senders.append(
-            SenderPlan(sender.id, sender.owner, tuple(receivers), tuple(sorted(neighbors)), ranges)
-        )
+    scale = len(cases) / len(cases[::step])
     return DiagnosisPlan(
         sum(len(case.verdicts) for case in cases),
-        len(held_loops),
-        round(held_cells * fleet.cell_seconds / 3600, 4),
-        pulse_count,
+        len(_list_held_loops(senders)),
+        round(scale * held_cells * fleet.cell_seconds / 3600, 4),
+        round(scale * pulse_count),
         tuple(senders),
     )
