@@ -129,7 +129,7 @@ class DiagnosisWork:
 
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
         """Called before each round of `topology`. A diagnosis learns its lags from its own recordings."""
-        await self._assess_senders(topology)
+        await self._update_senders(topology)
         return False
 
     async def load_open_senders(self, receiver_ids: Sequence[str]) -> dict[str, list[str]]:
@@ -150,7 +150,7 @@ class DiagnosisWork:
     async def abandon_all_pairs(self, topology: Topology, reason: UndecidedReason) -> None:
         for sender in self._senders.values():
             sender.abandon_receivers(reason.value)
-        await self._assess_senders(topology)
+        await self._update_senders(topology)
 
     def add_pair_counts(
         self, progress: SweepProgress, sweep_id: int, scope_size: int | None
@@ -167,17 +167,19 @@ class DiagnosisWork:
             undecided_count=incomplete_count,
         )
 
-    async def _assess_senders(self, topology: Topology) -> None:
+    async def _update_senders(self, topology: Topology) -> None:
         """Assess the senders that may have new recordings or limits, and save those that are finished."""
         amplitudes = self._get_amplitudes(topology)
         for loop_id in topology.loops:
             if sender := self._senders.get(loop_id):
                 if self._presence.is_online(loop_id) and not self._presence.supports_diagnosis(loop_id):
                     sender.abandon_receivers(OUTDATED_AGENT_REASON)
-                if sender.is_stale or sender.amplitude != amplitudes.get(loop_id, 1.0):
-                    await self._assess_sender(sender, amplitudes.get(loop_id, 1.0))
+                if not (amplitude := amplitudes.get(loop_id, 1.0)):  # Its record is corrupt.
+                    sender.abandon_receivers(UndecidedReason.GUARDRAIL.value)
+                if sender.is_stale or sender.amplitude != amplitude:
+                    await self._update_sender(sender, amplitude or sender.amplitude)
 
-    async def _assess_sender(self, sender: _OpenSender, amplitude: float) -> None:
+    async def _update_sender(self, sender: _OpenSender, amplitude: float) -> None:
         repository, loop_id, sweep_id = self._service.repository, sender.case.sender.id, self._sweep_id
         recordings = await repository.load_recordings(sweep_id, loop_id)
         assessment = await self._run_blocking(
