@@ -92,7 +92,7 @@ class ComponentRunner:
                 continue
             if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():
                 await self._abandon_overdue_pairs(constraints)
-            elif reasons := await self._select_infeasible_pairs(demands, workload):
+            elif reasons := await self._update_projections(demands, workload):
                 await self.receivers.abandon_pairs(topology, reasons)
             elif self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
@@ -171,10 +171,10 @@ class ComponentRunner:
         await self.receivers.abandon_pairs(topology, reasons)
         return bool(reasons)
 
-    async def _select_infeasible_pairs(
+    async def _update_projections(
         self, demands: dict[str, ReceiverDemand], workload: Workload
     ) -> dict[str, dict[str, UndecidedReason]]:
-        """Return the pairs whose projected cost cannot fit before the deadline."""
+        """Record the projections, and return the pairs that cannot fit before the deadline."""
         component, run_blocking = self.component, self.cluster.run_blocking
         if (deadline := self._timing.find_deadline()) == math.inf:
             return {}

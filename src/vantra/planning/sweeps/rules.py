@@ -81,7 +81,6 @@ class SweepRules:
         self._ledger = ledger
         self._limits = limits
         self._reconfiguring_loops = reconfiguring_loops
-        self._excluded_loops = frozenset(policy.excluded_loops)
 
     def compute_constraints(self, topology: Topology, status: FleetStatus, now: float) -> RoundConstraints:
         """Return what is allowed in a round that starts at `now` or later."""
