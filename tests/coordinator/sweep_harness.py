@@ -30,7 +30,9 @@ class SweepHarness(Deployment):
 
     def __init__(self, loops=None, node_count=1, gain=10.0, shape="quadratic", previous=None, **settings):
         loops = loops or [build_loop(loop_id) for loop_id in "abc"]
-        channels = {loop.id: {"draw": ChannelModel(sigma=1.0, offset=100.0)} for loop in loops}
+        channels = {
+            loop.id: {x.id: ChannelModel(sigma=1.0, offset=100.0) for x in loop.channels} for loop in loops
+        }
         plant = PlantModel(channels, (Coupling("a", "cap", "feed", "b", "draw", shape, gain),))
         super().__init__(
             Scenario(build_fleet(loops, **settings), plant), seed=1, node_count=node_count, previous=previous

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.coordinator.sessions.session import Session
 from vantra.fleet.model import Channel
-from vantra.protocol.messages import Availability, SubmitObservation
+from vantra.protocol.messages import Availability, ReleaseLease, SubmitObservation
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -55,6 +55,24 @@ def test_faulty_agent_is_named_and_costs_its_neighbors_little(monkeypatch, corru
         await harness.finish_sweep(sweep, timeout=1.5 * DAY)
         assert all("c" in name for name in await harness.read_reasons())
         assert harness.sum_held_seconds("a") < 4 * control.sum_held_seconds("a")
+
+
+def test_sender_whose_every_push_is_void_is_retried_rarely(monkeypatch):
+    def void_release(message):
+        is_release = isinstance(message, ReleaseLease)
+        return replace(message, pulses=(), void_reason=VoidReason.LATE_PUSH) if is_release else message
+
+    harness = SweepHarness()
+    corrupt_messages(monkeypatch, "c", void_release)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        await asyncio.sleep(DAY)
+        [blocking_loop] = (await harness.read_last_sweep()).progress.blocking_loops
+        assert blocking_loop.detail == "its experiments failed with late_push in 7 consecutive rounds"
+        await harness.finish_sweep(sweep)
+        assert (await harness.read_reasons()).keys() == {"ca", "cb"}
 
 
 def test_verdict_that_names_a_faulty_agent_is_measured_again_after_its_recovery(monkeypatch):

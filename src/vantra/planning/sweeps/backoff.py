@@ -18,14 +18,17 @@ IMMEDIATE_RETRIES = {
     VoidReason.NOT_STARTED: 80,
 }
 # Each retry of a sender also holds its receivers.
-IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | {
+_SENDER_FAULT_RETRIES = {
     VoidReason.LOCAL_LIMIT: 2,  # A push beyond the owner's limits. A hold also has this reason after a pause.
     VoidReason.ACTUATOR_ERROR: 3,
     VoidReason.LATE_PUSH: 3,
 }
+IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | _SENDER_FAULT_RETRIES
 FIRST_BACKOFF_TRIALS = 120
 BACKOFF_FACTOR = 4.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
+# One last retry of a faulty sender fits into the day for which a sweep waits.
+MAX_SENDER_FAULT_BACKOFF_SECONDS = 12 * 3600.0
 
 _UNDECIDED_REASONS = {
     VoidReason.OWNER_VETO: UndecidedReason.OWNER_VETO,
@@ -49,7 +52,9 @@ def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool, trial
     if exponent < 0:
         return -math.inf
     seconds = FIRST_BACKOFF_TRIALS * trial_seconds * BACKOFF_FACTOR ** min(exponent, 16)
-    return failures.last_time + min(seconds, MAX_BACKOFF_SECONDS)
+    is_sender_fault = not is_hold and reason in _SENDER_FAULT_RETRIES
+    max_seconds = MAX_SENDER_FAULT_BACKOFF_SECONDS if is_sender_fault else MAX_BACKOFF_SECONDS
+    return failures.last_time + min(seconds, max_seconds)
 
 
 def is_push_infeasible(account: SweepAccount) -> bool:
