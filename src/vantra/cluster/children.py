@@ -53,7 +53,8 @@ def create_member_process(
         # etcd keeps the entries since the last snapshot in memory; its default is 100,000.
         "snapshot-count": 10_000,
         # Reads wait during each commit of the database and each step of a compaction, so both are kept short.
-        "backend-batch-limit": 128,
+        # A smaller batch throttles bursts of grants. One above 512 grows a buffer that requests copy.
+        "backend-batch-limit": 448,
         f"{experimental}compaction-batch-limit": 250,
         "pre-vote": "true",
         # An election starts after once to twice this many milliseconds, and reads wait for it.
