@@ -22,7 +22,7 @@ from vantra.api.credentials import (
 from vantra.api.errors import ApiError
 from vantra.coordinator.retention import SUBJECT_PREFIX
 from vantra.files import write_atomically
-from vantra.store.codec import Codec
+from vantra.store.codec import Codec, StoredFormatError
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store
 from vantra.store.mirror import Mirror
 
@@ -94,7 +94,7 @@ class AccessControl:
 
     def check_saved_revocation(self, principal: Principal) -> None:
         """Check `principal` against what any worker of this node has seen, also before a restart."""
-        with suppress(OSError):  # A failing disk must not prevent an emergency stop.
+        with suppress(OSError, StoredFormatError):  # A failing disk must not prevent an emergency stop.
             data = self._get_path(_format_name(principal.role, principal.subject)).read_bytes()
             _reject_if_revoked(principal, _CODEC.decode(data))
 
