@@ -16,6 +16,8 @@ MAX_OPEN_RETEST_FRACTION = 0.03
 MAX_SCREENING_SENDERS = 30
 # Requests that need this many times longer pulses than the sender's easiest get their own experiment.
 SPLIT_RATIO = 3.5
+# Each receiver of a train brings neighbors that must hold, so sharing one saves less.
+TRAIN_SPLIT_RATIO = 1.8
 
 
 def select_due_requests(fleet: FleetArrays, requests: Requests) -> Requests:
@@ -43,7 +45,8 @@ def _classify_needs(fleet: FleetArrays, requests: Requests, is_first_pass: NDArr
     )
     groups = requests.senders * 2 + (requests.cell_counts > 0)
     least = reduce_groups(np.minimum, groups, logarithms, np.full(2 * len(fleet.loop_ids), np.inf))
-    return np.asarray(np.minimum((logarithms - least[groups]) / np.log(SPLIT_RATIO), 2), np.int64)
+    ratios = np.where(requests.cell_counts > 0, TRAIN_SPLIT_RATIO, SPLIT_RATIO)
+    return np.asarray(np.minimum((logarithms - least[groups]) / np.log(ratios), 2), np.int64)
 
 
 def group_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> IntArray:

@@ -1,7 +1,5 @@
 """State a round's jobs as a scheduling problem: who holds for how long around each, and what conflicts."""
 
-from functools import reduce
-
 import numpy as np
 from numpy.typing import NDArray
 
@@ -72,7 +70,7 @@ def _compute_start_ranges(
     max_cells = FAULTY_ROUND_CELLS if demand.void_fraction > MAX_PLAIN_VOID_FRACTION else MAX_ROUND_CELLS
     horizon = max(min(demand.cap_cells[loops].max(), max_cells), (earliest_starts + job_afters).max())
     horizon = int(min(horizon, demand.window_cells))
-    if is_sparse or 2 * fleet.held_limit < len(fleet.loop_ids):
+    if is_sparse or fleet.held_limit < len(fleet.loop_ids):
         waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
         earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, earliest_starts)
         # A few resting neighbors do not lengthen a full round. Their jobs come late, or not at all.
@@ -96,10 +94,7 @@ def build_problem(
     costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
-    lock_lengths = reduce(
-        np.maximum,
-        (jobs.lengths[lock_jobs] for batch in requests.iterate_batches(request_jobs)),
-    )
+    lock_lengths = jobs.lengths[lock_jobs]
     lock_member_counts = np.bincount(fleet.locks.values)
     member_counts = reduce_groups(np.maximum, lock_jobs, lock_member_counts[locks], np.zeros(job_count))
     # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.
@@ -137,6 +132,7 @@ def build_problem(
         afters=afters,
         participations=group_values(loops[order], order, loop_count),
         cap_cells=demand.cap_cells,
+        margin_cells=round_up((fleet.margin_seconds / 2 + fleet.phase_seconds) / fleet.cell_seconds),
         lock_count=lock_count,
         held_limit=fleet.held_limit,
         push_limit=fleet.settings.max_concurrent_pushes or job_count,

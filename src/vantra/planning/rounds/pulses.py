@@ -14,6 +14,8 @@ RETEST_LOOP_COUNT = 2.8
 OVERHEAD_FACTOR = 1.2
 # Held time per cell of a pulse, relative to that of the receivers that it serves.
 IDLE_FACTOR = 1.7
+# Pulses serve at least this fraction of some request if they can, or a hard one would be deferred forever.
+MIN_SERVED_FRACTION = 0.9
 
 
 @compile_kernel
@@ -43,14 +45,17 @@ def _choose_pulses(
                 cost = cell_cost * (2 * count - 1) * width
                 if cost >= best_cost:
                     break
+                shortfall = np.inf
                 for request in range(offsets[group], offsets[group + 1]):
                     gain = gains[rows[request], 0, index] + (count - 1) * gains[rows[request], 1, index]
                     fraction = gain / needs[request, 0]
+                    shortfall = min(shortfall, needs[request, 1] * max(MIN_SERVED_FRACTION - fraction, 0.0))
                     if fraction < 2:
                         # An uncoupled test stays open with about this probability.
                         risk = np.exp(-2.3 * fraction * np.sqrt(fraction))
                         cost += needs[request, 1] * (max(1 - fraction, 0.0) + risk * min(fraction, 0.5))
                         cost += needs[request, 2] * risk
+                cost += 2 * shortfall
                 if cost < best_cost:
                     best_cost, result[group, 0], result[group, 1] = cost, width, count
                 count += 1 + count // 3

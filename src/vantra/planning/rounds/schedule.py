@@ -41,6 +41,7 @@ class Problem(NamedTuple):
     # By loop.
     participations: RaggedArray
     cap_cells: IntArray
+    margin_cells: IntArray  # Around its hold, in which a loop also counts toward `held_limit`.
     lock_count: int
     held_limit: int
     push_limit: int
@@ -49,7 +50,10 @@ class Problem(NamedTuple):
 class Schedule(NamedTuple):
     starts: IntArray  # By job.
     holds: IntArray  # By loop: (start, end).
-    held_count: IntArray  # One element.
+    # By cell; negative indexes are the cells before the round. Empty if `held_limit` admits every loop.
+    held_counts: IntArray
+    held_changes: IntArray  # Scratch space of the same shape.
+    excess_count: IntArray  # One element: the sum of `held_counts` above the limit.
     push_counts: IntArray  # By cell.
     owners: NDArray[np.int32]  # By lock and cell: the job, or UNSCHEDULED.
     # By lock, row and cell. Rows 0 and 1: the collision costs of the jobs that run and that start in
@@ -62,9 +66,13 @@ class Schedule(NamedTuple):
 
 def create_schedule(problem: Problem) -> Schedule:
     cell_count = int(problem.latest_starts.max() + problem.lock_lengths.max()) + 1
+    held_cell_count = cell_count + problem.afters.max() + 2 * problem.margin_cells.max()
+    held_cell_count *= problem.held_limit < np.count_nonzero(np.diff(problem.participations.offsets))
     return Schedule(
         np.full(len(problem.lengths), UNSCHEDULED),
         np.full((len(problem.cap_cells), 2), (NO_HOLD, 0)),
+        np.zeros(held_cell_count, np.int64),
+        np.zeros(held_cell_count, np.int64),
         np.zeros(1, np.int64),
         np.zeros(cell_count, np.int64),
         np.full((problem.lock_count, cell_count), UNSCHEDULED, np.int32),
@@ -124,7 +132,33 @@ def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> flo
 
 
 @compile_subroutine
-def set_hold(schedule: Schedule, loop: int, start: int, end: int) -> float:
+def count_held_cells(problem: Problem, schedule: Schedule, start: int, end: int) -> None:
+    """Count one more held loop from `start` to `end`, or one fewer from `end` to `start`."""
+    for cell in range(start, end):
+        schedule.held_counts[cell] += 1
+        schedule.excess_count[0] += schedule.held_counts[cell] > problem.held_limit
+    for cell in range(end, start):
+        schedule.excess_count[0] -= schedule.held_counts[cell] > problem.held_limit
+        schedule.held_counts[cell] -= 1
+
+
+@compile_subroutine
+def write_hold(problem: Problem, schedule: Schedule, loop: int, start: int, end: int) -> None:
+    old_start, old_end, margin = schedule.holds[loop, 0], schedule.holds[loop, 1], problem.margin_cells[loop]
+    schedule.holds[loop, 0], schedule.holds[loop, 1] = start, end
+    if not len(schedule.held_counts):
+        return
+    if old_start == NO_HOLD:
+        count_held_cells(problem, schedule, start - margin, end + margin)
+    elif start == NO_HOLD:
+        count_held_cells(problem, schedule, old_end + margin, old_start - margin)
+    else:
+        count_held_cells(problem, schedule, start - margin, old_start - margin)
+        count_held_cells(problem, schedule, old_end + margin, end + margin)
+
+
+@compile_subroutine
+def set_hold(problem: Problem, schedule: Schedule, loop: int, start: int, end: int) -> float:
     """Replace a loop's hold and return the change in cost."""
     holds, log, row = schedule.holds, schedule.undo_log, schedule.undo_count[0]
     old_start, old_end = holds[loop, 0], holds[loop, 1]
@@ -132,9 +166,8 @@ def set_hold(schedule: Schedule, loop: int, start: int, end: int) -> float:
         return 0.0
     log[row, 0], log[row, 1], log[row, 2] = loop, old_start, old_end
     schedule.undo_count[0] = row + 1
-    holds[loop, 0], holds[loop, 1] = start, end
+    write_hold(problem, schedule, loop, start, end)
     count_change = int(start != NO_HOLD) - int(old_start != NO_HOLD)
-    schedule.held_count[0] += count_change
     return float(max(end - start, 0) - max(old_end - old_start, 0) + HOLD_OVERHEAD * count_change)
 
 
@@ -149,13 +182,13 @@ def add_job(problem: Problem, schedule: Schedule, job: int, start: int) -> float
         loop = problem.participants.values[entry]
         first = min(holds[loop, 0], start - problem.befores[entry])
         last = max(holds[loop, 1], start + problem.afters[entry])
-        cost += set_hold(schedule, loop, first, last)
+        cost += set_hold(problem, schedule, loop, first, last)
         if last - first > problem.cap_cells[loop]:
             cost = np.inf
     for cell in range(start, start + problem.lengths[job]):
         if schedule.push_counts[cell] > problem.push_limit:
             cost = np.inf
-    return cost if schedule.held_count[0] <= problem.held_limit else np.inf
+    return np.inf if schedule.excess_count[0] else cost
 
 
 @compile_subroutine
@@ -177,7 +210,7 @@ def remove_job(problem: Problem, schedule: Schedule, job: int) -> float:
             if other_start != UNSCHEDULED:
                 first = min(first, other_start - problem.befores[other_entry])
                 last = max(last, other_start + problem.afters[other_entry])
-        cost += set_hold(schedule, loop, first, last)
+        cost += set_hold(problem, schedule, loop, first, last)
     return cost
 
 
@@ -221,13 +254,38 @@ def mark_free_starts(problem: Problem, schedule: Schedule, job: int) -> tuple[in
 
 
 @compile_subroutine
+def exclude_crowded_starts(problem: Problem, schedule: Schedule, job: int, first: int, last: int) -> None:
+    """Clear the flags in `scratch[1]` of the starts at which the participants would exceed `held_limit`."""
+    changes, before, after = schedule.held_changes, 0, 0
+    first_entry, last_entry = problem.participants.offsets[job], problem.participants.offsets[job + 1]
+    for entry in range(first_entry, last_entry):
+        margin = problem.margin_cells[problem.participants.values[entry]]
+        before = max(before, problem.befores[entry] + margin)
+        after = max(after, problem.afters[entry] + margin)
+    low, high = first - before, last + after
+    for cell in range(low, high + 1):
+        changes[cell] = 0
+    for entry in range(first_entry, last_entry):
+        loop = problem.participants.values[entry]
+        if schedule.holds[loop, 0] != NO_HOLD:
+            changes[min(max(schedule.holds[loop, 0] - problem.margin_cells[loop], low), high)] -= 1
+            changes[min(max(schedule.holds[loop, 1] + problem.margin_cells[loop], low), high)] += 1
+    added_count, free_count = last_entry - first_entry, 0
+    for cell in range(low, high):
+        added_count += changes[cell]
+        free_count = free_count + 1 if schedule.held_counts[cell] + added_count <= problem.held_limit else 0
+        if cell + 1 - after >= first and free_count < before + after:
+            schedule.scratch[1, cell + 1 - after] = 0
+
+
+@compile_subroutine
 def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
     """Add a job at its cheapest feasible start, if that lowers the cost. Return the change in cost."""
     first_free, last_free = mark_free_starts(problem, schedule, job)
     if first_free > last_free:
         return 0.0
     # The cost is convex and piecewise linear in the start; scratch[2] has the changes of its slope.
-    scratch, low, high, held_count = schedule.scratch, first_free, last_free, schedule.held_count[0]
+    scratch, low, high = schedule.scratch, first_free, last_free
     for cell in range(first_free, last_free + 1):
         scratch[2, cell] = 0.0
     slope = problem.delay_costs[job]
@@ -241,7 +299,6 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
         first, last = schedule.holds[loop, 0], schedule.holds[loop, 1]
         if first == NO_HOLD:
             cost += before + after + HOLD_OVERHEAD
-            held_count += 1
             continue
         low = max(low, last - problem.cap_cells[loop] + before)
         high = min(high, first + problem.cap_cells[loop] - after)
@@ -249,8 +306,10 @@ def insert_job(problem: Problem, schedule: Schedule, job: int) -> float:
         slope -= 1
         scratch[2, min(max(first + before, first_free), last_free)] += 1
         scratch[2, min(max(last - after, first_free), last_free)] += 1
-    if held_count > problem.held_limit or low > high:
+    if low > high:
         return 0.0
+    if len(schedule.held_counts):
+        exclude_crowded_starts(problem, schedule, job, low, high)
     compute_collision_costs(problem, schedule, job, low, high)
     best_cost, best_start = 0.0, UNSCHEDULED
     for start in range(first_free, high + 1):
@@ -266,7 +325,8 @@ def insert_jobs(problem: Problem, schedule: Schedule, jobs: IntArray) -> None:
     problem, schedule = borrow_arrays((problem, schedule))
     for job in jobs:
         schedule.undo_count[0] = 0
-        insert_job(problem, schedule, job)
+        if insert_job(problem, schedule, job) == np.inf:  # An idle part of a hold exceeds `held_limit`.
+            remove_job(problem, schedule, job)
 
 
 @compile_subroutine
@@ -303,9 +363,9 @@ def undo_move(problem: Problem, schedule: Schedule, moved: IntArray, moved_count
         schedule.starts[moved[index, 0]] = moved[index, 1]
         if moved[index, 1] != UNSCHEDULED:
             mark_job(problem, schedule, moved[index, 0], 1)
-    holds, log = schedule.holds, schedule.undo_log
+    log = schedule.undo_log
     for row in range(schedule.undo_count[0] - 1, -1, -1):
-        holds[log[row, 0], 0], holds[log[row, 0], 1] = log[row, 1], log[row, 2]
+        write_hold(problem, schedule, log[row, 0], log[row, 1], log[row, 2])
 
 
 @compile_kernel
@@ -339,7 +399,7 @@ def anneal_schedule(
                         moved[count, 0], count = owner, count + 1
         if count == len(moved):
             continue
-        schedule.undo_count[0], held_count = 0, schedule.held_count[0]
+        schedule.undo_count[0] = 0
         change = temperature * problem.values[job] * np.log(1.0 - draws[move, 0])
         for index in range(count):
             moved[index, 1] = schedule.starts[moved[index, 0]]
@@ -350,4 +410,3 @@ def anneal_schedule(
             change += insert_job(problem, schedule, moved[index, 0])
         if change >= 0:
             undo_move(problem, schedule, moved, count)
-            schedule.held_count[0] = held_count
