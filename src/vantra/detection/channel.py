@@ -102,6 +102,11 @@ class ChannelState:
         is_known = (tests["score"] > VISIBLE_SCORE) | ((tests["deficit"] == 0) & np.isfinite(tests["error"]))
         return np.asarray(self.mark_uncleared(ranges) & ~(is_coupled[tests["sender"]] & is_known))
 
+    def mark_waiting(self, is_coupled: NDArray[np.bool_]) -> NDArray[np.bool_]:
+        """Mark the tests that wait for the noise unit or the own lag. A coupled visible effect does not."""
+        is_visible = is_coupled[self.tests["sender"]] & (self.tests["score"] > VISIBLE_SCORE)
+        return np.asarray(~is_visible & (not self.is_lag_known or not self.is_calibrated))
+
     def compute_lag_bound(self, ranges: int) -> float:
         """Return the longest time constant plus delay at which `ranges` exclude an effect of `min_effect`."""
         own, declared, bound = (

@@ -164,7 +164,7 @@ class Decisions:
         for channel in ledger.channels:
             senders = channel.tests["sender"]
             is_pending[senders[channel.mark_unresolved(channel.required_ranges, is_confirmed)]] = True
-            is_waiting[senders] |= not channel.is_lag_known or not channel.is_calibrated
+            is_waiting[senders[channel.mark_waiting(is_confirmed)]] = True
         is_waiting[list(select_unsized_tests(ledger))] = True
         for sender in (is_pending & ~ledger.is_open & ~is_confirmed).nonzero()[0].tolist():
             verdict = self._known.get(ledger.pairs[sender].sender)
