@@ -107,7 +107,7 @@ def rebuild_evidence(
         if not is_same_layout:
             model.segments, model.noise.fitted_count = [], 0
         if not loop.parameters:
-            model.own_lag = OwnLag(is_absent=True)
+            model.own_lag = OwnLag(is_absent=True, was_missed=True)
         tests = np.frombuffer(model.tests, TEST_DTYPE)
         tests = tests[is_carried[tests["sender"]]]
         tests["sender"] = new_indexes[tests["sender"]]

@@ -185,13 +185,15 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
 
 
 def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
-    lag = channel.own_lag if not channel.model.own_lag.is_absent else Lag(0.0)
+    bound, delay_seconds = channel.compute_lag_bound(channel.planned_ranges), _compute_max_delay(channel)
+    own = channel.model.own_lag
+    # A loop that could not push may still have a transient, which no term of the model describes.
+    lag = Lag(0.0 if own.was_missed else bound) if own.is_absent else channel.own_lag
     settling_seconds = lag.delay + SETTLING_TIME_CONSTANTS * lag.time_constant
     delays = (x.lag.delay for x in channel.model.neighbors.values() if x.size and x.lag)
     settling_seconds = max([settling_seconds, *delays])
     if not channel.is_calibrated and len(channel.model.segments) > 1:
         settling_seconds += MIN_DIFFERENCE_COUNT * channel.period_seconds / 2
-    bound, delay_seconds = channel.compute_lag_bound(channel.planned_ranges), _compute_max_delay(channel)
     projected_seconds = deficit / _compute_gain_rate(channel)
     return (
         settling_seconds,
@@ -213,14 +215,18 @@ def _report_lags(ledger: Ledger, suspects: dict[int, Suspect]) -> dict[str, LagR
             report.lagged_count += channel.is_lagged
             report.unmeasured_count += channel.is_waiting_for_lag
             report.pending_count += channel.is_lagged * unscreened_count
-        max_delay = 2 * channel.own_lag.total_seconds + (MAX_EXCESS_DELAY_TRIALS + 1) * channel.trial_seconds
+        max_delay = (
+            2 * channel.own_lag.total_seconds + (MAX_EXCESS_DELAY_TRIALS + 0.5) * channel.trial_seconds
+        )
         for sender, neighbor in channel.model.neighbors.items():
             if neighbor.is_slower is None:
                 continue
             is_confirmed = ledger.pairs[sender].is_confirmed or bool(neighbor.previous_effects)
             for kind in ledger.list_resource_kinds(channel.configuration, sender):
                 report = reports[kind]
-                report.delayed_count += neighbor.is_confirmed and (neighbor.lag or Lag(0.0)).delay > max_delay
+                report.delayed_count += (
+                    neighbor.is_confirmed and (neighbor.lag or Lag(0.0)).delay >= max_delay
+                )
                 if channel.is_lagged and channel.model.own_lag.is_verified:
                     report.slower_count += is_confirmed and neighbor.is_slower
                     report.not_slower_count += is_confirmed and not neighbor.is_slower

@@ -13,7 +13,7 @@ from vantra.detection.signal.design import PIECE_COUNT, SignalModel, compute_med
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION, score_noise
 from vantra.detection.signal.noise import add_white_noise, estimate_unit, fit_spectrum
 from vantra.detection.signal.regression import SegmentFit
-from vantra.experiment.lag import FloatArray
+from vantra.experiment.lag import FloatArray, Lag
 
 MIN_DIFFERENCE_COUNT = 24
 # The spectrum is fitted to about this many readings.
@@ -26,13 +26,26 @@ HOLDS_PER_FALLBACK = 4
 MAX_EXPOSURE_LOSS = 1.9
 
 
+def _adopt_sharp_lags(channel: ChannelState, fit: SegmentFit, adopted: set[int]) -> bool:
+    """Let a response that is faster than the own lag compete with the level shifts that absorbed it."""
+    count, neighbors = len(adopted), channel.model.neighbors
+    for sender, delay in fit.find_sharp_responses().items():
+        if sender not in adopted and not neighbors.get(sender, Neighbor()).size:
+            neighbors.setdefault(sender, Neighbor()).lag = Lag(0.0, delay)
+            adopted.add(sender)
+    return len(adopted) > count
+
+
 def fit_segment(
     channel: ChannelState, segment: Segment, model: SignalModel, is_new: bool
 ) -> SegmentFit | None:
     """Fit `segment`. If it `is_new`, also search its trial logs for responses."""
+    adopted: set[int] = set()
     while design := channel.build_design(segment, model):
         fit = SegmentFit(segment, design, model)
         fit.fit_exposure()
+        if is_new and _adopt_sharp_lags(channel, fit, adopted):
+            continue
         if not is_new or not (found := fit.find_covariate()):
             return fit
         neighbor = channel.model.neighbors.setdefault(found[0].sender, Neighbor())

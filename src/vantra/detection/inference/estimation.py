@@ -150,7 +150,7 @@ class _Evaluation:
         self.is_placebo = (family.ranges == LagRange.DELAYED) & (
             tails[self.indexes, None] > family.lags[:, 1]
         )
-        self.is_placebo &= ~self.is_partial[:, None]
+        self.is_placebo &= ~self.is_partial[:, None] & (family.lags[:, 0] == family.lags[0, 0])
 
     def update_tests(self) -> None:
         tests = self.tests
@@ -209,7 +209,7 @@ class _Evaluation:
         uncovered = np.bitwise_or.reduce(ranges * ~is_excluded, axis=1) | is_blocked * np.uint8(255)
         withdrawn = np.bitwise_or.reduce(ranges * ~is_retained, axis=1)
         cleared = (~uncovered | tests["cleared"] & ~withdrawn) * ~is_certain.any(axis=1)
-        bounds = ((np.minimum(scores + margins, 1e30) * errors)[:, is_bounded]).max(axis=1)
+        bounds = ((np.clip(scores + margins, 1e-9, 1e30) * errors)[:, is_bounded]).max(axis=1)
         is_cleared = cleared & channel.planned_ranges == channel.planned_ranges
         tests["bound"] = np.where(is_cleared, np.minimum(bounds, sizes[:, 0]), bounds)
         if channel.is_calibrated:
@@ -265,7 +265,8 @@ class _Evaluation:
                 2 * np.abs(self.effects[is_selected]) > self.sizes[is_selected]
             )
             best = int((self.scores[is_selected] * is_large).max(axis=0).argmax())
-            if self.family.factors[best] > 1:
+            is_strong = (np.abs(self.effects) > 2 * self.sizes)[is_selected, best].any()
+            if self.family.factors[best] > 1 or (best and is_strong):
                 neighbor.lag = Lag(*self.family.lags[best].tolist())
         spreads = self.spreads[is_selected & (self.spread_scores > CERTAIN_SCORE)]
         neighbor.size = neighbor.size or float(spreads.max(initial=0.0))
@@ -301,5 +302,5 @@ def _compute_placebo_factor(scores: FloatArray) -> float:
     """Return by how much the scores of pulses that did not take place exceed their stated variance."""
     if not len(scores):
         return 1.0
-    # Neighboring delays overlap, so about a quarter of the scores are independent.
-    return max(1.0, float(np.minimum(scores**2, VISIBLE_SCORE**2).mean()) - math.sqrt(8 / len(scores)))
+    # Neighboring delays overlap, so about an eighth of the scores are independent.
+    return max(1.0, float(np.minimum(scores**2, VISIBLE_SCORE**2).mean()) - math.sqrt(16 / len(scores)))

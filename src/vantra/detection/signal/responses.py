@@ -35,8 +35,11 @@ class LagFamily(NamedTuple):
 
 
 def _list_lags(bound: float, trial_seconds: float) -> list[tuple[float, float]]:
-    """Return a grid in which each response of the contract correlates well with a member."""
-    delays = np.linspace(0, bound, 1 + min(int(bound / trial_seconds + 0.5), 4)).tolist()
+    """Return a grid in which each response of the contract correlates well with a member.
+
+    Delays are one trial apart: a sharp response between two members would be removed as spikes or shifts.
+    """
+    delays = np.linspace(0, bound, 1 + min(int(bound / trial_seconds + 0.5), MAX_LONG_DELAY_TRIALS)).tolist()
     late = [bound + trials * trial_seconds for trials in range(1, MAX_EXCESS_DELAY_TRIALS + 1)]
     slowest = MAX_EXCESS_TIME_CONSTANT_TRIALS * trial_seconds
     return [
@@ -58,8 +61,11 @@ def build_lag_family(own: Lag, own_bound: float, slower_bound: float, trial_seco
     ranges[slower_bound] = ranges.get(slower_bound, LagRange(0)) | LagRange.SLOWER
     for bound, lag_range in ranges.items():
         rows += [(*lag, bound, lag_range) for lag in _list_lags(bound, trial_seconds)]
-    for trials in range(MAX_EXCESS_DELAY_TRIALS + 2, MAX_LONG_DELAY_TRIALS + 1, 2):
+    for trials in range(MAX_EXCESS_DELAY_TRIALS + 1, MAX_LONG_DELAY_TRIALS + 1):
         rows.append((own.time_constant, own.delay + trials * trial_seconds, slower_bound, LagRange.DELAYED))
+    for power, trials in ((1, 10), (1, 15), (1, MAX_LONG_DELAY_TRIALS), (0, 12), (0, MAX_LONG_DELAY_TRIALS)):
+        time_constant = own.time_constant + MAX_EXCESS_TIME_CONSTANT_TRIALS * trial_seconds / 5**power
+        rows.append((time_constant, own.delay + trials * trial_seconds, slower_bound, LagRange.DELAYED))
     table = np.array(rows, float)
     excess = np.maximum(table[:, 0] + table[:, 1] - table[:, 2] - 1e-6, 0.0) / trial_seconds
     return LagFamily(table[:, :2].copy(), 1 + excess / EXCESS_TRIALS, table[:, 3].astype(np.uint8))
