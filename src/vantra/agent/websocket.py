@@ -21,8 +21,8 @@ from vantra.protocol.messages import (
     encode_message,
 )
 
-# aiohttp pings after this much silence and waits half as long for the pong: 3 s in total.
-HEARTBEAT_SECONDS = 2.0
+# aiohttp pings after this much silence and waits half as long for the pong: 2.4 s in total.
+HEARTBEAT_SECONDS = 1.6
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
 # it more likely means a failed node.
 HEDGE_SECONDS = 3.0
