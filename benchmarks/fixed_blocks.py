@@ -44,9 +44,11 @@ def has_both_edges(windows, probe_count, rate):
     if np.isnan(windows).all(axis=1).any():
         return False
     means, neutral = np.nanmean(windows, axis=1), windows[::2]
-    freedom = max(1, np.isfinite(neutral).sum() - len(neutral))
-    variance = np.nansum((neutral - means[::2, None]) ** 2) / freedom
-    threshold = -stdtrit(freedom, rate / 2) * math.sqrt(2 * variance / windows.shape[1] / PULSES_PER_PROBE)
+    degrees_of_freedom = max(1, np.isfinite(neutral).sum() - len(neutral))
+    variance = np.nansum((neutral - means[::2, None]) ** 2) / degrees_of_freedom
+    threshold = -stdtrit(degrees_of_freedom, rate / 2) * math.sqrt(
+        2 * variance / windows.shape[1] / PULSES_PER_PROBE
+    )
     rises, falls = np.diff(means).reshape(PULSES_PER_PROBE, probe_count, 2).mean(axis=0).T
     return bool(((rises * falls < 0) & (np.minimum(abs(rises), abs(falls)) > threshold)).any())
 

@@ -133,7 +133,7 @@ class _HoldAnalyzer:
         }
         if not senders and channel.is_calibrated and (model.own_lag.is_final or not has_own_push):
             return
-        readings = builder.select_readings(channel, pushes)
+        readings = builder.ingest_readings(channel, pushes)
         validated = builder.build_segment(channel, pushes, readings)
         for push, reason in validated.voids:
             if (sender := ledger.sender_indexes[push.sender]) in senders:

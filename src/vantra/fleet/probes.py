@@ -8,7 +8,6 @@ from typing import Literal
 
 Level = Literal["low", "neutral", "high"]
 
-FULL_PROBE_COUNT = 2
 # The multiple of `min_effect` from which one parameter's effect must be found although others cancel it.
 CANCELLED_EFFECT_FACTOR = 2.5
 MAX_SINGLE_PARAMETER_COUNT = 7  # With both sides, these are the 16 probes that a loop may have.

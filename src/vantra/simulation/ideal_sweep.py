@@ -18,6 +18,7 @@ from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRe
 from vantra.planning.rounds.policies import list_policy_changes
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, TrialLog
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
+from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
 from vantra.protocol.verdicts import ReceiverState, Verdict
 from vantra.simulation.plant import Plant, compute_position
 from vantra.simulation.scenario import Scenario
@@ -47,7 +48,7 @@ class IdealSweep:
         self.start_sweep()
 
     def start_sweep(self) -> None:
-        self._sweep_id += 1
+        self._sweep_id, self._sweep_start = self._sweep_id + 1, self.time
         topology = self.topology
         self.states = {x: open_pairs(topology, x, self.states.get(x), self._sweep_id) for x in topology.loops}
         self._demands = {x: summarize_demand(topology, state) for x, state in self.states.items()}
@@ -83,6 +84,7 @@ class IdealSweep:
             earliest_start=self.time + self.topology.settings.trial_seconds,
             demands=self._demands,
             constraints=rests | self.constraints,
+            remaining_fraction=1 - (self.time - self._sweep_start) / DEFAULT_DEADLINE_SECONDS,
             seed=self._rng.getrandbits(63),
         )
         return self._planner.plan_round(request)

@@ -20,7 +20,7 @@ MIN_DIFFERENCE_COUNT = 24
 MAX_SPECTRUM_COUNT = 1200
 # Between its spikes a channel may be constant. No reading is trusted beyond this fraction of the noise unit.
 MIN_SCALE_FRACTION = 0.4
-# Each less strict source of the noise unit is accepted after this many more holds; see `_select_differences`.
+# Each less strict source of the noise unit is accepted after this many more holds; see `_collect_differences`.
 HOLDS_PER_FALLBACK = 4
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
 MAX_EXPOSURE_LOSS = 1.9
@@ -90,7 +90,7 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     )
 
 
-def _select_differences(
+def _collect_differences(
     channel: ChannelState, fits: Sequence[SegmentFit]
 ) -> tuple[FloatArray, list[FloatArray], bool]:
     """Return changes between undisturbed residuals, the readings behind them, and whether they suffice."""
@@ -129,7 +129,7 @@ def _select_differences(
 def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     """Estimate the channel's spectrum, scale and noise unit."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
-    differences, series, is_calibrated = _select_differences(channel, fits)
+    differences, series, is_calibrated = _collect_differences(channel, fits)
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)

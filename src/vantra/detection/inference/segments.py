@@ -66,7 +66,7 @@ class SegmentBuilder:
         self._is_timely &= (self._times > observation.start) & (self._times <= observation.end)
         self._logs: dict[int, list[ParameterLog]] = {}
 
-    def select_readings(self, channel: ChannelState, pushes: Sequence[Push]) -> Readings:
+    def ingest_readings(self, channel: ChannelState, pushes: Sequence[Push]) -> Readings:
         """Return the usable readings, and learn the sensor's resolution and sampling from them."""
         times, model = self._times, channel.model.sensor
         values = np.array(

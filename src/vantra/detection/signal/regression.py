@@ -38,9 +38,9 @@ class SegmentFit:
         self.is_exposure_fitted = expected / 3 <= self.exposure <= 3 * expected
         if self.is_exposure_fitted:
             self.exposure = fitted
-        self._select_terms()
+        self._fit_terms()
 
-    def _select_terms(self) -> None:
+    def _fit_terms(self) -> None:
         design, model, extras, count = self.design, self.model, self.extras, len(self.trials)
         extras[kalman.SPIKES], extras[kalman.SHIFTS] = design.added_variances, 0.0
         extras[kalman.EXPOSURE] = self.exposure * self.profile
@@ -100,7 +100,7 @@ class SegmentFit:
             if abs(exposure - self.exposure) <= 0.6 * exposure + exposures[1] / 2:
                 break
             self.exposure = exposure
-            self._select_terms()
+            self._fit_terms()
         self.segment.exposure = self._expected * self.design.scale**2, self.exposure * self.design.scale**2
 
     def get_covariate_coefficients(self) -> FloatArray:

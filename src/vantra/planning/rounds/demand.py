@@ -17,6 +17,7 @@ UNLIMITED_PULSES = 1 << 30
 MAX_CELLS = 1e6
 MAX_HOLD_SLACK_FRACTION = 0.025
 BATCH_SIZE = 500_000  # Bounds the temporary arrays, which take hundreds of bytes per request.
+LATE_FRACTION = 0.75  # Of the time to the deadline; with less left, a sweep starts to hurry.
 
 
 class Requests(NamedTuple):
@@ -77,6 +78,8 @@ class RoundDemand:
     def __init__(self, fleet: FleetArrays, request: RoundRequest) -> None:
         self._fleet = fleet
         self.void_fraction = request.void_fraction
+        # From 0 to 1: how much the sweep's duration matters more than its held time.
+        self.lateness = min(max(1 - request.remaining_fraction / LATE_FRACTION, 0.0), 1.0)
         self._read_constraints(request)
         self._read_payloads(request)
 

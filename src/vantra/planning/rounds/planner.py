@@ -41,7 +41,7 @@ class RoundPlanner:
     def plan_round(self, request: RoundRequest) -> RoundPlan | None:
         """Return the next round, or None if the constraints allow no experiment."""
         demand = RoundDemand(self._fleet, request)
-        due_requests = select_due_requests(self._fleet, demand.requests)
+        due_requests = select_due_requests(self._fleet, demand.requests, demand.lateness)
         plan = self._plan_requests(request, demand, due_requests)
         if plan is None and due_requests is not demand.requests:
             # The other requests would wait for work that is not feasible.

@@ -23,6 +23,7 @@ URGENCY = 0.06
 CRITICAL_URGENCY = 0.6
 # A train that waits may be shared by more suspects.
 TRAIN_URGENCY_RATIO = 0.3
+LATE_URGENCY = 4.0  # At the deadline, for all jobs and again for trains.
 # A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
 CROWDED_MEMBER_COUNT = 150
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
@@ -103,7 +104,8 @@ def build_problem(
     loads = sum_lock_lengths(lock_jobs, locks, lock_lengths * is_counted, job_count)
     load_ratios = np.where(is_uncrowded, loads / max(loads.max(), 1.0), 1.0)
     urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
-    urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO, 1.0)
+    urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO + LATE_URGENCY * demand.lateness**2, 1.0)
+    urgencies *= 1 + LATE_URGENCY * demand.lateness
     urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)
     is_first = np.bincount(request_jobs, requests.is_first, job_count) > 1
     is_sparse = is_first[is_uncrowded | ~is_uncrowded.any()].mean() <= SPARSE_ROUND_FRACTION
