@@ -47,7 +47,17 @@ def _mark_guard_cells(
     edges = np.concatenate([np.empty((0, 2)), *parts]) + lag.delay
     earliest, latest = edges[:, :1] - errors, edges[:, 1:] + errors
     is_ambiguous = (times >= earliest) & (times <= latest) & (latest - earliest >= lag.time_constant / 2)
-    return np.asarray(is_ambiguous.any(axis=0))
+    is_guard = np.asarray(is_ambiguous.any(axis=0))
+    for push in pushes if lag.delay else ():
+        if isinstance(push, CompletedPush) and push.experiment.train:
+            # Each cell boundary is a possible edge, so an estimated delay can align one with every reading.
+            first, last = push.possible_edges[0, 0], push.possible_edges[-1, 1]
+            is_inside = (times + errors >= first + lag.delay) & (times - errors <= last + lag.delay)
+            if 2 * is_guard[is_inside].sum() > is_inside.sum():
+                is_guard[is_inside] = _mark_guard_cells(times, errors, pushes, Lag(lag.time_constant))[
+                    is_inside
+                ]
+    return is_guard
 
 
 def _compute_offsets(pushes: Sequence[Push], origin: float) -> FloatArray:
