@@ -253,6 +253,7 @@ class ComponentRunner:
             blocked_resources=constraints.blocked_resources,
             hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
             void_fraction=self.effort.void_fraction,
+            remaining_fraction=self._timing.compute_remaining_fraction(),
             seed=self.rng.getrandbits(63),
         )
         while plan := await self.cluster.run_blocking(self.component.planner.plan_round, request):

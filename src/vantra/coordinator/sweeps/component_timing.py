@@ -39,6 +39,10 @@ class ComponentTiming:
         report_seconds = compute_report_timeout(component.topology.settings, clock.speed)
         return self.publisher.compute_remaining_seconds() - 2 * (report_seconds + component.takeover_seconds)
 
+    def compute_remaining_fraction(self) -> float:
+        deadline_seconds = self.publisher.sweep.deadline_seconds or math.inf
+        return 1 - self.publisher.compute_active_seconds() / deadline_seconds
+
     def compute_replan_seconds(self) -> float:
         return min(
             REPLAN_INTERVAL_TRIALS * self.component.topology.settings.trial_seconds,
