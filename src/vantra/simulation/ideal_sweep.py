@@ -15,7 +15,7 @@ from vantra.detection.receiver import apply_lag_policies, open_pairs, summarize_
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
-from vantra.planning.rounds.policies import list_policy_changes
+from vantra.planning.rounds.policies import update_policies
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, TrialLog
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
@@ -69,7 +69,7 @@ class IdealSweep:
         )
 
     def _apply_lag_policies(self, is_final: bool) -> bool:
-        changes = list_policy_changes(list(self._demands.values()), is_final)
+        changes = update_policies(list(self._demands.values()), is_final, {})
         for x, policies in changes.items():
             self.states[x] = apply_lag_policies(self.topology, self.states[x], policies, is_final, self.time)
             self._demands[x] = summarize_demand(self.topology, self.states[x])

@@ -12,7 +12,7 @@ from vantra.coordinator.sweeps.opening import BATCH_SIZE, ReceiverUpdater, Trans
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.topology import Topology
-from vantra.planning.rounds.policies import list_policy_changes
+from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps.returns import ReturnedLoops
 from vantra.planning.sweeps.scope import expand_scope, list_changed_pairs
 from vantra.protocol.sweeps import Sweep, SweepProgress
@@ -34,6 +34,7 @@ class SweepReceivers:
         self._updater = ReceiverUpdater(cluster.store, [fence])
         self._mirror = Mirror(cluster.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
         self.demands = self._mirror.values
+        self._lag_totals: LagTotals = {}
         # By sweep id: the open, coupled, uncoupled and undecided pairs.
         self._pair_counts: dict[int, list[int]] = defaultdict(lambda: [0, 0, 0, 0])
 
@@ -102,7 +103,7 @@ class SweepReceivers:
         """Apply what the couplings show of each kind of resource. Return whether anything changed."""
         demands = [demand for x in topology.loops if (demand := self.demands.get(x))]
         try:
-            changes = await self._cluster.run_blocking(list_policy_changes, demands, is_final)
+            changes = await self._cluster.run_blocking(update_policies, demands, is_final, self._lag_totals)
         except msgspec.DecodeError:
             await self.rebuild_demands(topology, [demand.receiver for demand in demands])
             return True

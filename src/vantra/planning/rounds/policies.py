@@ -1,7 +1,7 @@
 """Decide, for each kind of resource, which lags screening excludes, from the couplings found so far."""
 
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 
 from vantra.experiment.demand import LagPolicy, LagReport, decode_payload
 from vantra.protocol.verdicts import ReceiverDemand
@@ -9,6 +9,9 @@ from vantra.protocol.verdicts import ReceiverDemand
 # The own lag is enough while, by Laplace's rule of succession, at most this share of neighbors is slower.
 # Screening at the own lag misses about a third of the marginal couplings at twice that lag.
 MAX_SLOWER_SHARE = 0.1
+
+# Each component's confirmed couplings, by resource kind and one of its receivers.
+LagTotals = dict[str, dict[str, LagReport]]
 
 
 def _decide_policy(reports: list[LagReport], is_final: bool) -> LagPolicy:
@@ -27,10 +30,20 @@ def _decide_policy(reports: list[LagReport], is_final: bool) -> LagPolicy:
     return LagPolicy(answer, any(x.delayed_count or x.policy.has_long_delays for x in reports))
 
 
-def list_policy_changes(demands: Sequence[ReceiverDemand], is_final: bool) -> dict[str, dict[str, LagPolicy]]:
-    """Return the new policies of each receiver, by resource kind.
+def _sum_couplings(reports: Collection[LagReport]) -> LagReport:
+    total = LagReport(LagPolicy())
+    for name in ("slower_count", "not_slower_count", "delayed_count"):
+        setattr(total, name, sum(getattr(report, name) for report in reports))
+    return total
 
-    `demands` include the finished receivers. If `is_final`, no further coupling is awaited.
+
+def update_policies(
+    demands: Sequence[ReceiverDemand], is_final: bool, totals: LagTotals
+) -> dict[str, dict[str, LagPolicy]]:
+    """Return the new policies of each receiver of a component, by resource kind.
+
+    `demands` include the finished receivers. If `is_final`, no further coupling is awaited. The components
+    share `totals`, in which this replaces the component's entries.
     """
     reports: dict[str, dict[str, LagReport]] = defaultdict(dict)
     for demand in demands:
@@ -41,7 +54,11 @@ def list_policy_changes(demands: Sequence[ReceiverDemand], is_final: bool) -> di
     outdated = {demand.receiver for demand in demands if demand.sweep_id != sweep_id}
     changes: dict[str, dict[str, LagPolicy]] = defaultdict(dict)
     for kind, by_receiver in reports.items():
-        policy = _decide_policy(list(by_receiver.values()), is_final)
+        components = totals.setdefault(kind, {})
+        for receiver in by_receiver.keys() & list(components):
+            del components[receiver]
+        policy = _decide_policy([*by_receiver.values(), *list(components.values())], is_final)
+        components[min(by_receiver)] = _sum_couplings(by_receiver.values())
         for receiver, report in by_receiver.items():
             is_relevant = report.lagged_count or policy.has_long_delays != report.policy.has_long_delays
             if (is_relevant and policy != report.policy) or (is_final and report.unmeasured_count):
