@@ -82,7 +82,12 @@ def check_fleet_limits(topology, plan):
     settings, holds = topology.settings, {hold.loop: hold for hold in plan.holds}
     experiments = {experiment.id: experiment for experiment in plan.experiments}
     assert 0 < len(experiments) == len(plan.experiments)
-    assert len(holds) == len(plan.holds) <= settings.max_held_fraction * len(topology.loops) + TOLERANCE
+    assert len(holds) == len(plan.holds)
+    # A tuner enters and leaves its hold at a trial boundary.
+    trials = {x: topology.loops[x].get_trial_seconds(settings) for x in holds}
+    spans = [(hold.start - trials[x], hold.end + trials[x] - TOLERANCE) for x, hold in holds.items()]
+    peak_count = max(sum(start <= time < end for start, end in spans) for time, _ in spans)
+    assert peak_count <= settings.max_held_fraction * len(topology.loops) + TOLERANCE
     for hold in plan.holds:
         loop = topology.loops[hold.loop]
         assert plan.start <= hold.start < hold.end <= plan.end
