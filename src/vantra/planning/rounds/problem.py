@@ -35,6 +35,9 @@ FAULTY_ROUND_CELLS = 200
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
 FIRST_COLLISION_COST = 2.5
 COLLISION_COST = 6.0
+# Jobs of equal length would otherwise request their leases in the same cells, over a thousand at once.
+MIN_STAGGERED_JOB_COUNT = 20_000
+STAGGER_CELLS = 5
 
 
 def _list_quiet_resources(
@@ -77,7 +80,12 @@ def _compute_start_ranges(
         # A few resting neighbors do not lengthen a full round. Their jobs come late, or not at all.
         shortest = (earliest_starts + job_afters)[job_indexes].min()
         horizon = max(horizon + int(waits.max() if is_sparse else np.median(waits)), shortest)
-    return earliest_starts, horizon - job_afters, int(horizon)
+    latest_starts = horizon - job_afters
+    if len(jobs.senders) >= MIN_STAGGERED_JOB_COUNT:
+        earliest_starts += np.minimum(
+            jobs.senders % STAGGER_CELLS, (latest_starts - earliest_starts).clip(min=0)
+        )
+    return earliest_starts, latest_starts, int(horizon)
 
 
 def build_problem(
