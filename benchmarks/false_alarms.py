@@ -7,22 +7,17 @@ selects every pair and no confirmation train reaches the plant, which measures t
 import argparse
 import itertools
 import math
-import os
 import sys
 import time
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
 from msgspec.structs import replace
-from threadpoolctl import threadpool_limits
+from sweep_runs import add_run_options, exceeds_error_rates, map_scenario, start_pool
 
-from vantra.detection.analysis import compile_detector
 from vantra.fleet.model import Settings
-from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
 from vantra.simulation.scenario import load_trace
-from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
 
 COUPLED_FRACTION = 0.03
@@ -31,11 +26,6 @@ _BASE = SignalKind().model
 LIMIT_KINDS = {
     "lag_above_bound": SignalKind(replace(_BASE, own_gain=0.0, time_constant_seconds=300.0)),
     "drift_and_unknown_lag": SignalKind(replace(_BASE, own_gain=0.0, walk_sigma=1.0)),
-    "slower_neighbor": SignalKind(
-        replace(_BASE, time_constant_seconds=30.0),
-        declared_lag_seconds=30.0,
-        coupling_time_constant_seconds=60.0,
-    ),
     "undithered": SignalKind(replace(_BASE, quantum=20.0, walk_sigma=0.05)),
 }
 COLUMNS = (
@@ -56,6 +46,7 @@ def run_fleet(
     rate: float,
     loop_count: int,
     is_null: bool,
+    tuner_kind: str,
     seed: int,
     coupled_fraction: float = COUPLED_FRACTION,
 ) -> Counter[str]:
@@ -64,8 +55,9 @@ def run_fleet(
     scenario = build_uniform_scenario(
         kind, settings, loop_count, fraction, (3 if is_null else 1) * settings.min_effect, seed
     )
-    sweep = (NullConfirmationSweep if is_null else IdealSweep)(scenario, seed)
-    verdicts = sweep.run_rounds()
+    verdicts, held_hours = map_scenario(
+        scenario, tuner_kind, seed, NullConfirmationSweep if is_null else IdealSweep
+    )
     pairs = [] if is_null else [(c.sender, c.receiver) for c in scenario.plant.couplings]
     pair_count = loop_count * (loop_count - 1)
     # A strong coupling counts only if it is missed, so that it cannot hide weak misses.
@@ -76,25 +68,23 @@ def run_fleet(
         false=sum(verdict.coupled for pair, verdict in verdicts.items() if pair not in coupled),
         coupled=weak_count,
         cleared=sum(not verdicts[pair].coupled for pair in coupled & verdicts.keys()),
+        missed=sum(not (pair in verdicts and verdicts[pair].coupled) for pair in coupled),
         undecided_coupled=len(coupled - verdicts.keys()),
         undecided=pair_count - len(verdicts),
-        held_hours=sweep.held_seconds / 3600,
+        held_hours=held_hours,
         cpu_seconds=time.process_time() - started_at,
     )
 
 
 def report_counts(rate: float, name: str, counts: Counter[str]) -> bool:
-    """Print a row, and return whether it exceeds a rate. A coupling without a verdict counts as missed."""
-    miss_count = counts["cleared"] + counts["undecided_coupled"]
+    """Print a row, and return whether it exceeds a rate."""
     row = dict(counts) | {
         "false_rate": f"{counts['false'] / counts['uncoupled']:.6f}",
-        "miss_rate": f"{miss_count / max(counts['coupled'], 1):.3f}",
+        "miss_rate": f"{counts['missed'] / max(counts['coupled'], 1):.3f}",
         "hours_per_loop": f"{counts['held_hours'] / counts['loops']:.1f}",
         "cpu_seconds": round(counts["cpu_seconds"]),
     }
-    is_exceeded = exceeds_rate(counts["false"], counts["uncoupled"], rate) or exceeds_rate(
-        miss_count, counts["coupled"], 1 - Settings().detection_probability
-    )
+    is_exceeded = exceeds_error_rates(rate, counts)
     print(
         rate,
         name,
@@ -116,21 +106,28 @@ def main() -> int:
     parser.add_argument("--null-confirmations", action="store_true")
     parser.add_argument("--limits", action="store_true", help="Run the signals that break an assumption.")
     parser.add_argument("--first-seed", type=int, default=0)
-    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    add_run_options(parser)
     arguments = parser.parse_args()
+    if arguments.null_confirmations and arguments.tuners == "reactive":
+        parser.error("--null-confirmations cannot be combined with --tuners reactive")
     kinds = dict(LIMIT_KINDS) if arguments.limits else {name: SIGNAL_KINDS[name] for name in arguments.kinds}
     for path in sorted(arguments.traces.glob("*.dat")) if arguments.traces else ():
         kinds[path.stem] = SignalKind(trace=load_trace(path))
     fleet_pair_count = arguments.loops * (arguments.loops - 1) * (1 - COUPLED_FRACTION)
     fleet_count = math.ceil(arguments.pairs / len(kinds) / fleet_pair_count)
-    threadpool_limits(1)
-    compile_detector()
-    compile_planner()
     seeds, is_exceeded = itertools.count(arguments.first_seed), False
-    with ProcessPoolExecutor(arguments.processes) as pool:
+    with start_pool(arguments.processes) as pool:
         futures = {
             (rate, name): [
-                pool.submit(run_fleet, kind, rate, arguments.loops, arguments.null_confirmations, next(seeds))
+                pool.submit(
+                    run_fleet,
+                    kind,
+                    rate,
+                    arguments.loops,
+                    arguments.null_confirmations,
+                    arguments.tuners,
+                    next(seeds),
+                )
                 for _ in range(fleet_count)
             ]
             for rate in arguments.rates

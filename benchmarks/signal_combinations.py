@@ -4,17 +4,14 @@ A combination's number determines it. Give one that stands out more --fleets, to
 """
 
 import argparse
-import os
 import random
+import sys
 from collections import Counter
-from concurrent.futures import ProcessPoolExecutor
 
 from false_alarms import run_fleet
-from threadpoolctl import threadpool_limits
+from sweep_runs import add_run_options, exceeds_error_rates, start_pool
 
-from vantra.detection.analysis import compile_detector
 from vantra.fleet.model import Settings
-from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.scenario import ChannelModel, Disturbance
 from vantra.simulation.signal_kinds import SignalKind
 
@@ -35,7 +32,8 @@ DISTURBANCES = (
     Disturbance("shared", "burst", 1200, 10, 90),
     Disturbance("shared", "step", 1800, 6),
 )
-COLUMNS = ("coupled", "cleared", "undecided_coupled", "uncoupled", "false")
+REGRESSION_NUMBERS = (1146, 1224)
+COLUMNS = ("coupled", "cleared", "undecided_coupled", "uncoupled", "false", "undecided", "held_hours")
 
 
 def draw_combination(number: int) -> tuple[dict, dict]:
@@ -59,36 +57,47 @@ def draw_combination(number: int) -> tuple[dict, dict]:
     return model | choose(NOISE_TERMS) | choose(SENSOR_FAULTS), options | choose(({}, choose(variants)))
 
 
-def run_combination(number: int, fleet_index: int) -> Counter[str]:
+def run_combination(number: int, fleet_index: int, tuner_kind: str) -> Counter[str]:
     model, options = draw_combination(number)
     kind = SignalKind(ChannelModel(sigma=1, offset=100, **model), **options)
     seed = number + 1_000_000 * fleet_index
-    return run_fleet(kind, Settings().false_alarm_rate, LOOP_COUNT, False, seed, COUPLED_FRACTION)
+    return run_fleet(kind, Settings().false_alarm_rate, LOOP_COUNT, False, tuner_kind, seed, COUPLED_FRACTION)
 
 
-def main() -> None:
+def report_counts(name: object, counts: Counter[str], *details: object) -> bool:
+    """Print a row, and return whether it exceeds a rate."""
+    is_exceeded = exceeds_error_rates(Settings().false_alarm_rate, counts)
+    result = "EXCEEDED" if is_exceeded else "ok"
+    print(name, *(round(counts[column]) for column in COLUMNS), result, *details, sep=" | ", flush=True)
+    return is_exceeded
+
+
+def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--first", type=int, default=0, help="The number of the first combination.")
     parser.add_argument("--count", type=int, default=400)
     parser.add_argument("--fleets", type=int, default=1, help="Fleets per combination.")
-    parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--include", type=int, nargs="*", default=REGRESSION_NUMBERS, help="Further numbers.")
+    add_run_options(parser)
     arguments = parser.parse_args()
-    threadpool_limits(1)
-    compile_detector()
-    compile_planner()
     totals = Counter()
-    with ProcessPoolExecutor(arguments.processes) as pool:
+    with start_pool(arguments.processes) as pool:
         futures = {
-            number: [pool.submit(run_combination, number, index) for index in range(arguments.fleets)]
-            for number in range(arguments.first, arguments.first + arguments.count)
+            number: [
+                pool.submit(run_combination, number, index, arguments.tuners)
+                for index in range(arguments.fleets)
+            ]
+            for number in sorted(
+                {*range(arguments.first, arguments.first + arguments.count), *arguments.include}
+            )
         }
-        print("number", *COLUMNS, "model", "options", sep=" | ")
+        print("number", *COLUMNS, "result", "model", "options", sep=" | ")
         for number, fleets in futures.items():
             counts = sum((future.result() for future in fleets), Counter())
             totals.update(counts)
-            print(number, *(counts[x] for x in COLUMNS), *draw_combination(number), sep=" | ", flush=True)
-    print("all", *(totals[column] for column in COLUMNS), sep=" | ")
+            report_counts(number, counts, *draw_combination(number))
+    return report_counts("all", totals)
 
 
 if __name__ == "__main__":
-    main()
+    sys.exit(main())

@@ -9,9 +9,18 @@ from msgspec.structs import replace
 
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.simulation.ground_truth import compute_noise_unit
-from vantra.simulation.scenario import ChannelModel, Coupling, Disturbance, PlantModel, Scenario
+from vantra.simulation.scenario import (
+    ChannelModel,
+    ConvergedTuner,
+    Coupling,
+    Disturbance,
+    PlantModel,
+    ReactiveTuner,
+    Scenario,
+)
 
 _BASE = ChannelModel(sigma=1.0, offset=100.0, own_gain=300.0)
+TUNER_KINDS = ("exploring", "reactive", "converged", "non_reporting")
 _SIDES: tuple[Literal["high", "low"], ...] = ("high", "low")
 
 
@@ -47,6 +56,9 @@ SIGNAL_KINDS = {
         replace(_BASE, quantum=2.0, walk_sigma=0.05, stuck_fraction=0.4, stuck_seconds=150.0)
     ),
     "slow": SignalKind(replace(_BASE, time_constant_seconds=90.0), declared_lag_seconds=90.0),
+    "slower_neighbor": SignalKind(
+        replace(_BASE, time_constant_seconds=30.0), coupling_time_constant_seconds=60.0
+    ),
     "short_lag": SignalKind(replace(_BASE, own_gain=1000.0, time_constant_seconds=6.0)),
     "lagged_autocorrelated": SignalKind(
         replace(_BASE, ar_sigma=0.7, ar_seconds=60.0, time_constant_seconds=30.0), declared_lag_seconds=30.0
@@ -117,3 +129,21 @@ def build_uniform_scenario(
     models = {loop.id: {"load": replace(model, offset=model.offset * rng.uniform(1, 2))} for loop in loops}
     fleet = Fleet((Resource("shared"),), loops, replace(settings, max_held_fraction=kind.max_held_fraction))
     return Scenario(fleet, PlantModel(models, couplings, kind.disturbances), {"trace": kind.trace})
+
+
+def replace_tuners(scenario: Scenario, tuner_kind: str, seed: int) -> Scenario:
+    """Return `scenario` with every tuner of one of `TUNER_KINDS`."""
+    plant, rng = scenario.plant, random.Random(seed)
+    loops = [loop for loop in scenario.fleet.loops if loop.parameters]
+    if tuner_kind == "reactive":
+        # The gains range from a stable controller to one that oscillates between its limits.
+        reactive = {x.id: ReactiveTuner(x.channels[0].id, -(10 ** rng.uniform(-3, -1))) for x in loops}
+        plant = replace(plant, reactive_tuners=reactive)
+    elif tuner_kind == "converged":
+        converged = {
+            x.id: ConvergedTuner(rng.uniform(-0.8, 0.8), rng.choice((0.0, 0.02, 0.1))) for x in loops
+        }
+        plant = replace(plant, converged_tuners=converged)
+    elif tuner_kind == "non_reporting":
+        plant = replace(plant, non_reporting_loops=tuple(x.id for x in loops))
+    return Scenario(scenario.fleet, plant, scenario.traces)
