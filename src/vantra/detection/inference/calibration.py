@@ -20,7 +20,7 @@ MIN_DIFFERENCE_COUNT = 24
 MAX_SPECTRUM_COUNT = 1200
 # Between its spikes a channel may be constant. No reading is trusted beyond this fraction of the noise unit.
 MIN_SCALE_FRACTION = 0.4
-# Each less strict source of the noise unit is accepted after this many more holds; see `_collect_differences`.
+# `_collect_differences` accepts each less strict source of the noise unit after this many more holds.
 HOLDS_PER_FALLBACK = 4
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
 MAX_EXPOSURE_LOSS = 1.9
