@@ -57,3 +57,23 @@ A missing final HTTP chunk is an error to the HTTP client, but `curl > file` kee
 cut between two records parses. The server therefore withholds the last 4 bytes of each write, so that a failure
 leaves an unterminated record. In CSV that needs a quoted last cell: reordering the columns broke this once, and the
 test caught it.
+
+## Reads beside exports, at 95919d8
+
+`python benchmarks/api_reads.py`: 40,000 loops, 2.68 million synthetic verdicts, 3 nodes of one worker each with
+etcd on loopback, and no agents. The machine is a 32-vCPU AMD EPYC that other jobs kept at a load average of about 25.
+100 readers request one loop's couplings, with a mean pause of 0.1 s, during every row.
+
+| While the readers run | Duration | Readers' p50 | Readers' p99 |
+| --- | --- | --- | --- |
+| Nothing else (930 reads/s) | | 5 ms | 14 ms |
+| Readers without a pause (5,300 reads/s) | | 18 ms | 31 ms |
+| Export as JSON Lines (1,444 MB) | 9 s | 7 ms | 43 ms |
+| Export as CSV (881 MB) | 8 s | 6 ms | 33 ms |
+| Export as GraphML | 7 s | 5 ms | 34 ms |
+| `vantra loop`, `pair`, `search`, `status`, or `resource` with 500 members | 0.5 to 0.7 s | 5 ms | 8 to 44 ms |
+| A worker's first read of an earlier map (`vantra changes`) | 2.1 s | 5 ms | 85 ms |
+| `vantra fleet apply` | 9 s | 5 ms | 77 ms |
+
+Each entry of `/v1/history` reads one shard of an earlier map, and its fleet version if that
+differs. `vantra history` shows the last 10 by default.

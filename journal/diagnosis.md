@@ -52,3 +52,23 @@ step of 1,000 noise units had been placed at 0.25 instead of 0.33, although a fe
   Choosing between that spectrum and a generic one by likelihood gives 90%. Cost and score were the same within the spread between runs, so the
   detector's filter stayed, as the one implementation.
 - **Reports every 20 trials** took about a third of a simulation's time. They now slow down to 60.
+
+## Each fleet's result at a7a6a28
+
+"Removed" is the share of true harms above 1.25 times `min_effect` that the limits bring down to that. "Kept" is the share of the harmless range that they leave.
+
+| fleet | seed | removed | kept | held loop-hours | hours |
+| --- | --- | --- | --- | --- | --- |
+| Default, 400 loops | 701 | 99.8% | 88.5% | 545 | 32 |
+| | 702 | 98.6% | 86.7% | 433 | 31 |
+| | 703 | 99.2% | 87.5% | 420 | 30 |
+| Varied | 711 | 100% | 90.8% | 440 | 54 |
+| | 712 | 68.7% | 90.3% | 865 | 142 |
+| | 713 | 99.6% | 78.3% | 1,584 | 167 |
+| | 714 | 98.0% | 88.3% | 713 | 58 |
+
+Fleets 712 and 713 are slow and densely coupled, and most of their channels mix three resources. The sweep of 712 reached its deadline
+with 58% of the couplings found; of their harms, 99.3% were removed. The diagnosis of 713 reached its own deadline.
+
+On pandapower's low-voltage grid, 94% to 97% of about 900 points have the solver's value within their 95% interval, and the largest harm at
+a limit is 1.01 times the tolerance (`python -m examples.plants.power_grid_curves --seed N`, for 11 to 13).

@@ -14,7 +14,7 @@ Its three slowest failovers all came 12 s after another node's restart. The logs
 
 On paper the worst case was 3 s of detection, 0.4 s of spread and 5.1 s of waiting: 8.5 s. A second chain had not occurred yet:
 an agent that is rebalanced toward a paused node waited 3 to 6 s before it tried the next one.
-[docs/architecture.md](../docs/architecture.md#election-and-failure-detection) has today's chains.
+[coordinator-limits.md](coordinator-limits.md#failover) has today's chains.
 
 ## Options
 

@@ -4,7 +4,7 @@
 
 A pair's verdict and its receiver's pooled evidence must change atomically. Readers need both directions of a
 loop within 50 ms, linearizably. 52 maps of 2.4 million pairs must fit in etcd. The figures of the chosen
-design are in [docs/storage.md](../docs/storage.md); the rejected options were sized from them and not built.
+design are [below](#sizes-and-times-at-95919d8); the rejected options were sized from them and not built.
 
 ## Reading a loop's couplings
 
@@ -41,3 +41,46 @@ Wrong guesses:
 The rows are single runs of `benchmarks/map_storage.py` on a shared machine, not alternated. An archive of the first
 layout is read as one shard. A map of an earlier fleet version still loads that whole version, so the history of a
 fleet that changes every week gains less.
+
+## Saving an observation
+
+An observation's result is one transaction: the receiver's state, the derived records and the hold's report.
+It commits only if the state is still the one that was analysed, and the round is not finished. After a
+timeout, the node reads the state again. The state names the last round that it includes, so evidence never
+counts twice. A save is refused unless each replaced verdict gets a higher version and no lower token.
+
+## Sizes and times at 95919d8
+
+`python benchmarks/map_storage.py`: 40,000 loops with a 500-member resource, 2.6 million pairs and synthetic
+verdicts, 3% of them coupled. Four coordinator processes and three etcd members ran on one 32-vCPU AMD EPYC,
+which other jobs kept at a load average of about 30. Reads are sequential and bypass HTTP; [api-export.md](api-export.md) has
+concurrent reads and exports.
+
+| Stored keys and values | Size |
+| --- | --- |
+| Live map, without traces | 364 MB |
+| 52 archived maps | 461 MB |
+| One fleet version | 1.8 MB |
+
+etcd also holds the replaced values until it compacts them. The default quota is 8 GiB.
+
+| Leader's work | Time | Longest block of its event loop |
+| --- | --- | --- |
+| Open a sweep; all processes share this | 56 to 79 s | 0.07 s |
+| Complete and archive a sweep | 10 s | 0.05 s |
+
+| Read | Median | p99 |
+| --- | --- | --- |
+| One loop's couplings, both directions | 3.8 ms | 6 ms |
+| The same, on the 500-member resource | 5.9 ms | 8 ms |
+| The same, in an archived map | 7.2 ms | 10 ms |
+| 100 ranked harmful couplings | 8.7 ms | 12 ms |
+| One pair | 18 ms | 24 ms |
+| The same, in an archived map that is not cached | 42 ms | 66 ms |
+| Search | 9 ms | 13 ms |
+| Matrix of 500 members | 183 ms | 188 ms |
+
+An archive has one shard per 1,000 loops, at most 48, and one pair needs only its receiver's shard. Other queries load
+the whole map, which takes 1 s and blocks the event loop for at most 0.07 s. A process caches two maps. A map of an
+earlier fleet version also loads that version, in one block of up to about 0.3 s. The first comparison of two maps takes
+8 s if all their couplings differ; later pages take 31 ms.
