@@ -12,12 +12,18 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 from scipy.ndimage import median_filter
 
-from vantra.detection.channel import ChannelState
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, Segment
 from vantra.detection.inference import budget, cfar
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.ledger import Ledger, Suspect
-from vantra.detection.signal.design import NO_INDEX, Design, compute_median
+from vantra.detection.signal.design import (
+    COVARIATE_SIZE,
+    NO_INDEX,
+    Design,
+    build_survey_columns,
+    compute_median,
+)
 from vantra.detection.signal.regression import SegmentFit, share_covariates
 from vantra.detection.signal.sensor import BLOCK_LENGTH
 from vantra.experiment.lag import FloatArray
@@ -27,6 +33,8 @@ from vantra.protocol.verdicts import EvidenceTrace
 
 # An attempt fails when its level falls to this fraction of the initial one.
 MIN_LEVEL_FRACTION = 0.3
+# Parameters follow a train if they share this fraction of its variance.
+MIN_RELAYED_FRACTION = 0.4
 
 
 def _replace_columns(
@@ -82,6 +90,30 @@ def _measure_steps(fit: SegmentFit, steps: FloatArray, window: slice, is_varianc
         tested, residuals = fit.project_series(steps)
     products = tested.T @ residuals
     return cfar.Steps(products[:-1, :-1], products[:-1, -1], residuals[window, -1])
+
+
+def _is_relayed(fit: SegmentFit, response: FloatArray, window: slice, effect: float) -> bool:
+    """Return whether an unheld loop's parameters follow `response`, and explain most of its `effect`.
+
+    This depends on the draw, but it only ever rejects a detection.
+    """
+    design, logs = fit.design, fit.segment.logs
+    if not logs or not np.ptp(response[window]):
+        return False
+    count = design.columns.shape[1] - COVARIATE_SIZE * len(design.covariates)
+    values = design.values - design.columns[:, :count] @ fit.coefficients[:count]
+    shapes = (build_survey_columns(design.times, log, fit.model.get_lag(log.sender)) for log in logs)
+    covariance = np.cov(np.column_stack([values, response, *shapes])[window].T)
+    variances = covariance.diagonal() + 1e-12
+    best = 2 + int((covariance[0] ** 2 / variances)[2:].argmax())
+    slope = covariance[1, best] / variances[best]
+    shared_fraction = slope * covariance[1, best] / variances[1]
+    information = variances[1] * max(1 - shared_fraction, 1e-9)
+    direct_effect = (covariance[0, 1] - slope * covariance[0, best]) / information
+    explained = direct_effect**2 * information
+    residual = variances[0] - covariance[0, best] ** 2 / variances[best] - explained
+    is_visible = explained * (len(values[window]) - 3) > VISIBLE_SCORE**2 * residual
+    return bool(shared_fraction > MIN_RELAYED_FRACTION and not (is_visible and direct_effect / effect > 0.5))
 
 
 def _build_trace(
@@ -146,7 +178,7 @@ def confirm_suspect(
     )
     response = steps @ np.diff(schedule.astype(float), prepend=0, append=0) * (not is_variance)
     attempt.traces.append(_build_trace(ledger, channel, push, fit, response, window))
-    if edges.is_detection:
+    if edges.is_detection and not _is_relayed(fit, response, window, (edges.rise - edges.fall) / 2):
         budget.refund_attempt(evidence, attempt)
         edges = edges._replace(
             rise=edges.rise * scale, fall=edges.fall * scale, threshold=edges.threshold * scale

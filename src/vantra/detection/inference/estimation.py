@@ -249,8 +249,7 @@ class _Evaluation:
             is_visible = is_selected & (tests["score"] > VISIBLE_SCORE)
             neighbor.size = float(np.abs(tests["effect"][is_visible]).max(initial=0.0))
             # The sender's other probes have the same lag. Under any other, this response leaks into them.
-            limits = np.maximum(self.sizes[:, best], neighbor.size / 10)
-            is_small = np.abs(tests["effect"]) + 2 * tests["error"] < limits
+            is_small = np.abs(tests["effect"]) + 2 * tests["error"] < self.sizes[:, best]
             tests["deficit"][is_selected & ~is_visible & is_small & is_visible.any()] = 0.0
             if neighbor.lag:
                 neighbor.is_slower = neighbor.lag.total_seconds > 1.25 * channel.own_lag.total_seconds

@@ -187,5 +187,8 @@ def learn_own_lag(
     error = transients.compute_error(fit, trial_seconds)
     if error > 3 / MIN_QUALITY or (not len(pulses) and error > 1 / MIN_QUALITY):
         return known  # The hold is too short for this lag, or it shows drift.
+    is_shorter = known.lag is not None and 2 * fit.lag.total_seconds < known.lag.total_seconds
+    if is_current and is_shorter and 2 * error > known.error:
+        return known  # Of two poor fits that disagree, the longer lag clears less.
     result = OwnLag(fit.lag, error, is_verified=len(pulses) > 0)
     return result if (result.is_verified, known.error) > (is_current, result.error) else known
