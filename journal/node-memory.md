@@ -10,6 +10,9 @@ The cycles are inside aiohttp, so a worker now collects after a number of closed
 such exchanges it had 548 MB instead of 1,124. A collection blocked a worker for 0.6 s on the virtual machines, so the
 threshold went from 500 to 1,000 sockets, which ordinary rebalancing reaches less often.
 
+The leader's finished rounds were in such cycles too, through cancelled task groups. So a planner process also collects
+every minute, and other workers every 15. The effect of that at 40,000 loops is not measured.
+
 ## The planner
 
 The first round has 10.4 million requests. One run each, on a shared machine:

@@ -1,6 +1,8 @@
 """A worker frees its closed connections."""
 
 import gc
+import weakref
+from collections import deque
 
 import aiohttp
 from aiohttp import web
@@ -27,3 +29,16 @@ async def test_closed_sockets_are_freed_without_an_automatic_collection(tmp_path
             async with session.ws_connect(AGENT_PATH, headers=create_headers(Role.LOOP, f"loop-{index}")):
                 assert count_sockets() > initial_count
         await wait_until(lambda: count_sockets() < initial_count + 5)
+
+
+async def test_other_cycles_are_freed_periodically(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(memory, "CHECK_INTERVAL_SECONDS", 0.05)
+    monkeypatch.setattr(memory, "SERVER_COLLECTION_SECONDS", 0.5)
+    gc.disable()
+    request.addfinalizer(gc.enable)
+    async with serve_api(tmp_path):
+        cycle = deque()
+        cycle.append(cycle)
+        reference = weakref.ref(cycle)
+        del cycle
+        await wait_until(lambda: reference() is None)

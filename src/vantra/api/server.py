@@ -75,9 +75,9 @@ async def open_worker(
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
         for service in (services.coordinator, services.access, services.metrics, services.keepalives):
             cleanup.callback(group.create_task(service.run()).cancel)
-        cleanup.callback(
-            group.create_task(reclaim_memory(lambda: services.metrics.closed_socket_count)).cancel
-        )
+        is_serving = settings.role is not CoordinatorRole.PLANNER
+        reclamation = reclaim_memory(lambda: services.metrics.closed_socket_count, is_serving=is_serving)
+        cleanup.callback(group.create_task(reclamation).cancel)
         if settings.alertmanager:
             publisher = AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id)
             cleanup.callback(group.create_task(publisher.run()).cancel)
@@ -85,7 +85,7 @@ async def open_worker(
         cleanup.push_async_callback(services.stop_forwarder.close)
         cleanup.push_async_callback(runner.cleanup)
         cleanup.callback(services.access.close_connections)
-        if settings.role is not CoordinatorRole.PLANNER:
+        if is_serving:
             await _start_listening(runner, settings)
         yield services
 
