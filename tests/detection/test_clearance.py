@@ -174,8 +174,8 @@ def test_push_that_raises_only_the_spread_is_not_cleared():
 
 
 def test_raised_spread_is_not_cleared_by_a_precise_mean():
-    hold = Hold(80, 80)
-    assert not hold.is_cleared(build_channel(), 3 * hold.compute_response() * np.resize([1, -1], 240))
+    hold = Hold(400, 400)
+    assert not hold.is_cleared(build_channel(), 3 * hold.compute_response() * np.resize([1, -1], 1200))
 
 
 @pytest.mark.parametrize("delay", [0.0, 45.0])
@@ -184,6 +184,11 @@ def test_sharp_response_on_a_slow_channel_is_not_taken_for_level_shifts(delay):
     hold.is_cleared(channel, 10 * hold.compute_response(Lag(0.0, delay)) + hold.draw_noise(0))
     assert channel.tests["effect"][0] == pytest.approx(10, rel=0.1)
     assert channel.tests["score"][0] > 10
+
+
+def test_lag_family_has_every_delay_up_to_a_declared_bound_within_half_a_trial():
+    lags = build_channel(max_lag_seconds=210.0).build_lag_family().lags
+    assert np.diff(np.unique(lags[np.isclose(lags.sum(axis=1), 210), 1])).max() == pytest.approx(TRIAL)
 
 
 def test_hold_that_is_noisier_than_its_channel_has_a_larger_error():
