@@ -3,6 +3,7 @@ import os
 import signal
 
 import pytest
+from msgspec.structs import replace
 
 from vantra.coordinator.analysis.process import AnalysisProcess, Priority
 from vantra.detection.analysis import analyze_hold
@@ -12,7 +13,7 @@ from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.store.batching import BatchingStore
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.memory import MemoryStore
-from vantra.store.receivers import prepare_write
+from vantra.store.receivers import ReceiverRepository, StoredReceiver, prepare_write
 
 
 @pytest.fixture
@@ -57,16 +58,19 @@ async def test_batch_over_the_size_limit_is_split(store):
     assert all(await create_keys(store, "abcd", bytes(600_000)))
 
 
+async def compress_state(state):
+    receivers = ReceiverRepository(MemoryStore())
+    await receivers.save_receiver(StoredReceiver(state.receiver, None, 0), state, None)
+    return (await receivers.load_compressed_state(state.receiver)).value
+
+
 async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_crash():
     sweep = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["missing_readings"], Settings(), 5, 0.5, 8, 0), 0)
     analyzer, verdict_count = AnalysisProcess(), 0
     try:
         for plan in iter(sweep.plan_round, None):
-            results = sweep.execute_round(plan)
-            batch = [
-                (prepare_write(None, sweep.states[x.loop], None).compressed_state, x, context)
-                for x, context in results
-            ]
+            results = [(x, replace(context, trial_logs={})) for x, context in sweep.execute_round(plan)]
+            batch = [(await compress_state(sweep.states[x.loop]), x, context) for x, context in results]
             if plan.id == 2:
                 analyzer.child.process.kill()
                 assert await analyzer.analyze_holds(batch) == [None] * len(batch)

@@ -46,6 +46,33 @@ def open_pairs(
     return rebuild_evidence(topology, state, opened, is_new_sweep)
 
 
+def resume_pairs(
+    topology: Topology, receiver_id: str, state: ReceiverState | None, sweep_id: int, senders: Collection[str]
+) -> ReceiverState:
+    """Like `open_pairs`, but a pair that an absence interrupted keeps the readings that remain stored."""
+    if state and state.sweep_id == sweep_id and (ledger := Ledger(topology, state)).is_current:
+        emptied = [channel.configuration for channel in ledger.channels if not channel.model.segments]
+        absences, indexes = (
+            (UndecidedReason.LOOP_OFFLINE, UndecidedReason.LOOP_EXCLUDED),
+            ledger.sender_indexes,
+        )
+        resumed = {
+            sender
+            for sender in indexes.keys() & set(senders)
+            if state.undecided.get(sender) in absences
+            and not ledger.pairs[indexes[sender]].unheld_loops
+            and not any(ledger.list_resource_kinds(x, indexes[sender]) for x in emptied)
+        }
+        senders = set(senders) - resumed
+        state = replace(
+            state,
+            open_senders=(*state.open_senders, *sorted(resumed)),
+            undecided={x: reason for x, reason in state.undecided.items() if x not in resumed},
+            undecided_bounds={x: bounds for x, bounds in state.undecided_bounds.items() if x not in resumed},
+        )
+    return open_pairs(topology, receiver_id, state, sweep_id, senders)
+
+
 def abandon_pairs(
     topology: Topology, state: ReceiverState, reasons: Mapping[str, UndecidedReason]
 ) -> ReceiverState:

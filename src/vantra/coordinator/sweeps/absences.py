@@ -115,7 +115,7 @@ class LoopAbsences:
             await self._start_retest(context, loop_ids, sum(map(len, pairs.values())))
             return
         if sweep:
-            await self._receivers.reopen_pairs(topology, sweep.id, pairs)
+            await self._receivers.resume_pairs(topology, sweep.id, pairs)
         absence = Absence(sweep.id, has_returned=True) if sweep and sweep.kind == "full" else None
         await self._save_records(context, dict.fromkeys(loop_ids, absence))
 

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import BATCH_SIZE, ReceiverUpdater, Transform
-from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs
+from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
@@ -129,6 +129,13 @@ class SweepReceivers:
     ) -> None:
         await self._update_receivers(
             topology, sorted(senders), lambda x, state: open_pairs(topology, x, state, sweep_id, senders[x])
+        )
+
+    async def resume_pairs(
+        self, topology: Topology, sweep_id: int, senders: Mapping[str, Collection[str]]
+    ) -> None:
+        await self._update_receivers(
+            topology, sorted(senders), lambda x, state: resume_pairs(topology, x, state, sweep_id, senders[x])
         )
 
     async def abandon_pairs(
