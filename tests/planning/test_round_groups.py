@@ -42,3 +42,8 @@ def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
     train, same_probe, other_probe, slower = group_requests(FLEET, demand, requests)
     assert train == same_probe
     assert len({train, other_probe, slower}) == 3
+
+
+def test_no_train_waits_near_the_deadline():
+    requests = build_requests([(0, 49, 0, 8), *((0, receiver, 0, 0) for receiver in range(50, 60))])
+    assert select_due_requests(FLEET, requests, lateness=1.0).cell_counts.any()

@@ -106,6 +106,8 @@ def apply_lag_policies(
         model, tests = channel.model, channel.tests
         if is_unmeasurable := is_final and channel.is_waiting_for_lag:
             model.own_lag, model.noise.fitted_count = replace(model.own_lag, is_absent=True), 0
+            if not model.own_lag.was_missed:  # Its holds may have been too short for its transients.
+                model.segments, model.noise.spectrum, model.noise.spectrum_count = [], [], 0
             tests["cleared"] = tests["first_deflection"] = 0
         if is_unmeasurable or channel.planned_ranges != old_channel.planned_ranges:
             was_cleared = ~old_channel.mark_uncleared(old_channel.planned_ranges)
