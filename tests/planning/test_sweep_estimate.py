@@ -14,14 +14,14 @@ from vantra.protocol.sweeps import LoopCost, SweepCost
 from vantra.simulation.dry_run import estimate_sweep
 
 
-def test_sample_is_a_valid_fleet_with_the_same_resource_sizes():
-    loops = [replace(build_loop(f"loop-{i}"), resources=(f"a{i % 100}", f"b{i // 20}")) for i in range(1000)]
+def test_sample_is_a_valid_fleet_that_keeps_small_resources_and_bounds_large_ones():
+    loops = [replace(build_loop(f"loop-{i}"), resources=(f"a{i % 250}", f"b{i // 20}")) for i in range(1000)]
     fleet = build_fleet(
         loops, max_held_fraction=0.1, max_concurrent_pushes=3, exclusion_groups=(("a0", "b1"),)
     )
     sample = parse_fleet(msgspec.json.encode(sample_fleet(Topology(fleet), random.Random(0)).fleet))
     assert len(sample.loops) == MAX_SAMPLE_LOOP_COUNT
-    assert set(Counter(x for loop in sample.loops for x in loop.resources).values()) == {10, 20}
+    assert set(Counter(x for loop in sample.loops for x in loop.resources).values()) == {4, 8}
 
 
 def test_cost_grows_with_the_senders_on_a_channel():

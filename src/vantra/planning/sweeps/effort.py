@@ -34,21 +34,13 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     # Over the whole sweep.
     void_fraction: float = 0.0  # Moving average of the experiments lost to faults.
     held_seconds: float = 0.0
-    # The largest values of `Workload` so far.
     peak_open_count: int = 0
-    peak_hold_seconds: float = 0.0
-    peak_duration_seconds: float = 0.0
 
     def reset_counts(self, open_count: int) -> "ComponentEffort":
         return replace(self, open_count=open_count, round_count=0.0, stalled_seconds=0.0)
 
     def add_workload(self, workload: Workload) -> "ComponentEffort":
-        return replace(
-            self,
-            peak_open_count=max(self.peak_open_count, workload.open_count),
-            peak_hold_seconds=max(self.peak_hold_seconds, workload.hold_seconds),
-            peak_duration_seconds=max(self.peak_duration_seconds, workload.duration_seconds),
-        )
+        return replace(self, peak_open_count=max(self.peak_open_count, workload.open_count))
 
     def add_round(self, usage: RoundUsage) -> "ComponentEffort":
         weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0

@@ -6,10 +6,10 @@ from typing import NamedTuple
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.workload import Workload
 
-# Easy pairs finish first, so the fraction of the work that remains falls like these powers of the fractions
-# of the duration and of the held time that remain. See journal/sweep-deadline.md.
-DURATION_EXPONENT = 6
-HELD_TIME_EXPONENT = 2
+# The fraction of the pairs that is open falls like these powers of the remaining fractions of the duration
+# and of the held time: the last rounds hold few loops. See journal/sweep-deadline.md.
+DURATION_EXPONENT = 5
+HELD_TIME_EXPONENT = 1
 
 
 class Forecast(NamedTuple):
@@ -25,8 +25,6 @@ def forecast_completion(
     Returns None while there is neither.
     """
     fraction = workload.open_count / max(effort.peak_open_count, 1)
-    if fraction < 1 and workload.hold_seconds:
-        fraction = math.sqrt(fraction * workload.hold_seconds / effort.peak_hold_seconds)
     has_progress = fraction < 1 and effort.held_seconds > 0
     if not (has_progress or previous):
         return None

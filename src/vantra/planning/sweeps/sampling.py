@@ -1,4 +1,4 @@
-"""A small fleet with the loops, resource sizes and limits of a large one."""
+"""A small fleet with the loops, resource kinds and limits of a large one."""
 
 import math
 import random
@@ -10,12 +10,13 @@ from vantra.experiment.demand import compute_held_limit
 from vantra.fleet.model import Fleet, Loop, Resource
 from vantra.fleet.topology import Topology
 
-MAX_SAMPLE_LOOP_COUNT = 100
-MAX_SAMPLE_MEMBER_COUNT = 40
+# A dry run takes time in proportion to the product of these.
+MAX_SAMPLE_LOOP_COUNT = 48
+MAX_SAMPLE_MEMBER_COUNT = 8
 
 
 def sample_fleet(topology: Topology, rng: random.Random) -> Topology:
-    """Return `topology` itself if it is small. Otherwise, sampled loops fill resources of the same sizes."""
+    """Return `topology` itself if it is small. Otherwise, sampled loops fill resources of bounded size."""
     settings, loops = topology.settings, list(topology.loops.values())
     sizes = Counter(resource for loop in loops for resource in loop.resources)
     if len(loops) <= MAX_SAMPLE_LOOP_COUNT and max(sizes.values(), default=0) <= MAX_SAMPLE_MEMBER_COUNT:
