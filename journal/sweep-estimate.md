@@ -5,7 +5,7 @@
 `vantra plan` must be within 25% of the measured cost from the fleet alone, and quick at 40,000 loops. Simulating
 an assumed plant takes about a minute for 400 loops, so it was not used.
 
-## Model
+## Fitted factors, since replaced
 
 The detector's own first request gives each channel's push time. A loop holds while the senders of its busiest
 channel push in turn. Fitted factors cover retests, confirmations and idle time. They were fitted on generated
@@ -28,7 +28,25 @@ a harsh plant and a crowded resource.
 The two lowest ratios of the third row were regressions of the planner at `min_effect` 1 and a held fraction
 of 0.2, which the comparison exposed.
 
+## A dry run, and the last sweep
+
+Every change to the planner invalidated the factors. A first estimate now runs the planner and the detector on a
+sample of the fleet with an assumed plant, and scales the cost by the opening demands.
+
+| Loops, largest resource | Seconds on a busy machine | Estimate for one fleet of 400 loops | With mixed channels |
+| --- | --- | --- | --- |
+| 100, 40 | 37, profiled | 2,023 | |
+| 36, 12 | 4.7 | 1,995 | 3,877 |
+| 48, 8 (chosen) | 4.1 | 2,342 | 5,850 |
+| 24, 8 | 2.7 | 2,893 | 4,260 |
+
+A dense sample shares holds too well, which hides the cost of mixed channels. On varied seeds 101 to 110, the
+estimate was 0.61 to 1.36 times the cost that a slightly earlier planner had measured.
+
+For an unchanged fleet, the last sweep's cost is the estimate: 0.89 to 1.18 times the second sweep's on those ten
+fleets. That left little for the learned channel models to add, so they are not used.
+
 ## Bounds
 
 A plan's bounds are enforced, so a tight one leaves pairs undecided. Hold time is bounded at 4 times the estimate
-plus 1,000 trials, and pulses at 20 times. In the last 16 runs, no loop used more than 49% of either bound.
+plus 1,000 trials, and pulses at 10 times plus 200.

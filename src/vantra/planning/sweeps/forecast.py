@@ -10,6 +10,8 @@ from vantra.planning.sweeps.workload import Workload
 # and of the held time: the last rounds hold few loops. See journal/sweep-deadline.md.
 DURATION_EXPONENT = 5
 HELD_TIME_EXPONENT = 1
+# The first rounds gather evidence on many pairs but decide few, so less progress is not extrapolated.
+MIN_CLOSED_FRACTION = 0.1
 
 
 class Forecast(NamedTuple):
@@ -25,7 +27,7 @@ def forecast_completion(
     Returns None while there is neither.
     """
     fraction = workload.open_count / max(effort.peak_open_count, 1)
-    has_progress = fraction < 1 and effort.held_seconds > 0
+    has_progress = fraction <= 1 - MIN_CLOSED_FRACTION and effort.held_seconds > 0
     if not (has_progress or previous):
         return None
 
