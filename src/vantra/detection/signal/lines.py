@@ -10,6 +10,7 @@ from scipy.ndimage import uniform_filter1d
 from vantra.detection.evidence import Segment
 from vantra.detection.signal.design import LINE_COUNT, compute_median
 from vantra.detection.signal.own_lag import PREWHITENING
+from vantra.experiment.lag import FloatArray
 
 FALSE_LINE_PROBABILITY = 1e-3
 # The noise level is estimated in this many bands, and the lowest eighth of the first is left to the drift.
@@ -17,6 +18,22 @@ BAND_COUNT = 8
 # Grid points per trial, and frequencies per resolvable one.
 OVERSAMPLING = 4
 MAX_SPAN_TRIALS = 8000  # Bounds the size of the transform.
+
+
+def _fit_line(frequency: float, times: FloatArray, changes: FloatArray, counts: list[int]) -> FloatArray:
+    """Return the least-squares sinusoid, less its mean in each hold. `counts` are the holds' lengths."""
+    wave, holds = np.exp(2j * np.pi * frequency * times), np.repeat(np.arange(len(counts)), counts)
+    basis = np.array([x - (np.bincount(holds, x) / counts)[holds] for x in (wave.real, wave.imag)])
+    return np.asarray(np.linalg.solve(basis @ basis.T + 1e-6 * np.eye(2), basis @ changes) @ basis)
+
+
+def _list_aliases(powers: FloatArray, best: int, radius: int) -> FloatArray:
+    """Return the fractional indexes of the strongest peaks near `best`, which evenly spaced holds create."""
+    indexes = np.arange(max(best - radius, best // 2, 1), min(best + radius + 1, len(powers) - 1))
+    lower, peak, upper = powers[indexes - 1], powers[indexes], powers[indexes + 1]
+    is_peak = (peak >= np.maximum(np.maximum(lower, upper), powers[best] / 2)) | (indexes == best)
+    offsets = np.clip((upper - lower) / 2 / np.maximum(2 * peak - lower - upper, 1e-9), -1.0, 1.0)
+    return np.asarray((indexes + offsets)[is_peak][np.argsort(-peak[is_peak])[:BAND_COUNT]])
 
 
 def find_lines(segments: Sequence[Segment], trial_seconds: float, unit: float) -> list[float]:
@@ -30,7 +47,7 @@ def find_lines(segments: Sequence[Segment], trial_seconds: float, unit: float) -
         changes = np.clip((changes - compute_median(changes)) / unit, -5.0, 5.0)
         parts.append((segment.start - segments[0].start + times[1:], changes - changes.mean()))
     times, changes = map(np.concatenate, zip(*parts, strict=True))
-    step = trial_seconds / OVERSAMPLING
+    step, counts = trial_seconds / OVERSAMPLING, [len(x) for x, _ in parts]
     cells = np.rint(times / step).astype(int)
     size = next_fast_len(OVERSAMPLING * int(cells[-1] + 2 * BAND_COUNT * OVERSAMPLING), real=True)
     width = size // (2 * OVERSAMPLING * BAND_COUNT) + 1
@@ -50,9 +67,9 @@ def find_lines(segments: Sequence[Segment], trial_seconds: float, unit: float) -
         count = len(changes) / BAND_COUNT / 4
         if count * math.log1p(ratios[best] / count) < -math.log(FALSE_LINE_PROBABILITY / len(changes)):
             break
-        lower, peak, upper = powers[best - 1 : best + 2].tolist()
-        offset = min(max((upper - lower) / 2 / max(2 * peak - lower - upper, 1e-9), -1.0), 1.0)
-        frequencies.append((best + offset) / size / step)
-        wave = np.exp(2j * np.pi * frequencies[-1] * times)
-        changes -= (wave * (2 * changes @ wave.conj() / len(changes))).real
+        aliases = _list_aliases(powers, best, size // (OVERSAMPLING * max(counts))) / size / step
+        waves = np.array([_fit_line(alias, times, changes, counts) for alias in aliases])
+        index = int((waves @ changes).argmax())
+        frequencies.append(float(aliases[index]))
+        changes -= waves[index]
     return frequencies
