@@ -13,8 +13,8 @@ from vantra.experiment.lag import FloatArray
 MIN_DEFLECTION = 2.2
 # The share of the miss budget that the first look spends. It would be 1/2 if the looks were continuous.
 FIRST_MISS_SHARE = 0.55
-# The share of the miss budget that a late look may spend, so that a weak effect is cleared in the end.
-LATE_MISS_SHARE = 0.08
+# Standard errors by which a later margin may exceed the first, so that a weak effect is cleared in the end.
+MAX_ADDED_MARGIN = 0.81
 # Standard deviations by which an uncoupled test should pass its next look.
 PASS_MARGIN = 1.5
 _ADDED = np.geomspace(1.5, 24.0, 16)[:, None]
@@ -27,8 +27,8 @@ def compute_margins(deflections: FloatArray, first_deflections: FloatArray, miss
     in their variance. By the reflection principle, they ever cross the threshold with at most twice the
     probability that the first one does, however the later looks are sized.
     """
-    first, late = -ndtri(FIRST_MISS_SHARE * miss_rate), -ndtri(LATE_MISS_SHARE * miss_rate)
-    margins = np.minimum(first * np.maximum(deflections / first_deflections, 1.0), late)
+    first = -ndtri(FIRST_MISS_SHARE * miss_rate)
+    margins = np.minimum(first * np.maximum(deflections / first_deflections, 1.0), first + MAX_ADDED_MARGIN)
     # A quarter of the size is left for responses between the members of the lag family.
     return np.asarray(np.maximum(margins, deflections / 4))
 
