@@ -229,6 +229,21 @@ def acknowledge_before_saving(history):
     history.add_pair_read(1620, None)
 
 
+@expect_failures()
+def clear_pair_after_its_last_observation(history):
+    history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1700)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def clear_pair_before_any_observation(history):
+    history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def confirm_coupling_without_an_observation(history):
+    history.change_coupled_verdict(decided_at=1700)
+
+
 @expect_failures("P4 read order")
 def read_stale_node(history):
     history.add_pair_read(1602, COUPLED)

@@ -45,7 +45,8 @@ class History:
     def __init__(self, deployment: Deployment) -> None:
         self.actuations = deployment.actuations
         self.faults: list[FaultRow] = []
-        # Duplicates that could not connect at their start, of loops without read-back.
+        self.has_timed_out = False  # A sweep or an automatic retest was unfinished at the deadline.
+        # Duplicates of loops without read-back, from their start until a late first connection.
         self.undetectable_faults: list[FaultRow] = []
         self.clock_errors: dict[str, float] = defaultdict(float)  # Injected seconds, by host id.
         self.clock_steps: list[tuple[float, str, float]] = []  # Time, host id and seconds.

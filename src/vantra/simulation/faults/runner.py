@@ -43,6 +43,8 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
     violations = [*promises.find_violations(score), *PlantSafetyChecker(promises).find_violations()]
     if sweep.state is not SweepState.COMPLETED:
         violations.append(Violation("unfinished_sweep", str(sweep.progress)))
+    elif history.has_timed_out:
+        violations.append(Violation("unfinished_retest", f"pending after {MAX_SWEEP_HOURS} h"))
     return ScheduleResult(violations, sweep, score, history)
 
 
@@ -66,6 +68,7 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
         deadline = start_time + MAX_SWEEP_HOURS * 3600
         sweep = await deployment.wait_for_sweep(sweep, deadline)
         await deployment.wait_for_retests(deadline)
+        history.has_timed_out |= deployment.event_loop.now >= deadline
         return sweep
 
     async with asyncio.TaskGroup() as group:

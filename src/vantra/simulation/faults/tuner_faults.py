@@ -1,6 +1,7 @@
 """Faults of a loop's deployment: a second process, a lost state directory and a second writer."""
 
 import asyncio
+import math
 import random
 
 from vantra.coordinator.node import Coordinator
@@ -46,10 +47,15 @@ class TunerFaults:
     async def _run_duplicate(self, fault: Fault, host: LoopHost) -> None:
         """The old process ends if `severity` is positive, else the new one; by SIGKILL beyond 0.5."""
         event_loop, duplicate = self._deployment.event_loop, self._start_replacement(host)
-        start = event_loop.now
+        start, connected_at = event_loop.now, math.inf
         await asyncio.sleep(CONNECTION_SECONDS)
         is_detectable = host.has_readback or (duplicate.agent and duplicate.agent.is_connected)
-        await asyncio.sleep(fault.duration_seconds - CONNECTION_SECONDS)
+        while not is_detectable and event_loop.now + CONNECTION_SECONDS < start + fault.duration_seconds:
+            await asyncio.sleep(CONNECTION_SECONDS)
+            if duplicate.agent and duplicate.agent.is_connected:
+                connected_at = event_loop.now
+                break
+        await asyncio.sleep(start + fault.duration_seconds - event_loop.now)
         survivor, terminated = (duplicate, host) if fault.severity > 0 else (host, duplicate)
         if abs(fault.severity) <= 0.5:
             terminated.request_termination()
@@ -57,7 +63,8 @@ class TunerFaults:
         self._destroy_host(terminated)
         self._deployment.register_loop_host(survivor)
         if not is_detectable:
-            self._history.undetectable_faults.append(FaultRow(start, event_loop.now, fault.kind, host.id))
+            end = min(connected_at, event_loop.now)
+            self._history.undetectable_faults.append(FaultRow(start, end, fault.kind, host.id))
 
     async def _run_second_writer(self, fault: Fault, host: LoopHost) -> None:
         """A controller resets the parameters periodically: to a negative `severity`, else to neutral."""
