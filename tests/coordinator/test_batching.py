@@ -6,6 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from vantra.coordinator.analysis.process import AnalysisProcess, Priority
+from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs, encode_trial_log
 from vantra.detection.analysis import analyze_hold
 from vantra.fleet.model import Settings
 from vantra.simulation.ideal_sweep import IdealSweep
@@ -64,12 +65,19 @@ async def compress_state(state):
     return (await receivers.load_compressed_state(state.receiver)).value
 
 
+def encode_trial_logs(context, topology):
+    logs = {x: encode_trial_log(log, topology.loops[x], 0.0) for x, log in context.trial_logs.items()}
+    return replace(context, trial_logs=EncodedTrialLogs({x: log for x, log in logs.items() if log}))
+
+
 async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_crash():
     sweep = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["missing_readings"], Settings(), 5, 0.5, 8, 0), 0)
-    analyzer, verdict_count = AnalysisProcess(), 0
+    analyzer, verdict_count, log_count = AnalysisProcess(), 0, 0
     try:
         for plan in iter(sweep.plan_round, None):
-            results = [(x, replace(context, trial_logs={})) for x, context in sweep.execute_round(plan)]
+            results = [
+                (x, encode_trial_logs(context, sweep.topology)) for x, context in sweep.execute_round(plan)
+            ]
             batch = [(await compress_state(sweep.states[x.loop]), x, context) for x, context in results]
             if plan.id == 2:
                 analyzer.child.process.kill()
@@ -84,10 +92,12 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
                 assert analysis.voids == expected.voids
                 assert analysis.new_verdict_count == len(expected.new_verdicts)
                 verdict_count += analysis.new_verdict_count
+                log_count += len(context.trial_logs)
             sweep.analyze_holds(results)
     finally:
         await analyzer.close()
     assert verdict_count >= 20
+    assert log_count > 0
 
 
 async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priority():
