@@ -36,7 +36,7 @@ were not measured separately, and the runs were not alternated: each costs 6 to 
 | Small deletions; merged renewals and releases (`3bef98d`) | 30 to 60 | 39 to 55 | 53 to 115 | 75 to 125 | 76 to 133 |
 | B, and batches of 6 analyses; first round only | 25 to 45 | 33 to 60 | 34 to 172 | 35 to 200 | 26 to 45 |
 
-[docs/scale.md](../docs/scale.md) has the result over a whole sweep.
+[scale.md](scale.md) has the result over a whole sweep.
 
 | In | Change | Its own evidence |
 | --- | --- | --- |
