@@ -22,6 +22,9 @@ MAX_SPECTRUM_COUNT = 1200
 MIN_SCALE_FRACTION = 0.4
 # `_collect_differences` accepts each less strict source of the noise unit after this many more holds.
 HOLDS_PER_FALLBACK = 4
+# A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts many changes.
+# These limit a hold's upper change against that of stricter sources: with neighbors' logs, and without.
+MAX_CHANGE_RATIOS = (2.5, 1.5)
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
 MAX_EXPOSURE_LOSS = 1.9
 
@@ -50,6 +53,7 @@ def fit_segment(
             return fit
         neighbor = channel.model.neighbors.setdefault(found[0].sender, Neighbor())
         neighbor.parameter_sizes[found[0].parameter], segment.exposure = max(found[1], neighbor.size), None
+        channel.model.noise.is_stale |= channel.model.noise.is_exposed and not neighbor.size
     return None
 
 
@@ -90,6 +94,11 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     )
 
 
+def _compute_upper_change(differences: FloatArray) -> float:
+    """Return the size that a tenth of `differences` exceed."""
+    return float(np.sort(np.abs(differences))[-1 - len(differences) // 10])
+
+
 def _collect_differences(
     channel: ChannelState, fits: Sequence[SegmentFit]
 ) -> tuple[FloatArray, list[FloatArray], bool]:
@@ -114,14 +123,12 @@ def _collect_differences(
     counts = np.concatenate(marks, axis=1).sum(axis=1)[: 2 + len(fits) // HOLDS_PER_FALLBACK]
     if counts[-1] < MIN_DIFFERENCE_COUNT:
         return np.concatenate(changes), series, False
-    row = 1 + int((counts[1:] >= MIN_DIFFERENCE_COUNT).argmax())
+    row = int((counts >= MIN_DIFFERENCE_COUNT).argmax())
     selected = [np.concatenate([x[is_quiet[row]] for x, is_quiet in zip(changes, marks, strict=True)])]
-    limit = 1.5 * compute_median(np.abs(selected[0])) + channel.model.sensor.quantum
-    for differences, is_quiet in zip(changes, marks, strict=True):
-        # A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts the median.
-        further = differences[is_quiet[2] & ~is_quiet[row]]
-        if len(further) and compute_median(np.abs(further)) <= limit:
-            selected.append(further)
+    for index, ratio in list(enumerate(MAX_CHANGE_RATIOS))[row:]:
+        limit = ratio * _compute_upper_change(np.concatenate(selected)) + channel.model.sensor.quantum
+        further = (x[rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
+        selected += [x for x in further if len(x) and _compute_upper_change(x) <= limit]
     channel.model.noise.is_exposed = bool(2 * counts[0] < sum(map(len, selected)))
     return np.concatenate(selected), series, True
 
