@@ -177,3 +177,14 @@ def test_undecidable_pair_has_a_reason_and_the_bound_reached():
     [bound] = sweep.states["a"].undecided_bounds["b"]
     assert sweep.states["a"].undecided == {"b": "unknown_lag"}
     assert bound.ruled_out_effect > 2 * math.hypot(1, 3 / math.sqrt(2))
+
+
+def test_neighbor_that_no_probe_reveals_stays_out_of_the_noise_unit():
+    scenario, _ = build_case_scenario(CONTRACT_CASES["beside_midrange_peak"], 1, 4, 0)
+    sweep = IdealSweep(scenario, 0)
+    inflated_receivers = {
+        verdict.receiver
+        for verdict in sweep.run_rounds().values()
+        if verdict.ruled_out_effect > 3 * scenario.plant.channels[verdict.receiver][verdict.channel].sigma
+    }
+    assert len(inflated_receivers) <= 1
