@@ -230,6 +230,18 @@ def acknowledge_before_saving(history):
 
 
 @expect_failures()
+def complete_effects_after_confirmation(history):
+    history.add_pair_read(1620, COUPLED)
+    history.change_coupled_verdict(effect=3, version=3)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def acknowledge_before_saving_a_coupling_that_is_completed_later(history):
+    history.add_pair_read(1620, None)
+    history.change_coupled_verdict(effect=3, version=3)
+
+
+@expect_failures()
 def clear_pair_after_its_last_observation(history):
     history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1700)
 

@@ -88,9 +88,17 @@ def check_durable_writes(history: History) -> Iterator[str]:
 
 
 def check_acknowledged_verdicts(history: History) -> Iterator[str]:
-    """Once an observation is acknowledged, every read has the verdicts that it decided."""
+    """Once an observation is acknowledged, every read has the verdicts that it decided.
+
+    A later version that only completes a coupling's effects keeps the `decided_at` of its confirmation.
+    """
     reads = _collect_reads(history)
-    for verdict in history.verdicts:
+    first_versions: dict[tuple[Pair, bool, tuple[int, ...], float], Verdict] = {}
+    for verdict in sorted(history.verdicts, key=lambda x: x.version):
+        first_versions.setdefault(
+            (verdict.pair, verdict.coupled, verdict.tokens, verdict.decided_at), verdict
+        )
+    for verdict in first_versions.values():
         submissions = history.agents.submissions[verdict.receiver].values()
         submission = next((x for x in submissions if x.service_end == verdict.decided_at), None)
         if submission is None:
