@@ -94,9 +94,15 @@ def cite_token_of_other_sender(history):
     history.change_coupled_verdict(tokens=(10, 20), token=20)
 
 
+def decide_third_version(history):
+    history.add_message(1800, "c", "SubmitObservation", observation=Observation(2, 1700, 1800, [], {}))
+    history.add_message(1810, "c", "ObservationProcessed", round_id=2)
+    return replace(COUPLED, version=3, decided_at=1800)
+
+
 @expect_failures("P3 durable verdicts", "P3 acknowledged verdicts", "P4 read order")
 def lose_newest_version(history):
-    history.add_pair_read(2000, replace(COUPLED, version=3))
+    history.add_pair_read(2000, decide_third_version(history))
 
 
 def add_restore(history, backup_start, time):
@@ -107,7 +113,7 @@ def add_restore(history, backup_start, time):
 
 def revert_to_backup(history, backup_start):
     """Version 3 is read at 2000, and the map is back at version 2 after a restore at 3000."""
-    newer = replace(COUPLED, version=3)
+    newer = decide_third_version(history)
     history.add_pair_read(2000, newer, revision=9)
     history.add_request(2000, "POST /v1/credentials/revoke", {"subject": "discarded"})
     history.scans = [Scan(2000, 2001, [9], [newer, UNCOUPLED]), Scan(4000, 4001, [2], [COUPLED])]
