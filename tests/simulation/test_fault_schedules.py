@@ -6,9 +6,13 @@ from vantra.simulation.faults.runner import run_schedule
 from vantra.simulation.faults.schedule import Kind, Target, generate_schedule
 
 SEEDS = range(20)
+REGRESSION_SEEDS = (
+    202122,  # A diagnosis is saved twice.
+    204056,  # A cancelled first round inflates a projection.
+)
 
 
-@pytest.mark.parametrize("seed", SEEDS)
+@pytest.mark.parametrize("seed", [*SEEDS, *REGRESSION_SEEDS])
 def test_schedule_breaks_no_invariant_and_completes_its_sweep(seed):
     result = run_schedule(generate_schedule(seed))
     assert result.history.faults

@@ -96,7 +96,8 @@ class DiagnosisRepository:
             Put(finished_key, _COUNTS_CODEC.encode(counts)),
             Delete(_get_recording_prefix(diagnosis.sweep_id, sender), is_prefix=True),
         ]
-        if not is_saved:
+        # An earlier attempt may have committed after its timeout.
+        if not is_saved or (previous and previous.sweep_id == diagnosis.sweep_id):
             return counts if await self._store.commit(compares, operations) else None
         if previous and (diagnosis.sweep_id <= previous.sweep_id or diagnosis.token < previous.token):
             raise VerdictOrderError(

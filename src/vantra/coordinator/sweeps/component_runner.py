@@ -31,7 +31,7 @@ from vantra.planning.sweeps.blocking import (
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import forecast_completion
 from vantra.planning.sweeps.ledger import RoundUsage
-from vantra.planning.sweeps.projections import OPENING_MARGIN, ProjectionHistory
+from vantra.planning.sweeps.projections import OPENING_MARGIN, OPENING_TRIALS, ProjectionHistory
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
 from vantra.planning.sweeps.workload import Workload
@@ -181,7 +181,8 @@ class ComponentRunner:
         now, seconds = self.cluster.service_clock.get_time(), self._timing.compute_remaining_seconds()
         budgets = await run_blocking(self.rules.compute_hold_budgets, component.topology, now, deadline)
         select_pairs = component.workloads.select_infeasible_pairs
-        if not self.effort.held_seconds:
+        opening_seconds = OPENING_TRIALS * component.topology.settings.trial_seconds
+        if not self.effort.held_seconds and self.publisher.compute_active_seconds() < opening_seconds:
             component.projections = ProjectionHistory()
             budgets = {x: OPENING_MARGIN * budget for x, budget in budgets.items()}
             return await run_blocking(select_pairs, demands, workload, OPENING_MARGIN * seconds, budgets)

@@ -10,6 +10,8 @@ from collections.abc import Mapping
 OBSERVATION_FRACTION = 1 / 7
 # Before the first round, a projection that is this many times too large needs no observation.
 OPENING_MARGIN = 4.0
+# Later, a cancelled round may have left a few readings that inflate it, although no held time is counted.
+OPENING_TRIALS = 20
 
 
 class ProjectionHistory:
