@@ -81,6 +81,8 @@ class Push:
         if grant.token == self.token and expires_at > self._expires_at:
             self._expires_at = expires_at
             renewal_time = expires_at - lease_seconds + lease_seconds / RENEWALS_PER_LEASE
+            # A node whose clock is behind grants so little that the next renewal would be due at once.
+            renewal_time = max(renewal_time, context.service_time + MIN_RETRY_SECONDS * context.speed)
             release_time = self.experiment.lease_end + context.configuration.ramp_seconds
             needs_renewal = expires_at < release_time + max(lease_seconds / 4, self._trial_seconds)
             self._next_request_time = renewal_time - context.clock.offset if needs_renewal else math.inf
