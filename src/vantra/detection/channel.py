@@ -32,9 +32,11 @@ class ChannelState:
         settings: Settings,
         policy: LagPolicy,
         list_probe_factors: Callable[[int], tuple[float, ...]],
+        can_hold_together: bool,
     ) -> None:
         self.model, self.configuration, self.settings, self.policy = model, configuration, settings, policy
         self.list_probe_factors = list_probe_factors  # By sender index.
+        self.can_hold_together = can_hold_together  # The senders of each of its resources.
         self.trial_seconds = loop.get_trial_seconds(settings)
         self.max_hold_seconds = loop.get_max_hold_seconds(settings)
         self.tests: Table = np.frombuffer(bytearray(model.tests), TEST_DTYPE)

@@ -25,6 +25,8 @@ HOLDS_PER_FALLBACK = 4
 # A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts many changes.
 # These limit a hold's upper change against that of stricter sources: with neighbors' logs, and without.
 MAX_CHANGE_RATIOS = (2.5, 1.5)
+# If some neighbors must always explore, a few weak ones can be a third of the variance before any shows.
+EXPOSED_UNIT_FRACTION = 0.8
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
 MAX_EXPOSURE_LOSS = 1.9
 
@@ -138,6 +140,8 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     noise, sensor_model = channel.model.noise, channel.model.sensor
     differences, series, is_calibrated = _collect_differences(channel, fits)
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
+    if noise.is_exposed and not channel.can_hold_together:
+        noise.unit *= EXPOSED_UNIT_FRACTION
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:
