@@ -228,8 +228,7 @@ class _HoldAnalyzer:
     ) -> bool:
         """Return whether every available loop that could relay the push to the channel held throughout."""
         train_end = train.end + self.ledger.settings.trial_seconds / 2
-        uncleared = channel.tests["sender"][channel.mark_uncleared(channel.planned_ranges)].tolist()
-        for sender in {*uncleared, *(x for x, y in channel.model.neighbors.items() if y.largest_size)}:
+        for sender in self.ledger.mark_required_senders(channel).nonzero()[0].tolist():
             loop_id = self.ledger.pairs[sender].sender
             start, end = self.context.reported_holds.get(loop_id, (math.inf, -math.inf))
             if loop_id not in (push.sender, *self.hold.unavailable_loops) and (

@@ -247,10 +247,7 @@ class Decisions:
         if all(x in suspects or ledger.pairs[x].is_confirmed for x in ledger.is_open.nonzero()[0].tolist()):
             for sender, suspect in suspects.items():
                 channel = ledger.channels[suspect.channel]
-                if (
-                    ledger.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges)).sum()
-                    >= held_limit
-                ):
+                if ledger.mark_required_senders(channel).sum() >= held_limit:
                     self.abandon_pair(sender, UndecidedReason.HELD_FRACTION)
 
     def _explain_exhaustion(self, channel: ChannelState) -> UndecidedReason:

@@ -74,6 +74,12 @@ class Ledger:
         marks[channel.tests["sender"][selection]] = True
         return marks
 
+    def mark_required_senders(self, channel: ChannelState) -> NDArray[np.bool_]:
+        """Mark the senders that could relay a push to `channel`, and so hold for its confirmations."""
+        marks = self.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges))
+        marks[[sender for sender, x in channel.model.neighbors.items() if x.largest_size]] = True
+        return marks
+
     def select_suspects(self) -> dict[int, Suspect]:
         """Return, by sender index, the one test through which an open pair is to be confirmed."""
         ranked, has_suspect = [], np.zeros(len(self.pairs), bool)

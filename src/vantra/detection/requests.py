@@ -162,7 +162,7 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     model, resources = channel.model, ledger.loop.get_channel_resources(channel.configuration)
     rows = np.zeros(len(ledger.pairs), demand.NEIGHBOR_DTYPE)
     rows["sender"], rows["channel"] = np.arange(len(rows)), index
-    rows["is_required"] = ledger.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges))
+    rows["is_required"] = ledger.mark_required_senders(channel)
     # The members of one resource hold together as its receivers, which usually calibrates their channels.
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
     if is_uncalibrated or model.noise.is_unexplained:
@@ -180,7 +180,7 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
             )
             must_hold = neighbor.must_hold or ledger.pairs[sender].is_silent or not channel.is_calibrated
             rows["is_noisy"][sender] |= is_strong or must_hold
-            rows["is_covariate"][sender] = rows["is_required"][sender] = True
+            rows["is_covariate"][sender] = True
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
 
