@@ -140,3 +140,30 @@ against 2,750 at a held fraction of 0.2.
 
 The crowded lock also delayed the loops that it does not reach, to 29.4 h. Their urgency was scaled by its load, and
 their rounds waited for all rests while its first pass lasted. With both computed without crowded locks they take 22.2 h.
+
+## Measurements of f012e28
+
+| strategy | held loop-hours | recall | false-alarm rate |
+| --- | --- | --- | --- |
+| Fixed fan-out blocks, 15 minutes a sender | 8,070 | 0.71 | 0.00030 |
+| Fixed fan-out blocks, 25 minutes a sender | 11,750 | 0.93 | 0.00036 |
+| **Vantra, first sweep** | **1,942** | 0.97 | 0.00002 |
+| Vantra, next sweep with a tenth of the couplings changed | 1,879 | 0.99 | 0.00001 |
+| Roofline of a fixed-size test | 629 | | |
+| Roofline of a sequential test | 119 | | |
+
+The rooflines assume white noise, no lag, a known baseline and perfect scheduling.
+
+| options | seeds | held loop-hours | at c5ae8d5 | sweep hours | push loop-hours | most-held loop |
+| --- | --- | --- | --- | --- | --- | --- |
+| None | 801 to 803, 921 to 923 | 1,838 | | 18 to 24 | 87 | 10 h |
+| `--faults` | 801 to 803, 921 to 923 | 1,968 | | 25 to 36 | 93 | 12 h |
+| `--mixed-channels` | 801 to 803, 921 to 923 | 6,548 | | 98 to 149 | 171 | 56 h |
+| `--harsh --traces DIR` | 801 to 803, 921 to 923 | 5,717 | 13,766, on other seeds | 53 to 74 | 253 | 32 h |
+| `--harsh --faults --traces DIR` | 801 to 808, 921 to 923 | 6,474 | | 76 to 145 | 292 | 48 h |
+| `--max-held-fraction 0.2` | 11 | 3,532 | 3,388 | 129 | 213 | 17 h |
+| `--crowded-resource 150` | 11 | 3,780 | 4,589 | 86 | 94 | 31 h |
+| `--loops 800 --crowded-resource 500` | 801 | 42,305 | | **284** | 200 | 154 h |
+| `--loops 100 --coupled-fraction 0.3` | 11 | 1,401 | 1,870 | 48 | 44 | 30 h |
+| `--loops 100 --single-channel` | 11 | 1,243 | 15,338 | 68 | 36 | 33 h |
+

@@ -11,7 +11,7 @@ This entry replaces the designs in lag-bound.md, miss-rate.md and sender-phases.
 ## Design
 
 The readings of a sweep are the evidence, and estimates are a cache. A change of the model recomputes the tests, so nothing
-restarts. Each hold's readings are one stored item that is written once. The price is CPU: an analysis took 27 ms against 12 ms
+restarts. Each hold's readings are one stored item that is written once. The price is CPU: a simulation takes 1.8 times as long as at f012e28, and an analysis took 27 ms against 12 ms
 at 40,000 loops, and its profile is flat.
 
 Figures below are from sweeps without agents on tuning seeds. Each row is one change by itself.
@@ -42,3 +42,12 @@ first look spends 0.55 of the budget. At 0.58 and at 0.65 the Monte Carlo bound 
 - A response with both a long time constant and a long delay lies between the family's members: at 500 s and 130 s, 15 of 18
   were cleared.
 - A strong random walk costs about twice what it did, because the slowest responses resemble it.
+
+## The noise unit beside hidden neighbours
+
+A neighbour that peaks at mid-range shows under no probe. Holds whose trial logs explained nothing counted as undisturbed, and
+raised the unit by 2 to 6 times: 41 of 300 marginal couplings were cleared. Admitting such a hold only if its median change
+matches that of stricter holds gave 21. Comparing the upper tenth instead, since a hold can be disturbed in part, gave 15.
+
+Where a resource exceeds the held limit, no stricter hold exists, and several weak neighbours raised the unit by up to 80%. Lowering
+it by a fifth there cut the misses on eight fleets from 42 to 8.
