@@ -18,6 +18,19 @@ The fault schedules had passed on the seeds that were used to debug them. New se
 | 205764 | A restore refused a wall clock behind the last token. | The schedule does not expect that refusal. |
 | 205630 | Dwell time | A guardrail rightly ended the push. The check takes a step of the ramp back for another pulse's target. |
 
+## Schedules 300000 to 309999, at commit 93c8a26
+
+10 failed, and none of them is fixed. There was no false detection in 270,639 uncoupled pairs, and recall was 0.980.
+
+| seeds | failure | finding |
+| --- | --- | --- |
+| 301078, 302719, 304644 | `max_pushes_per_day` | Each loop had a duplicate process or lost its state. |
+| 305119, 305364, 301927 | Short rest | The first two follow rejected writes. The last was not traced. |
+| 303478 | P5 phases | A second writer wrote 95% of the push. |
+| 303739 | P5 phases | A second writer left neutral 0.14 s before the push, unnoticed. |
+| 309407 | P7 hold cap | A delayed write of neutral landed after the agent's recovery, during a trial of 30 minutes. A second writer followed. The loop was held for 2,502 s. |
+| 303173 | A restore refused a wall clock behind the last token. | As for 205764. |
+
 ## Separate machines, at commit 8b831d6
 
 Every fleet had `--resource-multiplier 3 --readback-fraction 0.5 --guardrail-fraction 0.05`.
