@@ -37,8 +37,8 @@ first look spends 0.55 of the budget. At 0.58 and at 0.65 the Monte Carlo bound 
 
 ## Left
 
-- The package grew from 3,560 lines to about 4,700, although restarts and revisions are gone. The lag family, covariates, spread
-  tests and spectral lines are new. Its numeric module constants fell from 136 to 79.
+- The package grew from 3,560 lines to about 4,800, although restarts and revisions are gone. The lag family, covariates, spread
+  tests and spectral lines are new. Its numeric module constants fell from 136 to 82.
 - A response with both a long time constant and a long delay lies between the family's members: at 500 s and 130 s, 15 of 18
   were cleared.
 - A strong random walk costs about twice what it did, because the slowest responses resemble it.
@@ -50,4 +50,5 @@ raised the unit by 2 to 6 times: 41 of 300 marginal couplings were cleared. Admi
 matches that of stricter holds gave 21. Comparing the upper tenth instead, since a hold can be disturbed in part, gave 15.
 
 Where a resource exceeds the held limit, no stricter hold exists, and several weak neighbours raised the unit by up to 80%. Lowering
-it by a fifth there cut the misses on eight fleets from 42 to 8.
+it by a fifth there cut the misses on eight fleets from 42 to 8. It costs time: two such varied fleets that already missed the
+deadline went from 9% and 24% of their pairs open to 25% and 31%.
