@@ -103,13 +103,12 @@ def build_problem(
     costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
-    lock_lengths = jobs.lengths[lock_jobs]
     lock_member_counts = np.bincount(fleet.locks.values)
     member_counts = reduce_groups(np.maximum, lock_jobs, lock_member_counts[locks], np.zeros(job_count))
     # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.
     is_uncrowded = member_counts <= CROWDED_MEMBER_COUNT
     is_counted = ((costs > 0) & is_uncrowded)[lock_jobs]
-    loads = sum_lock_lengths(lock_jobs, locks, lock_lengths * is_counted, job_count)
+    loads = sum_lock_lengths(lock_jobs, locks, jobs.lengths[lock_jobs] * is_counted, job_count)
     load_ratios = np.where(is_uncrowded, loads / max(loads.max(), 1.0), 1.0)
     urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
     urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO + LATE_URGENCY * demand.lateness**2, 1.0)
@@ -135,7 +134,6 @@ def build_problem(
         locks=group_values(lock_jobs, locks, job_count),
         quiet_resources=quiet_resources,
         participants=group_values(job_indexes, loops, job_count),
-        lock_lengths=lock_lengths,
         collision_costs=collision_costs,
         participant_jobs=job_indexes,
         befores=befores,

@@ -32,8 +32,7 @@ class Problem(NamedTuple):
     locks: RaggedArray
     quiet_resources: RaggedArray  # The other resources of the job's mixed channels.
     participants: RaggedArray
-    # By entry of `locks`, of `quiet_resources`, and (the last three) of `participants`.
-    lock_lengths: IntArray
+    # By entry of `quiet_resources`, and (the last three) of `participants`.
     collision_costs: FloatArray
     participant_jobs: IntArray
     befores: IntArray
@@ -65,7 +64,7 @@ class Schedule(NamedTuple):
 
 
 def create_schedule(problem: Problem) -> Schedule:
-    cell_count = int(problem.latest_starts.max() + problem.lock_lengths.max()) + 1
+    cell_count = int(problem.latest_starts.max() + problem.lengths.max()) + 1
     held_cell_count = cell_count + problem.afters.max() + 2 * problem.margin_cells.max()
     held_cell_count *= problem.held_limit < np.count_nonzero(np.diff(problem.participations.offsets))
     return Schedule(
@@ -115,7 +114,7 @@ def mark_job(problem: Problem, schedule: Schedule, job: int, change: int) -> flo
     end = start + problem.lengths[job]
     for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
         lock = problem.locks.values[entry]
-        for cell in range(start, start + problem.lock_lengths[entry]):
+        for cell in range(start, start + problem.lengths[job]):
             schedule.owners[lock, cell] = job if change > 0 else UNSCHEDULED
         if len(exposures):
             exposures[lock, 3, start] += change
@@ -218,7 +217,7 @@ def remove_job(problem: Problem, schedule: Schedule, job: int) -> float:
 def skip_locked_starts(problem: Problem, schedule: Schedule, job: int, start: int) -> int:
     """Return `start` if the job's locks are free there, else the start after an occupied cell."""
     for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
-        for cell in range(start + problem.lock_lengths[entry] - 1, start - 1, -1):
+        for cell in range(start + problem.lengths[job] - 1, start - 1, -1):
             if schedule.owners[problem.locks.values[entry], cell] != UNSCHEDULED:
                 return cell + 1
     return start
@@ -237,7 +236,7 @@ def mark_free_starts(problem: Problem, schedule: Schedule, job: int) -> tuple[in
             scratch[1, cell] = 0
         last = problem.latest_starts[job]
         for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + 1]):
-            lock, length = problem.locks.values[entry], problem.lock_lengths[entry]
+            lock, length = problem.locks.values[entry], problem.lengths[job]
             for cell in range(start, last):
                 if schedule.owners[lock, cell + length] != UNSCHEDULED:
                     last = cell
@@ -389,7 +388,7 @@ def anneal_schedule(
         moved[0, 0], count = job, 1
         is_forced = draws[move, 3] < FORCED_MOVE_FRACTION
         for entry in range(problem.locks.offsets[job], problem.locks.offsets[job + is_forced]):
-            for cell in range(start, start + problem.lock_lengths[entry]):
+            for cell in range(start, start + problem.lengths[job]):
                 owner = schedule.owners[problem.locks.values[entry], cell]
                 if owner != UNSCHEDULED and owner != moved[count - 1, 0]:
                     is_new = count < len(moved)

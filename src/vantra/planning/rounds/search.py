@@ -24,7 +24,7 @@ MAX_DISPLACED_JOBS = 2
 
 def _count_passes(problem: Problem, job_count: int, scheduled_count: int) -> int:
     """Return how often annealing tries to move each job. Mixed channels and crowded resources slow a move."""
-    move_cost = 1 + len(problem.collision_costs) / len(problem.lock_lengths) / 4
+    move_cost = 1 + len(problem.collision_costs) / len(problem.locks.values) / 4
     move_count = min(MOVES_PER_JOB * scheduled_count, MAX_MOVE_COUNT) / move_cost
     scan_count = int((np.diff(problem.participations.offsets) ** 2).sum())
     return min(int(move_count / job_count), MAX_SCAN_COUNT // scan_count, MAX_PASS_COUNT, 2 * job_count)
