@@ -5,6 +5,9 @@ from typing import Literal
 
 import msgspec
 
+# A `ChannelBound` grows by its own size for this many of the receiver's trials beyond its lag.
+EXCESS_TRIALS = 3
+
 
 class UndecidedReason(StrEnum):
     """Why a sweep stopped working on a pair without a verdict. Archives store the index: only append."""

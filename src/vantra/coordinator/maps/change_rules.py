@@ -5,13 +5,11 @@ from typing import Literal, NamedTuple
 
 from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS, is_effect_harmful, list_bounds
 from vantra.fleet.topology import Topology
-from vantra.protocol.verdicts import Effect, Verdict
+from vantra.protocol.verdicts import EXCESS_TRIALS, Effect, Verdict
 
 MIN_CHANGE_FRACTION = 0.25
-# From the detection contract: a bound holds for a rise of the standard deviation at this multiple,
-# and grows by its own size for this many trials of lag beyond the bound's.
+# From the detection contract: a bound holds for a rise of the standard deviation at this multiple.
 VARIANCE_BOUND_MULTIPLE = 5.0
-EXCESS_LAG_TRIALS = 3.0
 
 
 class EffectChange(NamedTuple):
@@ -30,7 +28,7 @@ def is_effect_ruled_out(topology: Topology, effect: Effect, source: Verdict, oth
     for bound in list_bounds(other):
         if bound.channel == effect.channel:
             excess_seconds = max(0.0, (effect.lag_seconds or 0.0) - (bound.lag_seconds or 0.0))
-            multiple = 1 + excess_seconds / (EXCESS_LAG_TRIALS * trial_seconds)
+            multiple = 1 + excess_seconds / (EXCESS_TRIALS * trial_seconds)
             if effect.moment == "variance":
                 multiple *= VARIANCE_BOUND_MULTIPLE
             if multiple * bound.ruled_out_effect < abs(effect.effect):

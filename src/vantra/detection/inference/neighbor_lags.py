@@ -6,8 +6,8 @@ import numpy as np
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.signal.pooling import LookPool
-from vantra.detection.signal.responses import EXCESS_TRIALS
 from vantra.experiment.lag import FloatArray, Lag
+from vantra.protocol.verdicts import EXCESS_TRIALS
 
 # Log-likelihood that a lag must gain to replace the channel's own: one in 50 with two free parameters.
 LAG_PENALTY = 4.0

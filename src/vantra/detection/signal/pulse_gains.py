@@ -13,6 +13,7 @@ from numpy.typing import NDArray
 from vantra.detection.signal import kalman, responses
 from vantra.experiment.demand import PULSE_CELLS, compute_reference_cells
 from vantra.experiment.lag import FloatArray
+from vantra.protocol.verdicts import EXCESS_TRIALS
 
 
 class _Pattern(NamedTuple):
@@ -85,7 +86,7 @@ def compute_pulse_gains(spectrum: tuple[float, ...], lag_seconds: float, samplin
     bound = _round_lag(lag_seconds, sampling)
     excess_trials = responses.MAX_EXCESS_TIME_CONSTANT_TRIALS * np.array([0, 1 / 25, 1])
     time_constants = tuple((bound + excess_trials * sampling.trial).tolist())
-    factors = (1 + excess_trials / responses.EXCESS_TRIALS) ** 2
+    factors = (1 + excess_trials / EXCESS_TRIALS) ** 2
     first, retest, repeated = (
         _measure_pattern(pattern, time_constants, np.array(spectrum), sampling)
         * factors

@@ -9,10 +9,9 @@ from numpy.typing import NDArray
 
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
+from vantra.protocol.verdicts import EXCESS_TRIALS
 
-# The detection contract, in the receiver's trials. Each `EXCESS_TRIALS` beyond the bound on the lag add
-# `min_effect` to the size from which a response must be found.
-EXCESS_TRIALS = 3
+# The detection contract's longest lags beyond the bound, in the receiver's trials.
 MAX_EXCESS_TIME_CONSTANT_TRIALS = 40
 MAX_EXCESS_DELAY_TRIALS = 4
 MAX_LONG_DELAY_TRIALS = 20
