@@ -58,6 +58,22 @@ def test_shapes_apply_to_positions_that_are_linear_on_each_side(shape, side, exp
     assert readings == pytest.approx([5 + 2 * response for response in expected])
 
 
+@pytest.mark.parametrize(
+    ("active_hours", "expected"), [((22, 6), [0, 1, 2, 3, 4, 5, 22, 23]), ((9, 11), [9, 10])]
+)
+def test_coupling_acts_only_in_its_active_hours_of_every_day(active_hours, expected):
+    plant = Plant(create_scenario([create_coupling(active_hours=active_hours)]), 0)
+    plant.write_parameters("sender", HIGH, 0)
+    readings = [plant.read_channels("receiver", 3600 * (hour + 0.5))["y"] for hour in range(48)]
+    assert readings == [float(hour % 24 in expected) for hour in range(48)]
+
+
+def test_response_decays_with_its_lag_after_the_active_hours():
+    plant = Plant(create_scenario([create_coupling(active_hours=(0, 1))], time_constant_seconds=30), 0)
+    plant.write_parameters("sender", HIGH, 0)
+    assert plant.read_channels("receiver", 3630)["y"] == pytest.approx(math.exp(-1))
+
+
 def test_pulse_response_has_the_delay_and_the_time_constant():
     plant = Plant(create_scenario([create_coupling()], time_constant_seconds=30, delay_seconds=10), 0)
     plant.write_parameters("sender", NEUTRAL, 0)

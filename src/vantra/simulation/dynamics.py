@@ -18,6 +18,7 @@ Record = Any
 OWN_GAIN_DEVIATION = 0.3
 WALK_REFERENCE_SECONDS = 15.0
 MISSING_READING = math.inf
+DAY_SECONDS = 86400.0
 SHAPES = ("linear", "dead_zone", "saturation", "threshold", "quadratic")
 _, _DEAD_ZONE, _SATURATION, _THRESHOLD, _QUADRATIC, OWN_SHAPE = range(len(SHAPES) + 1)
 
@@ -44,6 +45,8 @@ RESPONSE_DTYPE = np.dtype(
         ("is_variance", "i8"),  # The state is the standard deviation of white noise.
         ("time_constant", "f8"),
         ("delay_seconds", "f8"),
+        ("active_start", "f8"),  # The time of day from which the gain applies, for `active_seconds`.
+        ("active_seconds", "f8"),
         ("memory_seconds", "f8"),  # Older inputs are ignored.
         ("time", "f8"),
         ("step_start", "f8"),  # Identifies the constant interval to which `target` belongs.
@@ -163,6 +166,17 @@ def compute_target(channel: Record, response: Record, trajectory: Record, segmen
 
 
 @compile_subroutine
+def find_activity(response: Record) -> tuple[bool, float]:
+    """Return whether the gain applies at `response.time`, and the time at which that changes."""
+    if response.active_seconds >= DAY_SECONDS:
+        return True, math.inf
+    phase = (response.time - response.active_start) % DAY_SECONDS
+    is_active = phase < response.active_seconds
+    end = response.time + (response.active_seconds if is_active else DAY_SECONDS) - phase
+    return is_active, max(end, np.nextafter(response.time, math.inf))
+
+
+@compile_subroutine
 def advance_response(channel: Record, response: Record, trajectory: Record, segments: FloatArray) -> None:
     """Integrate the first-order lag exactly, up to the channel's time minus the response's delay."""
     time = channel.time - response.delay_seconds
@@ -174,9 +188,11 @@ def advance_response(channel: Record, response: Record, trajectory: Record, segm
         if start != response.step_start:
             response.step_start = start
             response.target = compute_target(channel, response, trajectory, segments[row])
+        is_active, activity_end = find_activity(response)
+        end, target = min(end, activity_end), response.target if is_active else 0.0
         elapsed, response.time = min(end, time) - response.time, min(end, time)
         decay = math.exp(-elapsed / response.time_constant) if response.time_constant else 0.0
-        response.state = response.target + decay * (response.state - response.target)
+        response.state = target + decay * (response.state - target)
 
 
 @compile_subroutine

@@ -20,6 +20,7 @@ Finite = Annotated[float, msgspec.Meta(ge=-_MAX_MAGNITUDE, le=_MAX_MAGNITUDE)]
 NonNegative = Annotated[float, msgspec.Meta(ge=0, le=_MAX_MAGNITUDE)]
 Duration = Annotated[float, msgspec.Meta(ge=0.001, le=_MAX_MAGNITUDE)]
 Probability = Annotated[float, msgspec.Meta(ge=0, le=1)]
+HourOfDay = Annotated[float, msgspec.Meta(ge=0, le=24)]
 Unavailability = Literal["offline", "excluded"]
 FaultKind = Literal["pause", "partition", "crash"]
 FaultTarget = Literal["sender", "receiver", "coordinator", "store"]
@@ -69,6 +70,8 @@ class Coupling(_Model, frozen=True, gc=False):
     delay_seconds: NonNegative | None = None  # Replaces the channel's for this coupling.
     # With "variance", the size of the response is the standard deviation of added white noise.
     moment: Literal["mean", "variance"] = "mean"
+    # The gain is 0 outside this range, which may span midnight. A run's time starts at midnight.
+    active_hours: tuple[HourOfDay, HourOfDay] = (0.0, 24.0)
 
     def get_lag(self, model: ChannelModel) -> tuple[float, float]:
         """Return the time constant and the delay of this coupling on the channel `model`."""
@@ -231,6 +234,8 @@ def _find_coupling_problem(
         return f"channel is {coupling.channel!r}: must be a channel of the receiver {coupling.receiver!r}"
     if coupling.resource not in resources or coupling.resource not in sender.resources:
         return f"resource is {coupling.resource!r}: must belong to the sender and the receiver's channel"
+    if coupling.active_hours[0] == coupling.active_hours[1]:
+        return f"active_hours is {list(coupling.active_hours)}: the start and the end must differ"
     if (coupling.shape, coupling.knee) in (("dead_zone", 1), ("saturation", 0)):
         return f"knee is {coupling.knee}: shape {coupling.shape!r} is undefined for it"
     return None

@@ -66,6 +66,8 @@ class _Term(NamedTuple):
     is_variance: bool
     time_constant: float
     delay_seconds: float
+    active_start: float = 0.0
+    active_seconds: float = dynamics.DAY_SECONDS
 
 
 class _ExternalNoise(NamedTuple):
@@ -168,7 +170,10 @@ class Sensors:
         sender = self._loop_indexes[coupling.sender]
         parameter = list(self._scenario.fleet.loops[sender].parameters).index(coupling.parameter)
         shape, is_variance = _encode_shape(coupling), coupling.moment == "variance"
-        return _Term(sender, parameter, *shape, coupling.gain, is_variance, *coupling.get_lag(model))
+        start, end = (3600 * hour for hour in coupling.active_hours)
+        activity = start, end - start if end >= start else end - start + dynamics.DAY_SECONDS
+        lag = coupling.get_lag(model)
+        return _Term(sender, parameter, *shape, coupling.gain, is_variance, *lag, *activity)
 
     def _build_external_noise(self, seed: int, rng: np.random.Generator) -> dict[str, list[_ExternalNoise]]:
         scenario = self._scenario
