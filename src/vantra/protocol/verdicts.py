@@ -7,6 +7,13 @@ import msgspec
 
 # A `ChannelBound` grows by its own size for this many of the receiver's trials beyond its lag.
 EXCESS_TRIALS = 3
+# A time of day is the service time modulo this, which counts from midnight UTC.
+DAY_SECONDS = 86_400
+# A response that has shown is ruled out only by evidence from within this time of day of it.
+TIME_OF_DAY_TOLERANCE_SECONDS = 3600
+
+# A start and an end in service time, in whole seconds.
+TimeSpan = tuple[int, int]
 
 
 class UndecidedReason(StrEnum):
@@ -45,6 +52,8 @@ class Effect(msgspec.Struct, frozen=True, array_like=True, gc=False):
     lag_seconds: float | None = None  # Fitted time constant plus delay; None if not recorded.
     # For "variance", `effect` is a change of the standard deviation, and an increase is always harmful.
     moment: Literal["mean", "variance"] = "mean"
+    # Of the pulses behind `effect`, which lacks any much slower part of the response. None if not recorded.
+    longest_push_seconds: float | None = None
 
 
 class ChannelBound(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -53,6 +62,19 @@ class ChannelBound(msgspec.Struct, frozen=True, array_like=True, gc=False):
     channel: str
     ruled_out_effect: float
     lag_seconds: float
+
+
+class PairEstimate(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The state of a pair's least cleared test. It is no verdict. Sizes are in the unit of `channel`."""
+
+    channel: str
+    probe_index: int
+    effect: float
+    effect_error: float  # Standard error of `effect`.
+    ruled_out_effect: float  # The smallest effect that the evidence excludes so far.
+    baseline: float  # The channel's level at neutral.
+    is_suspect: bool  # The pair looks coupled, but no randomized train has confirmed it.
+    moment: Literal["mean", "variance"] = "mean"
 
 
 class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -84,6 +106,11 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     probe_count: int | None = None  # The verdict covers this many of the sender's probes.
     # Loops that could not be held. A coupled verdict claims an effect directly or through one of them.
     unheld_loops: tuple[str, ...] = ()
+    # When the sender pushed for this verdict, in order. Spans less than an hour apart are merged. For a
+    # coupled verdict, only the pushes under which the response showed. Empty if not recorded.
+    evidence_spans: tuple[TimeSpan, ...] = ()
+    # The longest pulse under every full probe. A response that needs a longer push is not ruled out.
+    longest_push_seconds: float | None = None
 
     def list_effects(self) -> tuple[Effect, ...]:
         """Return `effects`, or the single effect of a coupled verdict of format 1."""
@@ -130,6 +157,8 @@ class ReceiverState(msgspec.Struct, frozen=True):
     undecided_bounds: dict[str, tuple[ChannelBound, ...]] = msgspec.field(default_factory=dict)
     # The bulk of the evidence, in items that rarely change. The store writes each item once.
     hold_evidence: tuple[bytes, ...] = ()
+    # By sender, for the open and undecided pairs with any evidence and no confirmation.
+    estimates: dict[str, PairEstimate] = msgspec.field(default_factory=dict)
 
 
 class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -143,3 +172,6 @@ class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):
     uncoupled_count: int
     undecided_count: int
     payload: bytes  # Only `vantra.experiment.demand` decodes it.
+    # By sender, the times of day at which a response showed that later pushes lack. The pair's requests are
+    # of use only within `TIME_OF_DAY_TOLERANCE_SECONDS` of one of them.
+    required_times_of_day: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)

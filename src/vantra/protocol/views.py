@@ -49,6 +49,7 @@ class EffectRow(msgspec.Struct, frozen=True, gc=False):
     baseline: float
     lag_seconds: float | None
     moment: Literal["mean", "variance"]
+    longest_push_seconds: float | None  # None if not recorded.
 
 
 class BoundRow(msgspec.Struct, frozen=True, gc=False):
