@@ -7,19 +7,17 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import LOOK_DTYPE, Neighbor, Segment
-from vantra.detection.inference import calibration, screening
+from vantra.detection.evidence import LOOK_DTYPE, Neighbor
+from vantra.detection.inference import screening
+from vantra.detection.inference.fitting import review_neighbors, update_fit
 from vantra.detection.inference.neighbor_lags import LAG_PENALTY, fit_response
-from vantra.detection.signal.lines import find_lines
 from vantra.detection.signal.pooling import LookPool
-from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit, share_covariates
+from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit
 from vantra.detection.signal.responses import MAX_LONG_DELAY_TRIALS, LagRange
 from vantra.detection.signal.sensor import compute_visible_fraction
 from vantra.detection.signal.spread import measure_spreads
 from vantra.experiment.lag import FloatArray, Lag
 
-# The noise is fitted again, and every test with it, whenever the readings have grown by this factor.
-REFIT_GROWTH = 3.3
 # In standard errors: a response that is cheaper to confirm than to clear, and one that is never cleared.
 SUSPECT_SCORE = 4.0
 CERTAIN_SCORE = 6.0
@@ -27,53 +25,12 @@ CERTAIN_SCORE = 6.0
 SLOW_MARGIN = 0.15
 
 
-def _list_senders(segment: Segment) -> set[int]:
-    return {sender for sender, _, is_valid in np.frombuffer(segment.looks, LOOK_DTYPE).tolist() if is_valid}
-
-
 def update_tests(channel: ChannelState, senders: set[int] | None) -> None:
     """Update the tests of `senders` after a new segment, or all tests if `senders` is None."""
-    segments, noise = channel.model.segments, channel.model.noise
-    if not noise.scale:
-        calibration.initialize_noise(channel, segments[-1])
-
-    def fit_segments(selected: Sequence[Segment]) -> list[SegmentFit]:
-        model = channel.build_signal_model()
-        # The newest comes first, because it can reveal covariates.
-        fits = [calibration.fit_segment(channel, x, model, x is segments[-1]) for x in reversed(selected)]
-        return [fit for fit in reversed(fits) if fit]
-
-    counts = np.cumsum([len(segment.times) // 4 for segment in reversed(segments)])
-    recent = segments[-1 - min(int(counts.searchsorted(calibration.MAX_SPECTRUM_COUNT)), len(counts) - 1) :]
-    is_doubtful = noise.is_stale or noise.is_unexplained or not channel.is_calibrated
-    is_due = counts[-1] >= REFIT_GROWTH ** (0.25 if is_doubtful else 1) * noise.fitted_count
-    is_due |= not channel.is_calibrated and np.isfinite(channel.tests["error"]).all()
-    line_count = len(noise.lines)
-    if is_due or noise.lines:  # A frequency must fit the newest hold too.
-        noise.lines = find_lines(recent, channel.period_seconds, noise.unit)
-    if senders is None or is_due or len(noise.lines) > 2 * line_count:
-        noise.is_stale = False
-        for _ in range(3):
-            previous = noise.scale
-            if fits := fit_segments(segments):
-                calibration.update_noise(channel, fits)
-            if abs(math.log(noise.scale / previous)) < 0.3:
-                break
-            for segment in segments:
-                segment.exposure = None
-        noise.fitted_count, selected, is_refit = int(counts[-1]), segments, True
-        senders = set().union(*map(_list_senders, segments))
-    else:
-        selected, is_refit = [x for x in segments if not senders.isdisjoint(_list_senders(x))], False
-    senders = senders.intersection(channel.tests["sender"].tolist())
-    if senders and (fits := fit_segments(selected)):
-        share_covariates(fits)
-        _Evaluation(channel, fits, sorted(senders), is_refit).update_tests()
-        if fits[-1].segment is segments[-1]:
-            calibration.attribute_excess_noise(channel, fits[-1])
-        calibration.update_covariate_sizes(channel, fits)
-    noisy = {sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size}
-    segments[-1].logs = [log for log in segments[-1].logs if log.sender in noisy]
+    fit = update_fit(channel, senders)
+    if fit.senders and fit.segment_fits:
+        _Evaluation(channel, fit.segment_fits, fit.senders, fit.is_refit).update_tests()
+    review_neighbors(channel, fit)
 
 
 class _Evaluation:
