@@ -35,6 +35,13 @@ async def set_schedule(
     clear_blackouts: Annotated[
         bool, typer.Option("--clear-blackouts", help="Remove the existing blackout windows.")
     ] = False,
+    measurement_hours: Annotated[
+        list[str] | None,
+        typer.Option(
+            metavar="START/END",
+            help="Scheduled sweeps measure only in these hours, such as 14:00/22:00, or 'any'. Repeatable.",
+        ),
+    ] = None,
     exclude: Annotated[list[str] | None, typer.Option(help="Never hold this loop. Repeatable.")] = None,
     include: Annotated[list[str] | None, typer.Option(help="Undo --exclude. Repeatable.")] = None,
     hold_budget_hours: Annotated[
@@ -65,6 +72,8 @@ async def set_schedule(
         if not 0 < deadline_hours < math.inf:
             raise CommandError(f"--deadline-hours must be above 0 and finite, got {deadline_hours}", 2)
         policy["deadline_seconds"] = deadline_hours * 3600
+    if measurement_hours:
+        policy["measurement_hours"] = parse_measurement_hours(measurement_hours)
     kept_blackouts = [] if clear_blackouts else policy["blackouts"]
     new_blackouts = [x for x in map(_parse_blackout, blackouts or ()) if x not in kept_blackouts]
     policy["blackouts"] = kept_blackouts + new_blackouts
@@ -87,6 +96,17 @@ def _parse_weekday(option: str, text: str) -> str:
     if weekday is None:
         raise CommandError(f"{option} has the day {text!r}: must be one of {', '.join(get_args(Weekday))}", 2)
     return weekday
+
+
+def parse_measurement_hours(texts: list[str]) -> list[dict[str, str]]:
+    """Return the API's form of the values of --measurement-hours."""
+    if [text.lower() for text in texts] == ["any"]:
+        return []
+    if invalid_texts := [text for text in texts if text.count("/") != 1]:
+        raise CommandError(
+            f"--measurement-hours must be START/END or only 'any', got {invalid_texts[0]!r}", 2
+        )
+    return [dict(zip(("start", "end"), text.split("/"), strict=True)) for text in texts]
 
 
 def _parse_blackout(text: str) -> dict[str, object]:
@@ -131,11 +151,13 @@ def _print_policy(policy: dict[str, Any]) -> None:
 
     schedule, budget = policy["schedule"], policy["weekly_hold_budget_seconds"]
     blackouts = (f"{x['start']} to {x['end']} {','.join(x['weekdays'])}".strip() for x in policy["blackouts"])
+    hours = (f"{x['start']} to {x['end']}" for x in policy.get("measurement_hours", ()))
     print_fields(
         {
             "weekly sweep": "{weekday} {time}".format(**schedule) if schedule else "not scheduled",
             "timezone": policy["timezone"],
             "deadline": f"{policy.get('deadline_seconds', DEFAULT_DEADLINE_SECONDS) / 3600:g} h",
+            "measurement hours": "; ".join(hours) or "any, varied from sweep to sweep",
             "blackouts": "; ".join(blackouts),
             "excluded loops": policy["excluded_loops"],
             "weekly hold budget": "unlimited" if budget is None else f"{budget / 3600:g} h per loop",

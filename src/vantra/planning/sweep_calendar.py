@@ -1,16 +1,18 @@
 """The weekly schedule and blackout windows of a policy. Times are service time."""
 
 import bisect
+import itertools
 import math
 import re
-from collections.abc import Collection, Iterator
+from collections.abc import Collection, Iterator, Sequence
 from datetime import date, datetime, time, timedelta
 from typing import get_args
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
-from vantra.protocol.sweeps import Blackout, SweepPolicy, Weekday
+from vantra.protocol.sweeps import Blackout, DailyInterval, SweepPolicy, Weekday
 
 MAX_BLACKOUTS = 200
+MAX_MEASUREMENT_INTERVALS = 12
 
 _WEEKDAYS: tuple[str, ...] = get_args(Weekday)
 _TIME_PATTERN = re.compile(r"([01]?[0-9]|2[0-3]):([0-5][0-9])")
@@ -25,8 +27,10 @@ def normalize_timezone(name: str) -> str:
 class SweepCalendar:
     """The constructor raises `ValueError` for an invalid time zone, schedule or blackout."""
 
-    def __init__(self, policy: SweepPolicy, unix_offset: float = 0.0) -> None:
-        """`unix_offset` is service time minus Unix time."""
+    def __init__(
+        self, policy: SweepPolicy, unix_offset: float = 0.0, measurement_hours: Sequence[DailyInterval] = ()
+    ) -> None:
+        """`unix_offset` is service time minus Unix time. Outside `measurement_hours` is a blackout."""
         self._unix_offset = unix_offset
         try:
             self._zone = ZoneInfo(policy.timezone)
@@ -42,6 +46,11 @@ class SweepCalendar:
         self._single: list[tuple[float, float]] = []
         for index, blackout in enumerate(policy.blackouts):
             self._add_blackout(f"blackouts[{index}]", blackout)
+        self._weekly += ((_WEEKDAYS, *gap) for gap in _list_daily_gaps(measurement_hours))
+
+    @property
+    def has_blackouts(self) -> bool:
+        return bool(self._weekly or self._single)
 
     def find_next_start(self, after: float) -> float | None:
         """Return the first scheduled start later than `after`, or None without a schedule."""
@@ -119,6 +128,27 @@ class SweepCalendar:
             seconds, local, key=lambda second: datetime.fromtimestamp(second, zone).replace(tzinfo=None)
         )
         return [seconds[index]]
+
+
+def _list_daily_gaps(intervals: Sequence[DailyInterval]) -> list[tuple[time, time]]:
+    """Return the times of day that none of `intervals` covers; none if there is no interval."""
+    if len(intervals) > MAX_MEASUREMENT_INTERVALS:
+        raise ValueError(
+            f"measurement_hours has {len(intervals)} entries: the limit is {MAX_MEASUREMENT_INTERVALS}"
+        )
+    spans = []
+    for index, interval in enumerate(intervals):
+        field = f"measurement_hours[{index}]"
+        start, end = _parse_time(f"{field}.start", interval.start), _parse_time(f"{field}.end", interval.end)
+        if start == end:
+            raise ValueError(f"{field}.end is {interval.end!r}: must differ from start")
+        spans.append((start, end))
+    boundaries = sorted({boundary for span in spans for boundary in span})
+    return [
+        (first, last)
+        for first, last in itertools.pairwise(boundaries + boundaries[:1])
+        if not any(start <= first < end if start < end else not end <= first < start for start, end in spans)
+    ]
 
 
 def _parse_datetime(field: str, text: str) -> datetime:

@@ -52,8 +52,8 @@ _TEXTS = {
         "Set the channel's min_effect_absolute to at least the sensor's resolution.",
     ),
     "deadline": (
-        "The sweep reached its deadline.",
-        "Use a longer deadline, or set the channel's min_effect_absolute to the bound reached.",
+        "The pair needed more hold time than the sweep's deadline left.",
+        "Run another sweep or use a longer deadline. A higher min_effect_absolute hides effects below it.",
     ),
 }
 REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}

@@ -30,6 +30,13 @@ class WeeklySchedule(_Input, frozen=True):
     time: str = "00:00"  # HH:MM in `SweepPolicy.timezone`.
 
 
+class DailyInterval(_Input, frozen=True):
+    """From `start` to `end` of each day, as HH:MM in `SweepPolicy.timezone`. It may span midnight."""
+
+    start: str
+    end: str
+
+
 class Blackout(_Input, frozen=True):
     """An interval without holds or pushes, in `SweepPolicy.timezone`.
 
@@ -52,6 +59,8 @@ class SweepPolicy(_Input, frozen=True):
     loop_hold_budget_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     # For later sweeps; a week if unset. It is encoded only if set, because nodes of f012e28 reject it.
     deadline_seconds: float | msgspec.UnsetType = msgspec.UNSET
+    # Later scheduled sweeps measure only in these. It is encoded only if set: nodes of e847266 reject it.
+    measurement_hours: tuple[DailyInterval, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class PairScope(_Input, frozen=True):
@@ -98,6 +107,17 @@ class SweepCost(msgspec.Struct, frozen=True):
     loops: dict[str, LoopCost]
 
 
+class SweepEstimate(msgspec.Struct, frozen=True):
+    """The expected cost of a sweep or retest that has not started."""
+
+    pair_count: int
+    held_loop_hours: float
+    sweep_hours: float  # Without blackouts.
+    deadline_hours: float
+    # The full sweep whose cost is extrapolated. Without one, both estimates are lower bounds.
+    based_on_sweep_id: int | None
+
+
 class MeasuredSweep(msgspec.Struct, frozen=True):
     sweep_id: int
     fleet: Fleet
@@ -124,6 +144,30 @@ class BlockingLoop(msgspec.Struct, frozen=True):
     detail: str
 
 
+class DeadlineWarning(msgspec.Struct, frozen=True):
+    """The sweep is expected to miss its deadline, or has already given up pairs that would not fit."""
+
+    required_deadline_seconds: float  # With unchanged settings.
+    setting: str  # Changing it to `value` would fit the current deadline.
+    value: float | None  # None if no value fits.
+    loop: str | None  # The loop and channel that drive the cost; None for a fleet-wide limit.
+    channel: str | None
+    message: str  # All of the above, for an operator.
+
+
+class IdleReason(StrEnum):
+    """Why an active sweep holds no loop."""
+
+    PAUSED = "paused"
+    EMERGENCY_STOP = "emergency_stop"
+    BLACKOUT = "blackout"
+    MEASUREMENT_HOURS = "measurement_hours"  # It is outside of `Sweep.measurement_hours`.
+    TIME_OF_DAY = "time_of_day"  # The open pairs must be measured at another time of day.
+    BLOCKED = "blocked"  # See `SweepProgress.waiting_for`.
+    REST = "rest"  # The loops rest until the next round, which is planned.
+    PLANNING = "planning"  # Observations are analyzed, or the next round is planned.
+
+
 class SweepProgress(msgspec.Struct, frozen=True):
     """Counts for one sweep. Costs and voids cover its finished rounds."""
 
@@ -147,9 +191,14 @@ class SweepProgress(msgspec.Struct, frozen=True):
     # The time that counts toward the deadline, up to `counted_at`. That is None during a pause or a stop.
     active_seconds: float = 0.0
     counted_at: float | None = None
-    # Estimates. The end is None during a pause or a stop, and both are None before the first round.
+    # Estimates for deciding every open pair, so the end may be after `deadline_at`. The end is None during
+    # a pause or a stop, and both are None before the first round.
     expected_end_at: float | None = None
     remaining_held_loop_hours: float | None = None
+    deadline_at: float | None = None  # None during a pause or a stop.
+    deadline_warning: DeadlineWarning | None = None
+    overdue_count: int = 0  # Pairs of `undecided_count` that did not fit the deadline.
+    awaited_time: float | None = None  # The earliest time of day for which a component waits.
 
 
 class Sweep(msgspec.Struct, frozen=True):
@@ -166,6 +215,9 @@ class Sweep(msgspec.Struct, frozen=True):
     deadline_seconds: float | None = None  # Limit on `progress.active_seconds`; None in sweeps of f012e28.
     # If set, the sweep changes no verdict. Its `kind` is "retest", because released nodes reject a new kind.
     diagnosis: DiagnosisRequest | None = None
+    measurement_hours: tuple[DailyInterval, ...] = ()  # If any, it holds loops only in these.
+    # Once finished. "unfinished" is a completed sweep with `progress.overdue_count`. None in older records.
+    outcome: Literal["completed", "unfinished", "cancelled"] | None = None
 
     @property
     def is_for_returned_loops(self) -> bool:
@@ -179,4 +231,6 @@ class SweepStatus(msgspec.Struct, frozen=True):
     sweep: Sweep | None  # The active sweep, or else the last.
     next_scheduled_at: float | None
     blackout_until: float | None
-    next_round_at: float | None  # The earliest start of a planned round that has not begun.
+    # The earliest start of a planned round that has not begun, or else the end of a wait for the calendar.
+    next_round_at: float | None
+    idle_reason: IdleReason | None  # Set while a sweep is active and no round is running.

@@ -3,7 +3,15 @@
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
 from vantra.fleet.loading import MAX_FLEET_BYTES
-from vantra.protocol.sweeps import MeasuredSweep, PairScope, Sweep, SweepPlan, SweepPolicy
+from vantra.protocol.sweeps import (
+    DailyInterval,
+    MeasuredSweep,
+    PairScope,
+    Sweep,
+    SweepEstimate,
+    SweepPlan,
+    SweepPolicy,
+)
 
 routes = RouteTable()
 
@@ -20,6 +28,19 @@ class ScheduleUpdate(Input, frozen=True):
 class SweepRequest(Input, frozen=True):
     plan: SweepPlan | None = None
     deadline_seconds: float | None = None  # Default: that of the schedule, or else a week.
+    measurement_hours: tuple[DailyInterval, ...] = ()  # Default: any time of day.
+
+
+class RetestRequest(PairScope, frozen=True):
+    """The last two fields are as for a sweep. A retest that joins the active sweep cannot change them."""
+
+    deadline_seconds: float | None = None
+    measurement_hours: tuple[DailyInterval, ...] = ()
+
+
+class EstimateRequest(Input, frozen=True):
+    scope: PairScope | None = None  # Of a retest. Default: a full sweep.
+    deadline_seconds: float | None = None
 
 
 class SweepSelector(Input, frozen=True):
@@ -46,10 +67,18 @@ async def get_sweep_cost(context: RequestContext) -> MeasuredSweep:
     return await context.coordinator.sweeps.repository.load_measured_sweep()
 
 
+@routes.register_route("POST", "/v1/sweeps/estimate", OPERATORS)
+async def estimate_sweep(context: RequestContext, body: EstimateRequest) -> SweepEstimate:
+    """Estimate the cost of a sweep or a retest without starting it."""
+    return await context.coordinator.sweeps.estimate_sweep(body.scope, body.deadline_seconds)
+
+
 @routes.register_route("POST", "/v1/sweeps", OPERATORS, max_body_bytes=MAX_FLEET_BYTES)
 async def start_sweep(context: RequestContext, body: SweepRequest) -> Sweep:
     """Start a sweep. With `plan`, the output of `vantra plan`, it stays within the plan's bounds."""
-    return await context.coordinator.sweeps.start_sweep(context.actor, body.plan, body.deadline_seconds)
+    return await context.coordinator.sweeps.start_sweep(
+        context.actor, body.plan, body.deadline_seconds, body.measurement_hours
+    )
 
 
 @routes.register_route("POST", "/v1/sweeps/pause", OPERATORS)
@@ -71,9 +100,10 @@ async def cancel_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
 
 
 @routes.register_route("POST", "/v1/sweeps/retest", OPERATORS)
-async def retest_pairs(context: RequestContext, scope: PairScope) -> Sweep:
+async def retest_pairs(context: RequestContext, body: RetestRequest) -> Sweep:
     """Measure the pairs of some loops or resources, or single pairs, again."""
-    return await context.coordinator.sweeps.retest_pairs(scope, actor=context.actor)
+    scope, sweeps = PairScope(body.loops, body.resources, body.pairs), context.coordinator.sweeps
+    return await sweeps.retest_pairs(scope, context.actor, body.deadline_seconds, body.measurement_hours)
 
 
 @routes.register_route("GET", "/v1/schedule", READERS)

@@ -93,7 +93,7 @@ class ComponentRunner:
             if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():
                 await self._abandon_overdue_pairs(constraints)
             elif reasons := await self._update_projections(demands, workload):
-                await self.receivers.abandon_pairs(topology, reasons)
+                await self._save_reasons(reasons)
             elif self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
             elif plan := await self._plan_round(demands, constraints, window):
@@ -138,8 +138,7 @@ class ComponentRunner:
         active_seconds = self.publisher.compute_active_seconds()
         previous = self.publisher.sum_previous_cost(self.component.topology.loops)
         if forecast := forecast_completion(workload, self.effort, active_seconds, previous):
-            remaining_seconds = min(forecast.active_seconds, self.publisher.compute_remaining_seconds())
-            self._progress.end_seconds = active_seconds + remaining_seconds
+            self._progress.end_seconds = active_seconds + forecast.active_seconds
         self._progress.remaining_held_seconds = forecast.held_seconds if forecast else workload.hold_seconds
         self.receivers.has_progress.set()
         return workload
@@ -333,6 +332,14 @@ class ComponentRunner:
         logger.warning(
             "Leaving the open pairs of component %s undecided after %r", self.component.id, self.effort
         )
+        await self._save_reasons(reasons)
+
+    async def _save_reasons(self, reasons: dict[str, dict[str, UndecidedReason]]) -> None:
+        # The count comes first, so that a failover cannot make an unfinished sweep look completed.
+        if count := sum(x is UndecidedReason.DEADLINE for row in reasons.values() for x in row.values()):
+            warning = self._progress.deadline_warning or self.effort.deadline_warning
+            count += self.effort.overdue_count
+            await self._save_effort(replace(self.effort, overdue_count=count, deadline_warning=warning))
         await self.receivers.abandon_pairs(self.component.topology, reasons)
 
     async def _load_open_pairs(self, demands: dict[str, ReceiverDemand]) -> OpenPairs:
@@ -346,6 +353,6 @@ class ComponentRunner:
         self.receivers.has_progress.set()
 
     async def _save_effort(self, effort: ComponentEffort) -> None:
-        self.effort = effort
+        self.effort = self.publisher.efforts[self.component.id] = effort
         repository = self.cluster.sweeps.repository
         require_commit(await repository.save_effort(self.component.id, effort, self.context.compares))

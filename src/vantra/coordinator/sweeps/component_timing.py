@@ -58,7 +58,7 @@ class ComponentTiming:
         """Return the next interval without a blackout, and whether any hold fits in it."""
         calendar, clock, component = self.context.calendar, self.cluster.service_clock, self.component
         now, lead_seconds = clock.get_time(), self.compute_lead_seconds()
-        if not self.context.control.policy.blackouts:
+        if not calendar.has_blackouts:
             return (now, math.inf), True
         hold_ends = map(self.ledger.get_last_hold_end, component.topology.loops)
         rest_end = (

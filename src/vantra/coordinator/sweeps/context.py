@@ -67,7 +67,9 @@ class SweepContext:
     excluded_loops: frozenset[str] = field(init=False)
 
     def __post_init__(self) -> None:
-        self.calendar = SweepCalendar(self.control.policy, self.unix_offset)
+        sweep = self.control.active_sweep
+        hours = sweep.measurement_hours if sweep else ()
+        self.calendar = SweepCalendar(self.control.policy, self.unix_offset, hours)
         self.excluded_loops = frozenset(self.control.policy.excluded_loops)
 
 

@@ -153,8 +153,8 @@ class SweepDriver:
 
     async def _wait_for_clock_step(self, context: SweepContext) -> None:
         """Schedules and blackouts follow the wall clock, because service time cannot be corrected."""
-        clock, policy = self._cluster.service_clock, context.control.policy
-        if not (policy.schedule or policy.blackouts):
+        clock = self._cluster.service_clock
+        if not (context.control.policy.schedule or context.calendar.has_blackouts):
             await asyncio.Event().wait()
         while abs(clock.get_unix_offset() - context.unix_offset) <= MAX_CALENDAR_ERROR_SECONDS:
             await asyncio.sleep(CLOCK_CHECK_SECONDS)
@@ -225,7 +225,10 @@ class SweepDriver:
         await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
         control = replace(control, scheduled_after=clock.get_time())
         if context.fleet.version:
-            control = build_started_control(control, context.fleet, clock.get_time(), SCHEDULE_ACTOR)
+            hours, now = control.policy.measurement_hours or (), clock.get_time()
+            control = build_started_control(
+                control, context.fleet, now, SCHEDULE_ACTOR, measurement_hours=hours
+            )
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
     def _get_work(self, sweep: Sweep) -> PairWork:
@@ -247,6 +250,7 @@ class SweepDriver:
             self._rounds.ledger,
             await self._count_scope(context, sweep),
             previous.cost if previous else None,
+            await self._cluster.sweeps.repository.load_efforts(),
         )
         await run_until_first_returns(
             self._run_components(context, publisher, active_rounds), publisher.run()
@@ -283,7 +287,6 @@ class SweepDriver:
         for active_round in active_rounds:
             if await cluster.run_blocking(rules.exceeds_budget, active_round.index.plan):
                 await self._rounds.cancel_round(active_round)
-        efforts = await repository.load_efforts()
         async with asyncio.TaskGroup() as group:
             finishers: dict[Component | None, list[Finisher]] = {}
             for active_round in active_rounds:
@@ -291,7 +294,7 @@ class SweepDriver:
                 for component in set(map(self._components_by_loop.get, active_round.index.holds)):
                     finishers.setdefault(component, []).append((active_round, task))
             for component in self._components if sweep.state is SweepState.RUNNING else ():
-                effort = efforts.get(component.id, ComponentEffort(0))
+                effort = publisher.efforts.get(component.id, ComponentEffort(0))
                 runner = ComponentRunner(
                     self._bind_diagnosis(component) if sweep.diagnosis else component,
                     cluster,
@@ -336,7 +339,12 @@ class SweepDriver:
         now = cluster.service_clock.get_time()
         state = SweepState.CANCELLED if sweep.state is SweepState.CANCELLING else SweepState.COMPLETED
         sweep = replace(
-            sweep, state=state, finished_at=now, fleet_version=context.fleet.version, progress=progress
+            sweep,
+            state=state,
+            finished_at=now,
+            fleet_version=context.fleet.version,
+            progress=progress,
+            outcome="unfinished" if state is SweepState.COMPLETED and progress.overdue_count else state.value,
         )
         control = replace(context.control, sweep=sweep, is_opened=True, pending_scope=None)
         if sweep.kind == "full":  # It replaces a scheduled sweep that became due in the meantime.

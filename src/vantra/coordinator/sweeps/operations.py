@@ -2,7 +2,7 @@
 
 import asyncio
 from bisect import bisect_right
-from contextlib import aclosing
+from contextlib import aclosing, suppress
 from weakref import WeakKeyDictionary
 
 import msgspec
@@ -15,15 +15,19 @@ from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_calendar import SweepCalendar
-from vantra.planning.sweeps.requests import convert_plan, validate_policy
+from vantra.planning.sweeps.estimate import estimate_scope
+from vantra.planning.sweeps.idling import explain_idling
+from vantra.planning.sweeps.requests import convert_plan, validate_measurement_hours, validate_policy
 from vantra.planning.sweeps.rules import LoopLimit
-from vantra.planning.sweeps.scope import merge_scopes, validate_scope
+from vantra.planning.sweeps.scope import count_pairs, expand_scope, merge_scopes, validate_scope
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
     ConflictError,
+    DailyInterval,
     PairScope,
     Sweep,
+    SweepEstimate,
     SweepPlan,
     SweepPolicy,
     SweepProgress,
@@ -54,6 +58,7 @@ def build_started_control(
     scope: PairScope | None = None,
     has_plan: bool = False,
     deadline_seconds: float | None = None,
+    measurement_hours: tuple[DailyInterval, ...] = (),
 ) -> SweepControl:
     """Return `control` with a new sweep: a retest of `scope`, or else a full sweep."""
     sweep_id = control.sweep.id + 1 if control.sweep else 1
@@ -67,9 +72,14 @@ def build_started_control(
         scope,
         has_plan,
         progress=SweepProgress(counted_at=now),
-        deadline_seconds=deadline_seconds or control.policy.deadline_seconds or DEFAULT_DEADLINE_SECONDS,
+        deadline_seconds=_select_deadline(control.policy, deadline_seconds),
+        measurement_hours=measurement_hours,
     )
     return replace(control, sweep=sweep, is_opened=scope is not None, pending_scope=scope)
+
+
+def _select_deadline(policy: SweepPolicy, deadline_seconds: float | None) -> float:
+    return deadline_seconds or policy.deadline_seconds or DEFAULT_DEADLINE_SECONDS
 
 
 def _require_no_sweep(active: Sweep | None) -> None:
@@ -108,7 +118,11 @@ class SweepService:
         self._hold_times = WeakKeyDictionary[ActiveRound, tuple[list[float], list[float]]]()
 
     async def start_sweep(
-        self, actor: str = "", plan: SweepPlan | None = None, deadline_seconds: float | None = None
+        self,
+        actor: str = "",
+        plan: SweepPlan | None = None,
+        deadline_seconds: float | None = None,
+        measurement_hours: tuple[DailyInterval, ...] = (),
     ) -> Sweep:
         """Start a full sweep. It replaces a retest that the service has started for returned loops."""
         while True:
@@ -121,8 +135,10 @@ class SweepService:
             if deadline_seconds is not None:
                 _validate_deadline(fleet.topology, deadline_seconds)
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
+            now = self._clock.get_time()
+            validate_measurement_hours(control.policy, measurement_hours, now)
             control = build_started_control(
-                control, fleet, self._clock.get_time(), actor, None, bool(plan), deadline_seconds
+                control, fleet, now, actor, None, bool(plan), deadline_seconds, measurement_hours
             )
             detail = plan.fleet_digest if plan else ""
             audit_put = self._build_audit_put(actor, "start_sweep", control.sweep, detail)
@@ -145,18 +161,62 @@ class SweepService:
             ):
                 return sweep
 
-    async def retest_pairs(self, scope: PairScope, actor: str = "") -> Sweep:
+    async def estimate_sweep(self, scope: PairScope | None, deadline_seconds: float | None) -> SweepEstimate:
+        """Estimate a retest of `scope`, or else a full sweep."""
+        topology, run_blocking, senders = (
+            (await self._fleets.load_current()).topology,
+            self._run_blocking,
+            None,
+        )
+        if scope:
+            await run_blocking(validate_scope, topology, scope)
+            senders = await run_blocking(expand_scope, topology, scope)
+        if deadline_seconds is not None:
+            _validate_deadline(topology, deadline_seconds)
+        previous = None
+        with suppress(LookupError):
+            previous = await self.repository.load_measured_sweep()
+        cost = await run_blocking(estimate_scope, topology, senders, previous)
+        return SweepEstimate(
+            sum(map(len, senders.values())) if senders else await run_blocking(count_pairs, topology),
+            sum(x.held_seconds for x in cost.loops.values()) / 3600,
+            cost.active_seconds / 3600,
+            _select_deadline(await self.get_policy(), deadline_seconds) / 3600,
+            previous.sweep_id if previous else None,
+        )
+
+    async def retest_pairs(
+        self,
+        scope: PairScope,
+        actor: str = "",
+        deadline_seconds: float | None = None,
+        measurement_hours: tuple[DailyInterval, ...] = (),
+    ) -> Sweep:
         """Collect fresh evidence for `scope`: in the active sweep, or else in a new one of kind "retest"."""
         fleet = await self._fleets.load_current()
         await self._run_blocking(validate_scope, fleet.topology, scope)
+        if deadline_seconds is not None:
+            _validate_deadline(fleet.topology, deadline_seconds)
         while True:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
-                control = build_started_control(control, fleet, self._clock.get_time(), actor, scope)
+                now = self._clock.get_time()
+                validate_measurement_hours(control.policy, measurement_hours, now)
+                control = build_started_control(
+                    control, fleet, now, actor, scope, False, deadline_seconds, measurement_hours
+                )
             elif sweep.diagnosis:
                 raise ConflictError(f"sweep {sweep.id} is a diagnosis: retest when it has finished")
             elif sweep.state is SweepState.CANCELLING:
                 raise ConflictError(f"sweep {sweep.id} is cancelling: retest when it has finished")
+            elif deadline_seconds not in (None, sweep.deadline_seconds) or measurement_hours not in (
+                (),
+                sweep.measurement_hours,
+            ):
+                raise ConflictError(
+                    f"the retest would join sweep {sweep.id}, which has its own deadline_seconds and "
+                    "measurement_hours: omit them, or retest when it has finished"
+                )
             else:
                 sweep = replace(sweep, scope=sweep.scope and merge_scopes(sweep.scope, scope))
                 control = replace(
@@ -191,6 +251,10 @@ class SweepService:
             if expected not in (None, previous) and policy != previous:
                 raise ConflictError("the schedule has changed since it was read: repeat the command")
             validate_policy(topology, policy, previous, now)
+            if control.active_sweep:
+                validate_measurement_hours(policy, control.active_sweep.measurement_hours, now)
+            if policy.measurement_hours == ():
+                policy = replace(policy, measurement_hours=msgspec.UNSET)
             if policy.deadline_seconds is not msgspec.UNSET:
                 _validate_deadline(topology, policy.deadline_seconds)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
@@ -225,9 +289,15 @@ class SweepService:
     async def get_status(self) -> SweepStatus:
         control = await self.repository.load_control_with_progress()
         loop_count = len((await self._fleets.load_current()).topology.loops)
-        calendar, now = SweepCalendar(control.policy, self._clock.get_unix_offset()), self._clock.get_time()
+        unix_offset, now = self._clock.get_unix_offset(), self._clock.get_time()
+        calendar = SweepCalendar(control.policy, unix_offset)
         window_start, _ = calendar.find_window(now) or (now, now)
-        round_starts = (x.index.plan.start for x in self._rounds.rounds.values() if not x.is_cancelled)
+        plans = [x.index.plan for x in self._rounds.rounds.values() if not x.is_cancelled]
+        next_round_at, idle_reason = min((x.start for x in plans if x.start > now), default=None), None
+        if (sweep := control.active_sweep) and not any(x.start <= now < x.end for x in plans):
+            idle_reason, next_round_at = explain_idling(
+                sweep, control.policy, unix_offset, now, next_round_at
+            )
         return SweepStatus(
             now,
             loop_count,
@@ -235,7 +305,8 @@ class SweepService:
             control.sweep,
             calendar.find_next_start(now),
             window_start if window_start > now else None,
-            min((start for start in round_starts if start > now), default=None),
+            next_round_at,
+            idle_reason,
         )
 
     def list_held_loops(self) -> list[HeldLoop]:

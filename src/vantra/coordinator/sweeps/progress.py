@@ -11,9 +11,10 @@ from msgspec.structs import replace
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.work import PairWork
 from vantra.planning.sweeps.deadline import add_active_seconds, count_active_seconds
+from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import Forecast
 from vantra.planning.sweeps.ledger import SweepLedger
-from vantra.protocol.sweeps import BlockingLoop, Sweep, SweepCost, SweepProgress, SweepState
+from vantra.protocol.sweeps import BlockingLoop, DeadlineWarning, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import StoreError
 from vantra.store.sweeps import require_commit
@@ -31,6 +32,8 @@ class ComponentProgress:
     # Expected: the sweep's active time at the component's end, and the held time until then.
     end_seconds: float | None = None
     remaining_held_seconds: float = 0.0
+    deadline_warning: DeadlineWarning | None = None
+    awaited_time: float | None = None
 
 
 class ProgressPublisher:
@@ -45,10 +48,12 @@ class ProgressPublisher:
         ledger: SweepLedger,
         scope_size: int | None,
         previous_cost: SweepCost | None,
+        efforts: dict[str, ComponentEffort],
     ) -> None:
         """`sweep` has the stored progress. `scope_size` is a retest's pair count."""
         self.sweep = sweep
         self.components: dict[str, ComponentProgress] = {}
+        self.efforts = efforts  # By component id, as stored.
         self._cluster = cluster
         self._context = context
         self._receivers = receivers
@@ -111,6 +116,8 @@ class ProgressPublisher:
             waiting_for=dict(sum((x.waiting_for for x in components if x.waiting_for), Counter())),
             is_stopped=is_stopped,
             counted_at=self._counted_at,
+            deadline_at=self._find_deadline(now),
+            awaited_time=min(filter(None, (x.awaited_time for x in components)), default=None),
             # The stored forecast stands until a component has a new one.
             expected_end_at=self.sweep.progress.expected_end_at,
             remaining_held_loop_hours=self.sweep.progress.remaining_held_loop_hours,
@@ -126,6 +133,11 @@ class ProgressPublisher:
             progress = replace(progress, expected_end_at=None)
         require_commit(await self._cluster.sweeps.repository.save_progress(progress, self._context.compares))
 
+    def _find_deadline(self, now: float) -> float | None:
+        if self._counted_at is None or not self.sweep.deadline_seconds:
+            return None
+        return add_active_seconds(self._context.calendar, now, max(self.compute_remaining_seconds(), 0.0))
+
     def summarize_results(self) -> SweepProgress:
         """Return the part of the progress that a finished sweep keeps."""
         progress, stored = self._count_pairs(), self.sweep.progress
@@ -134,8 +146,14 @@ class ProgressPublisher:
         if self._not_measured_count:
             undecided_count = progress.undecided_count + progress.open_count - self._not_measured_count
             progress = replace(progress, open_count=0, undecided_count=max(undecided_count, 0))
+        warnings = [x.deadline_warning for x in self.components.values()] or [stored.deadline_warning]
+        warnings += (x.deadline_warning for x in self.efforts.values())
         return replace(
             progress,
+            deadline_warning=max(
+                filter(None, warnings), key=lambda x: x.required_deadline_seconds, default=None
+            ),
+            overdue_count=min(sum(x.overdue_count for x in self.efforts.values()), progress.undecided_count),
             not_measured_count=self._not_measured_count,
             blocking_loops=tuple(loops[:MAX_LISTED_LOOP_COUNT]) if self.components else stored.blocking_loops,
             blocking_loop_count=len(loops) if self.components else stored.blocking_loop_count,

@@ -11,6 +11,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.workload import Workload
 from vantra.protocol.records import VoidReason
+from vantra.protocol.sweeps import DeadlineWarning
 
 MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
 VOIDED_ROUND_WEIGHT = 0.25  # Toward that limit, of a round without a completed experiment.
@@ -35,6 +36,8 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     void_fraction: float = 0.0  # Moving average of the experiments lost to faults.
     held_seconds: float = 0.0
     peak_open_count: int = 0
+    overdue_count: int = 0  # Pairs that were given up because of the deadline.
+    deadline_warning: DeadlineWarning | None = None  # When the last of those were given up.
 
     def reset_counts(self, open_count: int) -> "ComponentEffort":
         return replace(self, open_count=open_count, round_count=0.0, stalled_seconds=0.0)

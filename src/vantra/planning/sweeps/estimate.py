@@ -3,7 +3,7 @@
 import functools
 import math
 from collections import defaultdict
-from collections.abc import Iterator
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -16,7 +16,7 @@ from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settin
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.ledger import compute_takeover_seconds
 from vantra.planning.sweeps.workload import compute_duty_cycle, list_channel_seconds
-from vantra.protocol.sweeps import LoopCost, SweepCost
+from vantra.protocol.sweeps import LoopCost, MeasuredSweep, SweepCost
 
 # Lags are rounded to powers of this, which bounds the number of distinct opening demands.
 _LAG_STEP = 1.05
@@ -34,16 +34,35 @@ def extrapolate_cost(topology: Topology, sample: Topology, cost: SweepCost) -> S
     pulses_per_probe = _divide(
         sum(x.pulse_count for x in cost.loops.values()), sum(x.probe_count for x in sample.loops.values())
     )
-    duration, sample_duration = (
-        max(seconds / compute_duty_cycle(fleet.loops[x], fleet.settings) for x, seconds in values.items())
-        for fleet, values in ((topology, demands), (sample, sample_demands))
-    )
+    duration = _compute_duration(topology, demands)
+    sample_duration = _compute_duration(sample, sample_demands)
     return SweepCost(
         cost.active_seconds * _divide(duration, sample_duration),
         {
             loop.id: LoopCost(held_ratio * demands[loop.id], pulses_per_probe * loop.probe_count)
             for loop in topology.loops.values()
         },
+    )
+
+
+def estimate_scope(
+    topology: Topology, senders: Mapping[str, Collection[str]] | None, previous: MeasuredSweep | None
+) -> SweepCost:
+    """Return the cost of the pairs with `senders`, by receiver, or of all, without a dry run.
+
+    Without `previous`, it is a lower bound: what one look at each test takes if no hold idles.
+    """
+    demands = _compute_loop_demands(topology) if senders is None else _compute_pair_demands(topology, senders)
+    duration = _compute_duration(topology, demands)
+    if previous is None:
+        return SweepCost(duration, {x: LoopCost(seconds) for x, seconds in demands.items()})
+    sample = Topology(previous.fleet)
+    sample_demands, costs = _compute_loop_demands(sample), previous.cost.loops
+    ratio = _divide(sum(x.held_seconds for x in costs.values()), sum(sample_demands.values()))
+    ratios = {x: cost.held_seconds / sample_demands[x] for x, cost in costs.items() if sample_demands.get(x)}
+    return SweepCost(
+        previous.cost.active_seconds * _divide(duration, _compute_duration(sample, sample_demands)),
+        {x: LoopCost(seconds * ratios.get(x, ratio)) for x, seconds in demands.items()},
     )
 
 
@@ -99,6 +118,30 @@ def find_problems(topology: Topology) -> Iterator[str]:
 
 def _divide(numerator: float, denominator: float) -> float:
     return numerator / denominator if denominator else 1.0
+
+
+def _compute_duration(topology: Topology, demands: Mapping[str, float]) -> float:
+    """Return how long the busiest loop takes for its hold time in `demands`, with its rests."""
+    loops, settings = topology.loops, topology.settings
+    return max(
+        (seconds / compute_duty_cycle(loops[x], settings) for x, seconds in demands.items()), default=0
+    )
+
+
+def _compute_pair_demands(topology: Topology, senders: Mapping[str, Collection[str]]) -> dict[str, float]:
+    """Like `_compute_loop_demands`, for the pairs with `senders` by receiver."""
+    seconds: dict[str, float] = defaultdict(float)
+    for receiver, sender_ids in senders.items():
+        loop = topology.loops[receiver]
+        for channel in loop.channels:
+            test_seconds = _get_demand(topology.settings, loop, channel).test_seconds
+            resources, channel_seconds = set(loop.get_channel_resources(channel)), 0.0
+            for sender in map(topology.loops.__getitem__, sender_ids):
+                if not resources.isdisjoint(sender.resources):
+                    channel_seconds += sender.probe_count * test_seconds
+                    seconds[sender.id] = max(seconds[sender.id], sender.probe_count * test_seconds)
+            seconds[receiver] = max(seconds[receiver], channel_seconds)
+    return seconds
 
 
 def _compute_loop_demands(topology: Topology) -> dict[str, float]:

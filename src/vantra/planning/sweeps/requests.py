@@ -1,19 +1,21 @@
 """Validation of an operator's policy and plan against the fleet."""
 
 import math
+from collections.abc import Sequence
 
 from vantra.documents.errors import format_value
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_calendar import SweepCalendar
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import compute_fleet_digest, compute_loop_digest
-from vantra.protocol.sweeps import ConflictError, SweepPlan, SweepPolicy
+from vantra.protocol.sweeps import ConflictError, DailyInterval, SweepPlan, SweepPolicy
 
 
 def validate_policy(topology: Topology, policy: SweepPolicy, previous: SweepPolicy, now: float) -> None:
     """Raise `ValueError`. A loop that `previous` names may have left the fleet since."""
     if SweepCalendar(policy).find_window(now) is None:
         raise ValueError("blackouts cover the whole week: pause the sweep or remove the schedule instead")
+    validate_measurement_hours(policy, policy.measurement_hours or (), now)
     known_loops = {*topology.loops, *previous.excluded_loops, *previous.loop_hold_budget_seconds}
     for field in ("excluded_loops", "loop_hold_budget_seconds"):
         for loop_id in getattr(policy, field):
@@ -26,6 +28,12 @@ def validate_policy(topology: Topology, policy: SweepPolicy, previous: SweepPoli
     for field, seconds in budgets.items():
         if not 0 <= seconds < math.inf:
             raise ValueError(f"{field} is {seconds}: must be finite and at least 0")
+
+
+def validate_measurement_hours(policy: SweepPolicy, hours: Sequence[DailyInterval], now: float) -> None:
+    if hours and SweepCalendar(policy, 0.0, hours).find_window(now) is None:
+        text = ", ".join(f"{x.start} to {x.end}" for x in hours)
+        raise ValueError(f"measurement_hours are {text}: the blackouts cover them on every day")
 
 
 def convert_plan(topology: Topology, plan: SweepPlan) -> dict[str, LoopLimit]:
