@@ -132,6 +132,14 @@ class Attempt(msgspec.Struct, array_like=True):
     traces: list[EvidenceTrace] = []  # One per train.
 
 
+class ObservedResponse(msgspec.Struct, array_like=True, frozen=True):
+    """A look whose response was clearly not zero."""
+
+    channel: str
+    probe: int
+    time: int  # Service time.
+
+
 class PairEvidence(msgspec.Struct, array_like=True):
     sender: str
     false_alarm_budget: float
@@ -144,6 +152,11 @@ class PairEvidence(msgspec.Struct, array_like=True):
     is_silent: bool = False  # Its agent did not report its trials when it was last asked.
     sizing_count: int = 0  # Trains since the confirmation.
     unheld_loops: list[str] = []
+    spans: list[tuple[int, int]] = []  # Of the experiments behind `tokens`; see `Verdict.evidence_spans`.
+    push_seconds: dict[int, float] = {}  # The longest valid pulse, by probe.
+    observed_responses: list[ObservedResponse] = []  # They outlast their readings and their sweep.
+    # By channel id, see `ReceiverDemand.required_windows`.
+    required_windows: dict[str, list[tuple[int, int]]] = {}
 
 
 class Evidence(msgspec.Struct):
