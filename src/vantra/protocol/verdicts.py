@@ -54,6 +54,7 @@ class Effect(msgspec.Struct, frozen=True, array_like=True, gc=False):
     moment: Literal["mean", "variance"] = "mean"
     # Of the pulses behind `effect`, which lacks any much slower part of the response. None if not recorded.
     longest_push_seconds: float | None = None
+    min_effect: float | None = None  # Of the channel, when the effect was measured. None if not recorded.
 
 
 class ChannelBound(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -111,6 +112,9 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     evidence_spans: tuple[TimeSpan, ...] = ()
     # The longest pulse under every full probe. A response that needs a longer push is not ruled out.
     longest_push_seconds: float | None = None
+    is_provisional: bool = False  # The coupled pair is still open, so `effects` may be incomplete.
+    # If coupled, the `bounds` of the earlier sweep's verdict that this one replaced.
+    earlier_bounds: tuple[ChannelBound, ...] = ()
 
     def list_effects(self) -> tuple[Effect, ...]:
         """Return `effects`, or the single effect of a coupled verdict of format 1."""
@@ -172,6 +176,6 @@ class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):
     uncoupled_count: int
     undecided_count: int
     payload: bytes  # Only `vantra.experiment.demand` decodes it.
-    # By sender, the times of day at which a response showed that later pushes lack. The pair's requests are
-    # of use only within `TIME_OF_DAY_TOLERANCE_SECONDS` of one of them.
-    required_times_of_day: dict[str, tuple[int, ...]] = msgspec.field(default_factory=dict)
+    # By sender, if its response showed at one time of day and not at another: the pair's requests are of use
+    # only in one of these windows. They count from midnight, and an end may exceed `DAY_SECONDS`.
+    required_windows: dict[str, tuple[TimeSpan, ...]] = msgspec.field(default_factory=dict)

@@ -50,6 +50,7 @@ class EffectRow(msgspec.Struct, frozen=True, gc=False):
     lag_seconds: float | None
     moment: Literal["mean", "variance"]
     longest_push_seconds: float | None  # None if not recorded.
+    min_effect: float | None  # Of the channel, at the time of the verdict. None if not recorded.
 
 
 class BoundRow(msgspec.Struct, frozen=True, gc=False):
