@@ -1,10 +1,12 @@
 """Just-in-time compilation of numeric kernels."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 import numba
 from numba import types
+from numba.core.caching import FunctionCache
 from numba.extending import intrinsic, models, register_model
 
 Kernel = TypeVar("Kernel", bound=Callable[..., Any])
@@ -13,16 +15,32 @@ Value = TypeVar("Value")
 _OPTIONS: dict[str, Any] = {"nogil": True, "error_model": "numpy", "no_cfunc_wrapper": True}
 
 
+class _RecoveringCache(FunctionCache):
+    """Numba renames its files without an fsync, so a power loss can leave them empty or truncated."""
+
+    def load_overload(self, sig: Any, target_context: Any) -> Any:
+        try:
+            return super().load_overload(sig, target_context)  # type: ignore[no-untyped-call]
+        except Exception:  # Unpickling a damaged file can raise any exception.
+            with suppress(OSError):
+                self.flush()  # type: ignore[no-untyped-call]
+            return None
+
+    def save_overload(self, sig: Any, data: Any) -> None:
+        with suppress(Exception):  # The disk is full, or a damaged index could not be replaced.
+            super().save_overload(sig, data)  # type: ignore[no-untyped-call]
+
+
 def compile_kernel(function: Kernel) -> Kernel:
     """Compile `function` on first use. The result releases the GIL, and is cached if a directory is writable.
 
     Numba invalidates its cache only when the kernel's own file changes, so a kernel must not call
     kernels, or use tuples or constants, that another file can change.
     """
-    try:
-        return cast(Kernel, numba.njit(cache=True, **_OPTIONS)(function))
-    except RuntimeError:  # Numba found no writable cache directory.
-        return cast(Kernel, numba.njit(**_OPTIONS)(function))
+    kernel: Any = numba.njit(**_OPTIONS)(function)
+    with suppress(RuntimeError):  # Numba found no writable cache directory.
+        kernel._cache = _RecoveringCache(function)  # type: ignore[no-untyped-call]
+    return cast(Kernel, kernel)
 
 
 def compile_subroutine(function: Kernel) -> Kernel:
