@@ -1,6 +1,8 @@
 """Readings from a real Prometheus, and the observations that they become."""
 
 import asyncio
+import contextlib
+import json
 import math
 import time
 
@@ -10,8 +12,10 @@ from aiohttp import web
 from tests.agent.sidecar_harness import query_prometheus, start_prometheus
 from vantra import Actuation, DatedReading
 from vantra.agent.sampling import Sample, SampleLog
+from vantra.agent.sidecar import prometheus
 from vantra.agent.sidecar.actuator import SidecarActuator
 from vantra.agent.sidecar.configuration import PrometheusSource, SidecarConfiguration, Source, Target
+from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.promql import Selector, list_selectors
 from vantra.fleet.model import Channel
 
@@ -110,3 +114,23 @@ def test_each_measurement_is_observed_once_at_its_own_time():
     assert scraped == [(17, 0.01, 17), (77, 0.01, 77), (137, 0.01, 137)]
     assert summed == [(31.5, 20.01, 52.5), (76.5, 20.01, 97.5), (121.5, 20.01, 142.5)]
     assert direct == [(7.5 + 15 * index, 0.01, 7.5 + 15 * index) for index in range(12)]
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_partial"),
+    [
+        ({"warnings": ["remote_read: connection refused"]}, True),
+        ({"isPartial": True}, True),
+        ({"warnings": ["PromQL info: metric might not be a counter"], "isPartial": False}, False),
+        ({"infos": ["PromQL info: metric might not be a counter"]}, False),
+    ],
+)
+async def test_partial_response_is_no_reading(monkeypatch, fields, is_partial):
+    async def fetch_body(*arguments, **parameters):
+        data = {"resultType": "vector", "result": [{"metric": {}, "value": [1000, "300"]}]}
+        return json.dumps({"status": "success", "data": data, **fields})
+
+    monkeypatch.setattr(prometheus, "fetch_body", fetch_body)
+    reader = prometheus.PrometheusReader(PrometheusSource(url="http://127.0.0.1", query="sum(power_kw)"))
+    with pytest.raises(PlantError, match="may be partial") if is_partial else contextlib.nullcontext():
+        assert await reader.read_value() == 300

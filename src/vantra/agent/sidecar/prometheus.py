@@ -20,6 +20,8 @@ DEFAULT_MAX_AGE_SCRAPES = 1.5
 PROMETHEUS_LOOKBACK_SECONDS = 300.0
 
 _PART_LABEL = "vantra_part"
+# Prometheus 2 lists advice on a complete result as a warning. Any other may mean missing series.
+_INFO_PREFIX = "PromQL info:"
 
 
 class _Series(msgspec.Struct):
@@ -32,8 +34,10 @@ class _Result(msgspec.Struct, rename="camel"):
     result: Any
 
 
-class _Response(msgspec.Struct):
+class _Response(msgspec.Struct, rename="camel"):
     data: _Result
+    warnings: list[str] = []
+    is_partial: bool = False  # Set by VictoriaMetrics.
 
 
 def _format_selection(selector: Selector, range_seconds: float = 0.0) -> str:
@@ -117,4 +121,8 @@ class PrometheusReader:
         if self._max_age_seconds > PROMETHEUS_LOOKBACK_SECONDS:
             parameters["lookback_delta"] = str(self._max_age_seconds)
         body = await fetch_body(self._source, "api/v1/query", query=query, **parameters)
-        return msgspec.json.decode(body, type=_Response).data
+        response = msgspec.json.decode(body, type=_Response)
+        warnings = [warning for warning in response.warnings if not warning.startswith(_INFO_PREFIX)]
+        if warnings or response.is_partial:
+            raise PlantError(f"the response to query={self._source.query!r} may be partial: {warnings=}")
+        return response.data
