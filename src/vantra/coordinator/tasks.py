@@ -13,6 +13,9 @@ logger = logging.getLogger(__name__)
 Parameters = ParamSpec("Parameters")
 Result = TypeVar("Result")
 
+MIN_RESTART_SECONDS = 1.0
+MAX_RESTART_SECONDS = 60.0
+
 
 class RunBlocking(Protocol):
     """Runs a CPU-bound function: `asyncio.to_thread` in a server, `run_inline` in virtual time."""
@@ -40,6 +43,28 @@ async def retry_store_errors(operation: Callable[[], Awaitable[Result]], retry_s
         except StoreError:
             await asyncio.sleep(delay_seconds)
             delay_seconds = min(2 * delay_seconds, 8 * retry_seconds)
+
+
+async def supervise_job(run_job: Callable[[], Awaitable[object]]) -> None:
+    """Call `run_job` until it returns. An exception is logged and delays the next call, but ends no worker.
+
+    Use it for every job whose outage breaks no promise. `run_job` must be safe to call again after a failure.
+    """
+    event_loop, delay_seconds = asyncio.get_running_loop(), MIN_RESTART_SECONDS
+    while True:
+        started_at = event_loop.time()
+        try:
+            # In its own task, since a failed `TaskGroup` can leave a cancellation request on its parent.
+            await asyncio.ensure_future(run_job())
+            return
+        except Exception:
+            if (task := asyncio.current_task()) and task.cancelling():
+                raise asyncio.CancelledError from None
+            if event_loop.time() - started_at > MAX_RESTART_SECONDS:
+                delay_seconds = MIN_RESTART_SECONDS
+            logger.exception("The job %r failed; it restarts in %g s", run_job, delay_seconds)
+        await asyncio.sleep(delay_seconds)
+        delay_seconds = min(2 * delay_seconds, MAX_RESTART_SECONDS)
 
 
 class Observable(Generic[Parameters]):
