@@ -57,3 +57,16 @@ _TEXTS = {
     ),
 }
 REASON_DESCRIPTIONS = {reason: ReasonDescription(*_TEXTS[reason]) for reason in UndecidedReason}
+# A pair with one of these lacked only time, so it keeps its evidence for the next sweep.
+UNFINISHED_REASONS = frozenset(
+    {
+        UndecidedReason.DEADLINE,
+        UndecidedReason.SWEEP_CANCELLED,
+        UndecidedReason.HOLD_BUDGET,
+        UndecidedReason.PLAN_LIMIT,
+        UndecidedReason.PUSH_LIMIT,
+        UndecidedReason.BLACKOUT,
+        UndecidedReason.EMERGENCY_STOP,
+        UndecidedReason.QUARANTINED,
+    }
+)
