@@ -10,7 +10,7 @@ import asyncio
 import logging
 import math
 import random
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Coroutine, Mapping
 from enum import StrEnum
 from typing import Any
 
@@ -59,6 +59,7 @@ class Heartbeat(msgspec.Struct, frozen=True, array_like=True):
     unix_time: float
     role: CoordinatorRole = CoordinatorRole.COMBINED
     node_name: str = ""
+    format_version: int = 1  # The newest stored format that the node can use.
 
 
 TIME_CODEC = Codec(TimeRecord)
@@ -106,6 +107,11 @@ class Election(Observable[[]]):
         self._missed_counts: dict[str, int] = {}
         self._heartbeats: dict[str, Heartbeat] = {}  # By node, during a term.
 
+    @property
+    def heartbeats(self) -> Mapping[str, Heartbeat]:
+        """The last heartbeat of each live node. It is current only while this node leads."""
+        return self._heartbeats
+
     def get_fence(self, key: str) -> Compare:
         """Return a compare that is true while `key` has the value that this node knows."""
         return Compare(key, self._state.revisions.get(key.removeprefix(STATE_PREFIX), 0))
@@ -118,6 +124,7 @@ class Election(Observable[[]]):
             clock.get_unix_time(),
             self._role,
             self._wall_clock_vote.node_name,
+            format_version=2,
         )
         return Put(NODE_PREFIX + self.node, _HEARTBEAT_CODEC.encode(heartbeat))
 
