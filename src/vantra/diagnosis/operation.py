@@ -1,14 +1,23 @@
 """The harm of a sender's ordinary trials: its reported parameters, looked up in the measured curves."""
 
 import math
+from collections.abc import Mapping, Sequence
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vantra.diagnosis.cases import compute_harm
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Loop
 from vantra.fleet.positions import compute_value
-from vantra.protocol.diagnoses import ChannelDiagnosis, ChannelHarm, Diagnosis, Operation
+from vantra.protocol.diagnoses import (
+    ChannelDiagnosis,
+    ChannelHarm,
+    Diagnosis,
+    DiagnosisRecord,
+    Operation,
+    RemovedHarm,
+)
 from vantra.protocol.records import TrialLog
 
 BIN_COUNT = 20
@@ -19,6 +28,11 @@ MEMORY_TRIALS = 100.0
 DRIFT_SHARE = 0.25
 # The rise that counts is smaller, down to this, where the lowest share and so its noise is near 0.
 MIN_DRIFT_SHARE = 0.1
+# A harm is removed at this share, which needs as many trials as it takes for one to exceed it. It returns at
+# `MIN_DRIFT_SHARE`, so a single trial changes nothing.
+REMOVED_SHARE = 0.02
+# Relative to the configured range. It absorbs the rounding of reported positions.
+RANGE_RESOLUTION = 1e-6
 
 
 def update_operation(
@@ -55,8 +69,11 @@ def update_operation(
     for index, channel in enumerate(diagnosis.channels):
         old = previous.harms[index] if previous else None
         trial_harms = _predict_harms(channel, values)
-        share = float(weights @ (trial_harms > channel.tolerance))
+        is_harmful = trial_harms > channel.tolerance
+        is_unmeasured = _find_unmeasured_trials(diagnosis, channel, values) & ~is_harmful
+        share = float(weights @ (is_harmful | is_unmeasured))
         share = min(share + (old_weight * old.harmful_share if old else 0.0), 1.0)
+        unmeasured_share = float(weights @ is_unmeasured) + (old_weight * old.unmeasured_share if old else 0)
         is_settled = old and trial_count > 0.8 * MEMORY_TRIALS
         lowest_share = min(share, old.lowest_share) if old and is_settled else share
         drifted_since = old.drifted_since if old else None
@@ -75,12 +92,56 @@ def update_operation(
                 lowest_share,
                 log.end,
                 channel.unheld_loops,
+                min(unmeasured_share, share),
             )
         )
     return Operation(sender.id, diagnosis.sweep_id, log.end, trial_count, histograms, tuple(harms))
 
 
-def _predict_harms(channel: ChannelDiagnosis, values: dict[str, FloatArray]) -> FloatArray:
-    """The responses to different parameters are taken to add up."""
-    effects = [np.interp(values[curve.parameter], curve.values, curve.effects) for curve in channel.curves]
+def list_removed_harms(
+    diagnosis: DiagnosisRecord, operation: Operation, previous: Sequence[RemovedHarm]
+) -> list[RemovedHarm]:
+    verdicts = {verdict.receiver: verdict for verdict in diagnosis.verdicts}
+    previous_keys = {(x.verdict.receiver, x.channel, x.moment) for x in previous}
+
+    def is_removed(harm: ChannelHarm) -> bool:
+        if (harm.receiver, harm.channel, harm.moment) in previous_keys:
+            return harm.harmful_share < MIN_DRIFT_SHARE
+        return harm.harmful_share < REMOVED_SHARE and operation.trial_count * REMOVED_SHARE > 1
+
+    return [RemovedHarm(verdicts[x.receiver], x.channel, x.moment) for x in operation.harms if is_removed(x)]
+
+
+def _find_unmeasured_trials(
+    diagnosis: Diagnosis, channel: ChannelDiagnosis, values: dict[str, FloatArray]
+) -> NDArray[np.bool_]:
+    """Return which trials lie outside the range in which the sum of the channel's curves holds."""
+    ranges = {curve.parameter: [curve.values[0], curve.values[-1]] for curve in channel.curves}
+    if channel.receiver in diagnosis.incomplete_receivers:
+        ranges = {}
+    # The curves omit whatever made these checks fail, so they hold only up to the limits.
+    unexplained_values = [
+        check.values
+        for check in channel.joint_checks
+        if check.exceeds_tolerance and _predict_harms(channel, check.values) <= channel.tolerance
+    ]
+    is_outside = []
+    for limit in diagnosis.limits:
+        name = limit.parameter
+        minimum, maximum = ranges.get(name, (limit.neutral, limit.neutral))
+        for value in (x[name] for x in unexplained_values if name in x):
+            if value > limit.neutral:
+                maximum = min(maximum, max(limit.low, limit.high))
+            else:
+                minimum = max(minimum, min(limit.low, limit.high))
+        margin = RANGE_RESOLUTION * abs(limit.configured_high - limit.configured_low)
+        is_outside.append((values[name] < minimum - margin) | (values[name] > maximum + margin))
+    return np.asarray(np.any(is_outside, axis=0))
+
+
+def _predict_harms(channel: ChannelDiagnosis, values: Mapping[str, FloatArray | float]) -> FloatArray:
+    """The responses to different parameters are taken to add up. One that `values` lacks is at neutral."""
+    effects = [
+        np.interp(values[x.parameter], x.values, x.effects) for x in channel.curves if x.parameter in values
+    ]
     return np.maximum(compute_harm(channel.goal, np.sum(effects, axis=0)), 0.0)

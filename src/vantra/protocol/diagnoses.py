@@ -170,13 +170,22 @@ class ChannelHarm(msgspec.Struct, frozen=True):
     moment: Moment
     unit: str
     tolerance: float
-    mean_harm: float  # Trials that help count as 0.
-    harmful_share: float  # Of the trials, those whose harm exceeds `tolerance`.
+    mean_harm: float  # Trials that help count as 0. With an `unmeasured_share`, it is a lower bound.
+    harmful_share: float  # Of the trials, those whose harm exceeds `tolerance` or is not measured.
     # Since when the share has been clearly above its lowest level since the diagnosis.
     drifted_since: float | None
     lowest_share: float
     updated_at: float
     unheld_loops: tuple[str, ...] = ()
+    unmeasured_share: float = 0.0  # The part of `harmful_share` for which the curves do not hold.
+
+
+class RemovedHarm(msgspec.Struct, frozen=True):
+    """The sender's recent trials stay within the tolerance of a channel that `verdict` lists."""
+
+    verdict: Verdict
+    channel: str
+    moment: Moment
 
 
 class Operation(msgspec.Struct, frozen=True):

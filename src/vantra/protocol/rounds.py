@@ -47,6 +47,7 @@ class Experiment(msgspec.Struct, frozen=True, array_like=True):
     # In a diagnosis, each pulse's parameters that are not neutral. `amplitude` is then the largest
     # fraction of the way to an extreme.
     push_values: tuple[dict[str, float], ...] = ()
+    is_sustained: bool = False  # In a diagnosis, its last pulse is as long as the hold cap allows.
 
     def compute_pulse_values(self, loop: Loop) -> list[dict[str, float]]:
         """Return all parameters of each pulse, or nothing if `loop` does not allow one of the pulses."""

@@ -4,6 +4,7 @@ diagnosis/result/<sender>      the `DiagnosisRecord`, chunked
 diagnosis/summary/<sender>     the same without its channels, written in the same transaction
 diagnosis/operation/<sender>   the `Operation`
 diagnosis/drift/<sender>       its harms that have drifted, if any
+diagnosis/removed/<sender>     its `RemovedHarm` records, if any; written only when they change
 diagnosis/work/<sweep id>/     recordings, and the senders that are finished, until the sweep ends
 diagnosis/schedule             the `DiagnosisSchedule`
 """
@@ -15,7 +16,7 @@ from urllib.parse import quote
 import msgspec
 
 from vantra.diagnosis.recordings import Recording
-from vantra.protocol.diagnoses import ChannelHarm, DiagnosisRecord, Operation
+from vantra.protocol.diagnoses import ChannelHarm, DiagnosisRecord, Operation, RemovedHarm
 from vantra.store.chunks import compress_value, list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Delete, Put, Store
@@ -23,6 +24,7 @@ from vantra.store.mirror import iterate_pages, load_prefix
 from vantra.store.receivers import VerdictOrderError
 
 SUMMARY_PREFIX = "diagnosis/summary/"
+REMOVED_PREFIX = "diagnosis/removed/"
 
 _RESULT_PREFIX = "diagnosis/result/"
 _OPERATION_PREFIX = "diagnosis/operation/"
@@ -45,6 +47,7 @@ class PairCounts(msgspec.Struct, frozen=True, array_like=True):
 _DIAGNOSIS_CODEC = Codec(DiagnosisRecord)
 _OPERATION_CODEC = Codec(Operation)
 _DRIFT_CODEC = Codec(list[ChannelHarm])
+_REMOVED_CODEC = Codec(list[RemovedHarm])
 _RECORDING_CODEC = Codec(Recording)
 _COUNTS_CODEC = Codec(PairCounts)
 _SCHEDULE_CODEC = Codec(DiagnosisSchedule)
@@ -52,6 +55,10 @@ _SCHEDULE_CODEC = Codec(DiagnosisSchedule)
 
 def decode_summary(value: bytes) -> DiagnosisRecord:
     return _DIAGNOSIS_CODEC.decode(zlib.decompress(value))
+
+
+def decode_removed_harms(value: bytes) -> list[RemovedHarm]:
+    return _REMOVED_CODEC.decode(value)
 
 
 def _get_recording_prefix(sweep_id: int, sender: str) -> str:
@@ -110,7 +117,8 @@ class DiagnosisRepository:
         return counts if await save_chunked(self._store, key, value, compares, operations) else None
 
     async def delete_diagnosis(self, sender: str, compares: Sequence[Compare]) -> int | None:
-        deletes = [Delete(prefix + sender) for prefix in (SUMMARY_PREFIX, _OPERATION_PREFIX, _DRIFT_PREFIX)]
+        prefixes = SUMMARY_PREFIX, REMOVED_PREFIX, _OPERATION_PREFIX, _DRIFT_PREFIX
+        deletes = [Delete(prefix + sender) for prefix in prefixes]
         return await self._store.commit(compares, [*deletes, *list_chunked_deletes(_RESULT_PREFIX + sender)])
 
     async def load_finished_senders(self, sweep_id: int) -> dict[str, PairCounts]:
@@ -143,13 +151,32 @@ class DiagnosisRepository:
                 yield _OPERATION_CODEC.decode(entry.value)
 
     async def save_operation(
-        self, operation: Operation, drifted_harms: list[ChannelHarm], compares: Sequence[Compare]
+        self,
+        operation: Operation,
+        drifted_harms: list[ChannelHarm],
+        compares: Sequence[Compare],
+        removed_harms: list[RemovedHarm] | None = None,
     ) -> int | None:
-        put = Put(_OPERATION_PREFIX + operation.sender, _OPERATION_CODEC.encode(operation))
+        """With `removed_harms=None`, the stored ones stay."""
         key = _DRIFT_PREFIX + operation.sender
-        return await self._store.commit(
-            compares, [put, Put(key, _DRIFT_CODEC.encode(drifted_harms)) if drifted_harms else Delete(key)]
-        )
+        operations: list[Put | Delete] = [
+            Put(_OPERATION_PREFIX + operation.sender, _OPERATION_CODEC.encode(operation)),
+            Put(key, _DRIFT_CODEC.encode(drifted_harms)) if drifted_harms else Delete(key),
+        ]
+        if removed_harms is not None:
+            key = REMOVED_PREFIX + operation.sender
+            operations.append(
+                Put(key, _REMOVED_CODEC.encode(removed_harms)) if removed_harms else Delete(key)
+            )
+        return await self._store.commit(compares, operations)
+
+    async def load_removed_harms(self, sender: str | None = None) -> list[RemovedHarm]:
+        """Return those of `sender`, or of all senders."""
+        if sender is not None:
+            entry = await self._store.get(REMOVED_PREFIX + sender)
+            return decode_removed_harms(entry.value) if entry else []
+        page = await load_prefix(self._store, REMOVED_PREFIX)
+        return [harm for entry in page.entries for harm in decode_removed_harms(entry.value)]
 
     async def load_drifted_harms(self) -> list[ChannelHarm]:
         page = await load_prefix(self._store, _DRIFT_PREFIX)

@@ -10,7 +10,7 @@ from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
-from vantra.diagnosis.operation import update_operation
+from vantra.diagnosis.operation import list_removed_harms, update_operation
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import Diagnosis
 from vantra.protocol.messages import Recommendation
@@ -37,19 +37,21 @@ class Recommendations:
         self._clock = clock
         self._tasks = tasks
         self._summaries = Mirror(store, SUMMARY_PREFIX, bytes, lambda x, *_: self._restart_delivery(x))
-        self._sessions: dict[str, Send] = {}  # The newest of each loop.
+        self._sessions: dict[str, list[Send]] = {}  # A loop has several during a reconnection or a conflict.
         self._deliveries: dict[str, asyncio.Task[None]] = {}
 
     async def run(self) -> None:
         await self._summaries.run()
 
     def add_session(self, loop_id: str, send: Send) -> None:
-        self._sessions[loop_id] = send
+        self._sessions.setdefault(loop_id, []).append(send)
         self._restart_delivery(loop_id)
 
     def remove_session(self, loop_id: str, send: Send) -> None:
-        if self._sessions.get(loop_id) == send:
-            del self._sessions[loop_id]
+        if send in self._sessions.get(loop_id, ()):
+            self._sessions[loop_id].remove(send)
+            if not self._sessions[loop_id]:
+                del self._sessions[loop_id]
             self._restart_delivery(loop_id)
 
     async def process_trial_log(self, loop_id: str, log: TrialLog) -> None:
@@ -67,7 +69,13 @@ class Recommendations:
         previous, guard = await self._repository.load_operation(loop_id)
         if operation := update_operation(diagnosis, previous, log, loop, trial_seconds):
             drifted = [x for x in operation.harms if x.drifted_since and x.receiver in receivers]
-            await self._repository.save_operation(operation, drifted, [diagnosis_guard, guard])
+            stored = await self._repository.load_removed_harms(loop_id)
+            removed = [
+                x for x in list_removed_harms(diagnosis, operation, stored) if x.verdict.receiver in receivers
+            ]
+            await self._repository.save_operation(
+                operation, drifted, [diagnosis_guard, guard], None if removed == stored else removed
+            )
 
     def _restart_delivery(self, loop_id: str) -> None:
         if task := self._deliveries.pop(loop_id, None):
@@ -78,7 +86,7 @@ class Recommendations:
                 self._deliver_ranges(summary, self._sessions[loop_id])
             )
 
-    async def _deliver_ranges(self, summary: Diagnosis, send: Send) -> None:
+    async def _deliver_ranges(self, summary: Diagnosis, sessions: list[Send]) -> None:
         ranges = {
             x.parameter: (min(x.low, x.high), max(x.low, x.high)) for x in summary.limits if x.is_narrowed
         }
@@ -95,7 +103,8 @@ class Recommendations:
                 min(count * MIN_REPORT_TRIALS, MAX_REPORT_TRIALS) * trial_seconds,
                 REPORT_SECONDS_PER_LOOP * len(topology.loops) * self._clock.speed,
             )
-            send(Recommendation(summary.sweep_id, ranges if receivers else {}, (now, now + seconds)))
+            for send in tuple(sessions):
+                send(Recommendation(summary.sweep_id, ranges if receivers else {}, (now, now + seconds)))
             await sleep_for(self._clock, seconds + trial_seconds)
 
     async def _list_coupled_receivers(self, diagnosis: Diagnosis | None) -> tuple[Topology, set[str]]:

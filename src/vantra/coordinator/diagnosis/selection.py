@@ -82,6 +82,18 @@ def is_outdated(fleet: FleetVersion, diagnosis: DiagnosisRecord, outgoing: Seque
     return any(_may_harm(fleet, verdict) for verdict in current.values())
 
 
+def is_verdict_current(fleet: FleetVersion, diagnosed: Verdict, newest: Verdict) -> bool:
+    """Return whether curves that were measured for `diagnosed` still bound the harm of its pair.
+
+    A new range of the sender leaves them valid, because they are in the parameter's unit.
+    """
+    if diagnosed.decided_at <= fleet.record.receiver_change_times.get(diagnosed.receiver, -math.inf):
+        return False
+    return newest.version == diagnosed.version or not any(
+        change.kind in ("new", "grown") for change in list_effect_changes(fleet.topology, diagnosed, newest)
+    )
+
+
 def should_replace(
     previous: DiagnosisRecord | None, is_previous_outdated: bool, diagnosis: DiagnosisRecord
 ) -> bool:
