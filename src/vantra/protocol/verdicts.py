@@ -179,3 +179,4 @@ class ReceiverDemand(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # By sender, if its response showed at one time of day and not at another: the pair's requests are of use
     # only in one of these windows. They count from midnight, and an end may exceed `DAY_SECONDS`.
     required_windows: dict[str, tuple[TimeSpan, ...]] = msgspec.field(default_factory=dict)
+    carried_senders: tuple[int, ...] = ()  # Indexes of the open pairs that an earlier sweep left unfinished.
