@@ -164,6 +164,9 @@ class Evidence(msgspec.Struct):
     pairs: list[PairEvidence] = []
     false_alarm_pool: float = 0.0  # Budget that cleared pairs did not use.
     lag_policies: dict[str, LagPolicy] = {}  # By resource kind.
+    opened_at: float = 0.0  # When the receiver's sweep opened its pairs.
+    # By sender, if the pair's evidence is from earlier sweeps: the `opened_at` of the first of them.
+    carried_since: dict[str, float] = {}
 
 
 _decode_evidence = msgspec.msgpack.Decoder(Evidence | list[Any]).decode
