@@ -1,12 +1,16 @@
 """Alerts reach a real Alertmanager and its webhook."""
 
+import base64
 import json
 import shutil
+from collections import Counter
+from datetime import UTC, datetime
 from types import SimpleNamespace
 
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
+from msgspec.structs import replace
 
 from tests.api.harness import serve_api, wait_until
 from tests.api.sample_map import EFFECTS, FLEET, FORMULA_CHANNEL, MARKUP_OWNER, save_verdicts
@@ -14,7 +18,8 @@ from vantra.api import alertmanager as delivery
 from vantra.api.settings import AlertmanagerSettings
 from vantra.cluster.process import ManagedProcess, reserve_port
 from vantra.coordinator.alerts import tracker
-from vantra.protocol.diagnoses import ChannelHarm, Operation
+from vantra.protocol.diagnoses import ChannelHarm, Operation, RemovedHarm
+from vantra.store.alerts import load_alerts
 from vantra.store.diagnoses import DiagnosisRepository
 
 COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
@@ -142,3 +147,74 @@ async def test_restarted_alertmanager_gets_the_alerts_again(alertmanager, tmp_pa
         alertmanager.notifications.clear()
         alertmanager.process.start()
         await alertmanager.wait_for_notification(COUPLING, "a", "b", "firing")
+
+
+@pytest.fixture
+async def recorder(monkeypatch):
+    """An endpoint that records each posted alert, and answers with status 202."""
+    monkeypatch.setattr(delivery, "POLL_SECONDS", 0.05)
+    monkeypatch.setattr(delivery, "RESEND_SECONDS", 0.1)
+    monkeypatch.setattr(tracker, "UPDATE_INTERVAL_SECONDS", 0.05)
+    posts, credentials = Counter(), set()
+
+    async def record_alerts(request):
+        credentials.add(base64.b64decode(request.headers["Authorization"].split()[1]).decode())
+        for alert in await request.json():
+            is_resolved = datetime.fromisoformat(alert["endsAt"]) < datetime.now(UTC)
+            posts[alert["labels"]["receiver"], "resolved" if is_resolved else "firing"] += 1
+        return web.Response(status=202)
+
+    async def wait_for_repetitions(receiver):
+        expected_count = posts[receiver, "firing"] + 3
+        await wait_until(lambda: posts[receiver, "firing"] >= expected_count)
+
+    async with RawTestServer(record_alerts) as endpoint:
+        yield SimpleNamespace(
+            settings=AlertmanagerSettings((f"http://user:cost%E2%82%AC%405@127.0.0.1:{endpoint.port}",)),
+            posts=posts,
+            credentials=credentials,
+            wait_for_repetitions=wait_for_repetitions,
+        )
+
+
+async def test_resolution_is_sent_once_also_across_a_failover(recorder, store, tmp_path):
+    async with serve_api(tmp_path / "0", store, alertmanager=recorder.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await recorder.wait_for_repetitions("c")
+        await save_verdicts(server, {("a", "b"): EFFECTS["a", "b"]})
+
+        async def is_delivery_saved():
+            return any(alert.notified_destinations for alert in (await load_alerts(store))["a", "c"])
+
+        await wait_until(is_delivery_saved)
+        await recorder.wait_for_repetitions("b")
+        assert server.coordinator.statistics.counters["alert_delivery_failures"] == 0
+    async with serve_api(tmp_path / "1", store, node_name="1", alertmanager=recorder.settings):
+        await recorder.wait_for_repetitions("b")
+    assert recorder.posts["c", "resolved"] == 1
+    assert recorder.credentials == {"user:cost€@5"}
+
+
+async def test_alert_resolves_while_a_limit_has_removed_the_harm(recorder, store, tmp_path):
+    repository, operation = DiagnosisRepository(store), Operation("a", 1, 1.0, 100.0, {}, ())
+    async with serve_api(tmp_path, store, alertmanager=recorder.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await recorder.wait_for_repetitions("b")
+        [state] = await server.coordinator.receivers.load_map_states(["b"])
+        verdict = replace(state.verdicts[0], decided_at=server.coordinator.service_clock.get_time())
+        await repository.save_operation(operation, [], [], [RemovedHarm(verdict, "temperature", "mean")])
+        await wait_until(lambda: recorder.posts["b", "resolved"])
+        await repository.save_operation(operation, [], [], [])
+        await recorder.wait_for_repetitions("b")
+    assert recorder.posts["c", "resolved"] == 0
+
+
+async def test_unreadable_ca_file_fails_only_the_delivery(recorder, tmp_path):
+    settings = replace(recorder.settings, ca_file=str(tmp_path / "missing.pem"))
+    async with serve_api(tmp_path, alertmanager=settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await wait_until(lambda: server.coordinator.statistics.counters["alert_delivery_failures"] > 1)
+        assert (await server.operator.get("/v1/couplings"))["total_count"] == len(EFFECTS)

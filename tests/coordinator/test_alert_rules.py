@@ -3,6 +3,7 @@
 import copy
 
 import msgspec
+import pytest
 from msgspec.structs import replace
 
 from tests.api.sample_map import FLEET, build_verdict
@@ -77,3 +78,63 @@ def test_fleet_changes_move_or_resolve_alerts():
     reversed_goal = build_topology(channels=[{"id": "temperature", "goal": "maximize"}])
     assert not list_firing(apply_verdicts(verdict, topology=reversed_goal, alerts=alerts))
     assert not list_firing(apply_verdicts(None, alerts=alerts))
+
+
+def create_harm(size, version=1, **fields):
+    """Return a verdict with one effect, whose standard error is 0.1 and whose `min_effect` is 1."""
+    effect = Effect("temperature", 0, size, 0.1, 20.0, min_effect=1.0)
+    return create_verdict(size, version, effects=(effect,), **fields)
+
+
+@pytest.mark.parametrize(
+    ("sizes", "expected"),
+    [
+        ([0.95], []),
+        ([1.05], [("coupling", 1.05)]),
+        ([0.95, 1.25], []),
+        ([0.95, 1.35], [("coupling", 1.35)]),
+        ([-2.0, 1.05], []),
+        ([1.05, 0.8], [("coupling", 0.8)]),
+        ([1.05, 0.65], []),
+        ([3.0, 0.95], []),
+        ([3.0, 0.95, 1.05], []),
+        ([0.3, 0.9], []),
+    ],
+)
+def test_min_effect_separates_alerts_with_a_margin_for_repeated_estimates(sizes, expected):
+    verdicts = [create_harm(size, version) for version, size in enumerate(sizes, 1)]
+    assert list_firing(apply_verdicts(*verdicts)) == expected
+
+
+@pytest.mark.parametrize(("size", "expected_count"), [(1.2, 0), (1.4, 1)])
+def test_harm_after_an_uncoupled_verdict_fires_only_if_it_contradicts_the_bound(size, expected_count):
+    verdict = create_harm(size, earlier_bounds=(ChannelBound("temperature", 1.0, 30.0),))
+    assert len(list_firing(apply_verdicts(verdict))) == expected_count
+
+
+def test_raised_min_effect_absolute_resolves():
+    topology = build_topology(channels=[{"id": "temperature", "goal": "minimize", "min_effect_absolute": 5}])
+    alerts = apply_verdicts(create_harm(2.0))
+    assert not list_firing(apply_verdicts(create_harm(2.0), topology=topology, alerts=alerts))
+
+
+def test_provisional_verdict_only_starts_a_clear_alert():
+    alerts = apply_verdicts(create_harm(1.1, is_provisional=True))
+    assert list_firing(alerts) == []
+    assert list_firing(apply_verdicts(create_harm(1.1, 2), alerts=alerts)) == [("coupling", 1.1)]
+    alerts = apply_verdicts(create_harm(2.0, is_provisional=True), create_harm(4.0, 2))
+    assert list_firing(alerts) == [("coupling", 4.0)]
+    alerts = apply_verdicts(create_harm(-4.0, 3, is_provisional=True), alerts=alerts)
+    assert list_firing(alerts) == [("coupling", 4.0)]
+
+
+def test_pair_that_is_shown_only_as_helpful_has_no_alert():
+    assert list_firing(apply_verdicts(create_harm(2.0), create_harm(-2.0, 2))) == []
+
+
+def test_removed_harm_has_no_alert_until_it_returns():
+    verdict = create_harm(4.0, 2)
+    alerts = apply_verdicts(create_harm(2.0), verdict)
+    alerts = compute_alerts(TOPOLOGY, alerts, verdict, [], 2.0, [("temperature", "mean")])
+    assert [x.resolved_at for x in alerts] == [2.0, 2.0]
+    assert list_firing(apply_verdicts(verdict, alerts=alerts)) == [("coupling", 4.0)]

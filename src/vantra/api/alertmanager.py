@@ -1,12 +1,16 @@
 """Sends the leader's alerts to each Alertmanager, through version 2 of its API."""
 
 import asyncio
+import base64
+import functools
 import logging
 import math
 import ssl
 import time
+import zlib
 from datetime import UTC, datetime
-from urllib.parse import urlencode
+from typing import NamedTuple
+from urllib.parse import unquote_to_bytes, urlencode, urlsplit
 
 import aiohttp
 import msgspec
@@ -82,12 +86,34 @@ def _format_size(size: float, unit: str) -> str:
     return f"{size:+.4g} {unit}".rstrip()
 
 
+class _Destination(NamedTuple):
+    url: str  # Without credentials.
+    headers: dict[str, str]
+
+    @property
+    def key(self) -> int:
+        return zlib.crc32(self.url.encode())
+
+
+def _parse_destination(url: str) -> _Destination:
+    """Credentials are sent as the URL's bytes. aiohttp would use Latin-1, but Alertmanager expects UTF-8."""
+    parts, headers = urlsplit(url), {"Content-Type": "application/json"}
+    if parts.username is not None:
+        credentials = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
+        headers["Authorization"] = f"Basic {base64.b64encode(credentials).decode()}"
+    return _Destination(parts._replace(netloc=parts.netloc.rpartition("@")[2]).geturl().rstrip("/"), headers)
+
+
 class AlertPublisher:
     def __init__(self, coordinator: Coordinator, settings: AlertmanagerSettings, cluster_id: str) -> None:
         self._coordinator = coordinator
         self._settings = settings
         self._cluster_id = cluster_id
-        self._ssl_context = ssl.create_default_context(cafile=settings.ca_file)
+
+    @functools.cached_property
+    def _ssl_context(self) -> ssl.SSLContext:
+        """Created on first use, so that an unreadable `ca_file` fails only the delivery."""
+        return ssl.create_default_context(cafile=self._settings.ca_file)
 
     async def run(self) -> None:
         coordinator = self._coordinator
@@ -110,18 +136,27 @@ class AlertPublisher:
                     task.cancel()
 
     async def _deliver_alerts(self, session: aiohttp.ClientSession, url: str, tracker: AlertTracker) -> None:
-        """Send what has changed, and everything after a failure or `RESEND_SECONDS`."""
+        """Send what has changed, and the firing alerts again after a failure or `RESEND_SECONDS`."""
         delivered, resend_time, last_failure = tracker.alerts, -math.inf, ""
         while True:
             if time.monotonic() >= resend_time:
                 delivered, resend_time = {}, time.monotonic() + RESEND_SECONDS
             groups = tracker.alerts.copy()
-            alerts = [x for pair, group in groups.items() if group is not delivered.get(pair) for x in group]
             try:
+                destination = _parse_destination(url)
+                alerts = [
+                    alert
+                    for pair, group in groups.items()
+                    if group is not delivered.get(pair)
+                    for alert in group
+                    if tracker.is_delivery_due(alert, destination.key)
+                ]
                 for start in range(0, len(alerts), ALERTS_PER_REQUEST):
-                    await self._post_alerts(session, url, alerts[start : start + ALERTS_PER_REQUEST])
+                    batch = alerts[start : start + ALERTS_PER_REQUEST]
+                    await self._post_alerts(session, destination, batch)
+                    tracker.record_delivery(batch, destination.key)
                 delivered, last_failure = groups, ""
-            except (aiohttp.ClientError, TimeoutError) as error:
+            except Exception as error:  # No failure of a delivery may end the worker.
                 self._coordinator.statistics.counters["alert_delivery_failures"] += 1
                 failure = redact_urls(
                     f"{url} did not accept the alerts: {str(error) or type(error).__name__}"
@@ -131,15 +166,17 @@ class AlertPublisher:
                 resend_time, last_failure = -math.inf, failure
             await asyncio.sleep(POLL_SECONDS)
 
-    async def _post_alerts(self, session: aiohttp.ClientSession, url: str, alerts: list[Alert]) -> None:
+    async def _post_alerts(
+        self, session: aiohttp.ClientSession, destination: _Destination, alerts: list[Alert]
+    ) -> None:
         body = [format_alert(x, self._settings.web_url, self._cluster_id, time.time()) for x in alerts]
         async with session.post(
-            f"{url.rstrip('/')}/api/v2/alerts",
+            f"{destination.url}/api/v2/alerts",
             data=msgspec.json.encode(body),
-            headers={"Content-Type": "application/json"},
+            headers=destination.headers,
             allow_redirects=False,
             ssl=self._ssl_context,
         ) as response:
-            if response.status != 200:
+            if response.status // 100 != 2:
                 raise aiohttp.ClientError(f"status {response.status}, {await response.content.read(200)!r}")
         self._coordinator.statistics.counters["alerts_delivered"] += len(alerts)

@@ -44,6 +44,10 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
     reference: Verdict | None = None
     previous_size: float = 0.0  # For a growth.
     harmful_share: float = 0.0  # For a drift.
+    # It is never sent, and counts as resolved. It records that a final verdict has measured the channel.
+    is_silent: bool = False
+    # Checksums of the URLs of the Alertmanagers that have accepted the resolution.
+    notified_destinations: tuple[int, ...] = ()
 
 
 _CODEC = Codec(tuple[Alert, ...])

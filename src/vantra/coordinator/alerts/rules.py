@@ -1,25 +1,34 @@
 """The transitions of one pair's alerts, as a pure function.
 
-- A coupling alert fires for each harmed channel until a verdict rules that effect out. It also ends when the
-  pair or the channel leaves the fleet, or a new goal makes the effect harmless.
+- A coupling alert fires for a harm of at least `min_effect`. After the channel's first measurement, the harm
+  must exceed `min_effect` by a margin, so that repeated estimates near it do not start an alert by chance.
+- It ends when a final verdict no longer has the harm or shows it below `min_effect`, when a limit has removed
+  it, when the pair or the channel leaves the fleet, or when a new goal makes the effect harmless.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
   last significant one, so small steps add up.
 - A drift alert fires while the diagnosis reports the drift.
 """
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
 from vantra.coordinator.maps.change_rules import list_effect_changes
-from vantra.coordinator.maps.effects import find_channel, is_effect_harmful
+from vantra.coordinator.maps.effects import (
+    MARGIN_STANDARD_ERRORS,
+    find_channel,
+    is_above_min_effect,
+    is_effect_harmful,
+)
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import ChannelHarm
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.verdicts import Effect, Verdict
 from vantra.store.alerts import Alert, AlertIdentity, AlertKind
 
-# Alertmanager resolves an alert that is not repeated for this long, so a resolution is repeated as long.
+# Alertmanager resolves an alert that is not repeated for this long, so a resolution is retried as long.
 ALERT_LIFETIME_SECONDS = 24 * 3600.0
+
+EffectKey = tuple[str, str]  # A channel and a moment.
 
 
 def compute_alerts(
@@ -28,53 +37,95 @@ def compute_alerts(
     verdict: Verdict | None,
     drifts: Sequence[ChannelHarm],
     now: float,
+    removed_harms: Collection[EffectKey] = (),
 ) -> tuple[Alert, ...]:
-    """Return the successors of `alerts`. `verdict` is the pair's newest, or None if it has left the fleet."""
+    """Return the successors of `alerts`. `verdict` is the pair's newest, or None if it has left the fleet.
+
+    The sender's ordinary trials are measured to cause none of `removed_harms`.
+    """
     firing = {alert.identity: alert for alert in alerts if alert.resolved_at is None}
-    current = list(_iterate_coupling_alerts(topology, list(firing.values()), verdict, now)) if verdict else []
+    current = list(_iterate_coupling_alerts(topology, alerts, verdict, removed_harms, now)) if verdict else []
     for drift in drifts:
         identity = _build_identity(topology, AlertKind.DRIFT, drift, drift.channel, drift.moment)
         current.append(Alert(identity, drift.unit, drift.mean_harm, now, harmful_share=drift.harmful_share))
     successors = {
         alert.identity: replace(alert, resolved_at=now) if alert.resolved_at is None else alert
         for alert in alerts
-        if alert.resolved_at is None or now < alert.resolved_at + ALERT_LIFETIME_SECONDS
+        if alert.resolved_at is None
+        or (not alert.is_silent and now < alert.resolved_at + ALERT_LIFETIME_SECONDS)
     }
     for alert in current:
         successors[alert.identity] = replace(alert, started_at=firing.get(alert.identity, alert).started_at)
-    return tuple(successors.values())
+    if verdict:
+        known = {alert.identity for alert in alerts}
+        for effect in verdict.list_effects():
+            identity = _build_identity(topology, AlertKind.COUPLING, verdict, effect.channel, effect.moment)
+            if identity in known or not verdict.is_provisional:
+                successors.setdefault(identity, Alert(identity, "", 0.0, 0.0, 0.0, is_silent=True))
+    return tuple(sorted(successors.values(), key=lambda alert: astuple(alert.identity)))
 
 
 def _iterate_coupling_alerts(
-    topology: Topology, firing: Sequence[Alert], verdict: Verdict, now: float
+    topology: Topology,
+    alerts: Sequence[Alert],
+    verdict: Verdict,
+    removed_harms: Collection[EffectKey],
+    now: float,
 ) -> Iterator[Alert]:
     receiver = topology.loops[verdict.receiver]
     effects = sorted(verdict.list_effects(), key=lambda effect: abs(effect.effect))
     largest_harms = {(x.channel, x.moment): x for x in effects if is_effect_harmful(receiver, x)}
-    previous = {(x.identity.kind, x.identity.channel, x.identity.moment): x for x in firing}
+    firing = {
+        (x.identity.kind, x.identity.channel, x.identity.moment): x for x in alerts if x.resolved_at is None
+    }
     references = {
         (effect.channel, effect.moment): alert.reference
-        for alert in firing
+        for alert in firing.values()
         if alert.reference and is_effect_harmful(receiver, effect := alert.reference.effects[0])
     }
+    measured_channels = {x.identity.channel for x in alerts} | {x.channel for x in verdict.earlier_bounds}
     for key in references | largest_harms:
         channel, harm, reference = find_channel(receiver, key[0]), largest_harms.get(key), references.get(key)
-        changes = list_effect_changes(topology, reference, verdict) if reference else []
-        change = next((change.kind for change in changes if change.before), None)
-        if change == "resolved" or channel not in receiver.channels:
+        change = _find_change(topology, reference, verdict, harm) if reference else None
+        if change == "resolved" or key in removed_harms or channel not in receiver.channels:
+            continue
+        if not reference:
+            margin = MARGIN_STANDARD_ERRORS * (verdict.is_provisional or key[0] in measured_channels)
+        else:
+            margin = 0.0 if change in ("shrunk", "refined") else -MARGIN_STANDARD_ERRORS
+        if harm and not is_above_min_effect(receiver, harm, margin):
             continue
         identity = _build_identity(topology, AlertKind.COUPLING, verdict, *key)
-        size = harm.effect if harm else previous[AlertKind.COUPLING, *key].size
+        size = harm.effect if harm else firing[AlertKind.COUPLING, *key].size
         if change == "grown":
             growth_identity = replace(identity, kind=AlertKind.GROWTH, verdict_version=verdict.version)
             yield Alert(
                 growth_identity, channel.unit, size, now, previous_size=references[key].effects[0].effect
             )
-        elif change is None and (growth := previous.get((AlertKind.GROWTH, *key))):
+        elif change is None and (growth := firing.get((AlertKind.GROWTH, *key))):
             yield growth
         if harm and (change or not reference):
-            reference = replace(verdict, effects=(harm,), bounds=(), tokens=(verdict.token,), unheld_loops=())
+            reference = replace(
+                verdict,
+                effects=(harm,),
+                bounds=(),
+                earlier_bounds=(),
+                tokens=(verdict.token,),
+                unheld_loops=(),
+                evidence_spans=(),
+            )
         yield Alert(identity, channel.unit, size, now, reference=reference)
+
+
+def _find_change(topology: Topology, reference: Verdict, verdict: Verdict, harm: Effect | None) -> str | None:
+    """Compare `harm`, which is the largest of `verdict` on its channel, with the effect of `reference`."""
+    if verdict.is_provisional:
+        return None
+    if harm and reference.is_provisional:
+        return "refined"
+    if not harm and verdict.effects and verdict.amplitude >= reference.amplitude:
+        return "resolved"  # `effects` has every effect of at least `min_effect`.
+    return next((x.kind for x in list_effect_changes(topology, reference, verdict) if x.before), None)
 
 
 def _build_identity(

@@ -3,16 +3,21 @@
 import asyncio
 import itertools
 import logging
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Iterable, Mapping
 
-from vantra.coordinator.alerts.rules import compute_alerts
+from msgspec.structs import replace
+
+from vantra.coordinator.alerts.rules import EffectKey, compute_alerts
+from vantra.coordinator.diagnosis.selection import is_verdict_current
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
 from vantra.planning.sweeps.scope import is_candidate_pair
-from vantra.protocol.diagnoses import ChannelHarm
+from vantra.protocol.diagnoses import ChannelHarm, RemovedHarm
 from vantra.protocol.verdicts import Verdict
-from vantra.store.alerts import Alert, Pair, load_alerts, save_alerts
-from vantra.store.diagnoses import DiagnosisRepository
+from vantra.store.alerts import Alert, AlertIdentity, Pair, load_alerts, save_alerts
+from vantra.store.diagnoses import REMOVED_PREFIX, DiagnosisRepository, decode_removed_harms
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
+from vantra.store.mirror import Mirror
 
 logger = logging.getLogger(__name__)
 
@@ -37,13 +42,51 @@ class AlertTracker:
         self._fleet_version: int | None = None
         self._rows: Mapping[str, Mapping[str, Verdict]] = {}
         self._drifted_pairs: set[Pair] = set()
+        self._removed_harms = Mirror(store, REMOVED_PREFIX, decode_removed_harms, self._note_removal_change)
+        self._changed_pairs: set[Pair] = set()  # Their removed harms have changed since the last update.
+        # The destinations that have accepted a resolution, by its identity and time, until that is saved.
+        self._deliveries: dict[tuple[AlertIdentity, float | None], set[int]] = {}
+
+    def is_delivery_due(self, alert: Alert, destination: int) -> bool:
+        """Each destination gets a resolution once, because Alertmanager notifies of every repetition."""
+        return not alert.is_silent and destination not in self._add_deliveries(alert).notified_destinations
+
+    def record_delivery(self, alerts: Iterable[Alert], destination: int) -> None:
+        for alert in alerts:
+            if alert.resolved_at is not None:
+                self._deliveries.setdefault((alert.identity, alert.resolved_at), set()).add(destination)
+
+    def _add_deliveries(self, alert: Alert) -> Alert:
+        if not (destinations := self._deliveries.get((alert.identity, alert.resolved_at))):
+            return alert
+        return replace(
+            alert, notified_destinations=tuple(sorted({*alert.notified_destinations, *destinations}))
+        )
+
+    def _note_removal_change(self, _sender: str, *harm_lists: list[RemovedHarm] | None) -> None:
+        self._changed_pairs.update(
+            (x.verdict.sender, x.verdict.receiver) for harms in harm_lists for x in harms or ()
+        )
+
+    def _list_removed_harms(self, fleet: FleetVersion, verdict: Verdict) -> list[EffectKey]:
+        return [
+            (harm.channel, harm.moment)
+            for harm in self._removed_harms.values.get(verdict.sender, ())
+            if harm.verdict.receiver == verdict.receiver and is_verdict_current(fleet, harm.verdict, verdict)
+        ]
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._removed_harms.run())
+            await self._removed_harms.wait_until_loaded()
+            await self._repeat_updates()
+
+    async def _repeat_updates(self) -> None:
         while True:
             try:
                 self.alerts = await load_alerts(self._store)  # A save that failed may have committed.
                 for index in itertools.count():
-                    await self.update_alerts(is_full_update=index % UPDATES_PER_FULL_UPDATE == 0)
+                    await self._update_alerts(is_full_update=index % UPDATES_PER_FULL_UPDATE == 0)
                     await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
             except StoreError as error:
                 logger.warning("Alerts are delayed: %s", error)
@@ -51,13 +94,16 @@ class AlertTracker:
                 logger.exception("Updating the alerts failed")
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
 
-    async def update_alerts(self, *, is_full_update: bool) -> None:
+    async def _update_alerts(self, *, is_full_update: bool) -> None:
         drifts: dict[Pair, list[ChannelHarm]] = {}
         for harm in await DiagnosisRepository(self._store).load_drifted_harms():
             drifts.setdefault((harm.sender, harm.receiver), []).append(harm)
         snapshot = await self._snapshots.open_couplings(None)
         topology, rows = snapshot.fleet.topology, snapshot.view_couplings().copy_rows()
-        pairs = self._drifted_pairs | drifts.keys()
+        deliveries = {key: set(destinations) for key, destinations in self._deliveries.items()}
+        pairs = self._drifted_pairs | drifts.keys() | {(x.sender, x.receiver) for x, _ in deliveries}
+        # After a failure, the next update is a full one.
+        pairs, self._changed_pairs = pairs | self._changed_pairs, set()
         if is_full_update or snapshot.fleet.version != self._fleet_version:
             pairs, self._rows = pairs | self.alerts.keys(), {}
         for first, second in ((rows, self._rows), (self._rows, rows)):
@@ -74,11 +120,13 @@ class AlertTracker:
                     harms = drifts.get(pair, [])
                     if verdict is None and any(x.reference and x.resolved_at is None for x in alerts):
                         verdict = await _load_verdict(snapshot, *pair)
-                successors = compute_alerts(topology, alerts, verdict, harms, self._get_unix_time())
-                if successors != alerts:
+                removed = self._list_removed_harms(snapshot.fleet, verdict) if verdict else []
+                successors = compute_alerts(topology, alerts, verdict, harms, self._get_unix_time(), removed)
+                if (successors := tuple(map(self._add_deliveries, successors))) != alerts:
                     changes[pair] = successors
             await (self._save_changes(changes) if changes else asyncio.sleep(0))
         self._fleet_version, self._rows, self._drifted_pairs = snapshot.fleet.version, rows, set(drifts)
+        self._deliveries = {key: x for key, x in self._deliveries.items() if x != deliveries.get(key)}
 
     async def _save_changes(self, changes: dict[Pair, tuple[Alert, ...]]) -> None:
         if await save_alerts(self._store, changes, self._fence) is None:

@@ -3,7 +3,12 @@
 import math
 from typing import Literal, NamedTuple
 
-from vantra.coordinator.maps.effects import SIGNIFICANT_STANDARD_ERRORS, is_effect_harmful, list_bounds
+from vantra.coordinator.maps.effects import (
+    SIGNIFICANT_STANDARD_ERRORS,
+    is_above_min_effect,
+    is_effect_harmful,
+    list_bounds,
+)
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import EXCESS_TRIALS, Effect, Verdict
 
@@ -82,10 +87,13 @@ def _is_different(before: Effect, after: Effect) -> bool:
 
 
 def _is_new_effect(topology: Topology, effect: Effect, old: Verdict, new: Verdict) -> bool:
-    """A harm that `old` did not list is always new. Another effect is new only if `old` contradicts it."""
-    test = effect.channel, effect.moment, effect.probe_index
-    return (
-        bool(is_effect_harmful(topology.loops[new.receiver], effect))
-        or is_effect_ruled_out(topology, effect, new, old)
-        or any((x.channel, x.moment, x.probe_index) == test for x in old.list_effects())
+    """Return whether `old`, which lists no such effect, contradicts `effect`.
+
+    It lists every effect of at least `min_effect`, so an unlisted one near that size may be unchanged.
+    """
+    receiver, test = topology.loops[new.receiver], (effect.channel, effect.moment, effect.probe_index)
+    if any((x.channel, x.moment, x.probe_index) == test for x in old.list_effects()):
+        return True
+    return is_above_min_effect(receiver, effect) and (
+        bool(is_effect_harmful(receiver, effect)) or is_effect_ruled_out(topology, effect, new, old)
     )

@@ -4,11 +4,14 @@ from collections.abc import Iterable, Sequence
 
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
-from vantra.protocol.verdicts import ChannelBound, Effect, Verdict
+from vantra.protocol.verdicts import ChannelBound, Effect, PairEstimate, Verdict
 from vantra.protocol.views import BoundRow
 
 # A difference of this many standard errors is not noise.
 SIGNIFICANT_STANDARD_ERRORS = 4.0
+# An estimate is on one side of `min_effect` in one sweep, and this far on the other side in the next, with a
+# probability of at most 0.5%: the square of the normal tail beyond half the margin.
+MARGIN_STANDARD_ERRORS = 3.0
 
 RankKey = tuple[float, str, str]  # The negated size, the sender and the receiver.
 
@@ -34,12 +37,20 @@ def list_bounds(verdict: Verdict) -> Sequence[ChannelBound | BoundRow]:
     return [BoundRow(verdict.channel, verdict.ruled_out_effect, verdict.ruled_out_lag_seconds)]
 
 
-def is_effect_harmful(receiver: Loop, effect: Effect) -> bool | None:
+def is_effect_harmful(receiver: Loop, effect: Effect | PairEstimate) -> bool | None:
     """Return None for a change of the mean of a channel without a goal."""
     goal = "minimize" if effect.moment == "variance" else find_channel(receiver, effect.channel).goal
     if goal is None:
         return None
     return effect.effect > 0 if goal == "minimize" else effect.effect < 0
+
+
+def is_above_min_effect(
+    receiver: Loop, effect: Effect, margin_standard_errors: float = MARGIN_STANDARD_ERRORS
+) -> bool:
+    """An effect of an earlier release has no `min_effect`, and counts as above it."""
+    min_effect = find_channel(receiver, effect.channel).min_effect_absolute or effect.min_effect
+    return not min_effect or abs(effect.effect) - margin_standard_errors * effect.effect_error >= min_effect
 
 
 def assess_harm(receiver: Loop, effects: Iterable[Effect]) -> bool | None:
