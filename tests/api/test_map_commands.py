@@ -3,12 +3,15 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 from typer.testing import CliRunner
 
 from tests.api.harness import create_credential, wait_until
 from tests.api.sample_map import archive_map
 from vantra.api.credentials import Role
 from vantra.cli.main import create_app
+from vantra.detection.receiver import summarize_demand
+from vantra.protocol.verdicts import PairEstimate, UndecidedReason
 
 
 @pytest.fixture
@@ -50,3 +53,21 @@ async def test_commands_count_the_pairs_without_a_current_verdict(server, run_co
 
     await wait_until(is_opened)
     assert "6 being measured" in await run_command("changes")
+
+
+async def test_commands_show_the_estimate_of_a_pair_that_looks_coupled(server, run_command):
+    assert "No pair without a verdict looks coupled" in await run_command("suspects")
+    repository = server.coordinator.receivers
+    stored = await repository.load_receiver("a")
+    state = replace(
+        stored.state,
+        version=stored.state.version + 1,
+        undecided={"c": UndecidedReason.DEADLINE},
+        estimates={"c": PairEstimate("temperature", 0, 3.0, 0.4, 4.0, 20.0, is_suspect=True)},
+    )
+    demand = summarize_demand(server.coordinator.fleets.topology, state)
+    assert await repository.save_receiver(stored, state, demand, [])
+    assert "`vantra suspects` lists" in await run_command("map")
+    output = await run_command("suspects --loop a")
+    assert output.startswith("No verdict:") and "a temperature +3 °C ± 0.4 harmful deadline" in output
+    assert "looks coupled: yes, but unconfirmed" in await run_command("pair c a")

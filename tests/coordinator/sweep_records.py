@@ -12,5 +12,7 @@ def build_verdict(sender, receiver, effect=5.0, **fields):
     return replace(verdict, **fields)
 
 
-def build_state(receiver, verdicts=(), open_senders=(), undecided=None):
-    return ReceiverState(receiver, 1, 1, 0, tuple(verdicts), tuple(open_senders), undecided or {}, b"")
+def build_state(receiver, verdicts=(), open_senders=(), undecided=None, **fields):
+    return ReceiverState(
+        receiver, 1, 1, 0, tuple(verdicts), tuple(open_senders), undecided or {}, b"", **fields
+    )

@@ -9,10 +9,11 @@ from tests.coordinator.sweep_records import build_verdict
 from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
 from vantra.coordinator.maps.changes import select_previous_sweep
 from vantra.coordinator.maps.index import MAX_UPDATED_ROWS
+from vantra.coordinator.maps.views import list_covered_hours
 from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
-from vantra.protocol.verdicts import ChannelBound, Effect, UndecidedReason
+from vantra.protocol.verdicts import ChannelBound, Effect, PairEstimate, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
 
 CHANNELS = (Channel("draw", ("feed",), "minimize"), Channel("flow", ("water",), "maximize"))
@@ -70,6 +71,8 @@ async def test_rank_filters_and_matrices_use_all_effects(node):
         (build_coupling(build_effect(10.0), amplitude=0.5), ["grown"]),
         (build_coupling(build_effect(-5.0)), ["new"]),
         (build_coupling(build_effect(5.0), build_effect(-3.0, "flow")), ["new"]),
+        (build_coupling(build_effect(5.0), build_effect(-3.0, "flow", min_effect=2.9)), []),
+        (build_coupling(build_effect(5.0), build_effect(-3.0, "flow", min_effect=2.0)), ["new"]),
         (build_coupling(build_effect(3.0, "flow"), bounds=(ChannelBound("draw", 2.0, 0.0),)), ["resolved"]),
     ],
 )
@@ -164,3 +167,52 @@ async def test_ranking_that_is_far_behind_is_rebuilt(node):
     for version in range(1, 2 * MAX_UPDATED_ROWS):
         await save_row(node, "b", build_verdict("a", "b", float(version), version=version))
     assert [item.version for item in (await node.maps.list_couplings()).items] == [version]
+
+
+@pytest.mark.parametrize(("size", "expected"), [(2.1, True), (3.0, False)])
+async def test_new_coupling_near_min_effect_is_marked_as_marginal(node, size, expected):
+    await save_row(node, "b", build_clearance(2.0))
+    await archive_map(node, 1)
+    await save_row(node, "b", build_coupling(build_effect(size, min_effect=2.0), version=2))
+    await archive_map(node, 2)
+    [change] = (await node.maps.list_changes(1)).items
+    assert (change.kind, change.is_marginal) == ("new", expected)
+
+
+@pytest.mark.parametrize(
+    ("spans", "expected"),
+    [
+        ([], []),
+        ([(3600, 7200)], [(1, 2)]),
+        ([(3500, 3700), (86400 + 7300, 86400 + 7400), (36000, 36000)], [(0, 3), (10, 11)]),
+        ([(86000, 87000)], [(0, 1), (23, 24)]),
+    ],
+)
+def test_covered_hours_are_those_of_the_day(spans, expected):
+    assert list_covered_hours(spans) == expected
+
+
+@pytest.mark.parametrize("limit", [1, 100])
+async def test_suspects_are_listed_across_short_pages(node, monkeypatch, limit):
+    monkeypatch.setattr("vantra.coordinator.maps.suspects.STATES_PER_READ", 1)
+    monkeypatch.setattr("vantra.coordinator.maps.suspects.MAX_STATE_COUNT", 1)
+    await replace_fleet(node, MIXED_FLEET)
+    suspect = PairEstimate("draw", 0, 9.0, 1.0, 12.0, 100.0, is_suspect=True)
+    quiet, flow = replace(suspect, is_suspect=False), replace(suspect, channel="flow")
+    await save_row(node, "a", open_senders=["b"], estimates={"b": quiet, "c": suspect})
+    await save_row(node, "b", open_senders=["a", "c"], estimates={"a": suspect, "c": flow})
+    await save_row(node, "c", undecided={"a": UndecidedReason.DEADLINE}, estimates={"a": suspect})
+
+    async def list_all_names(**selection):
+        page = await node.maps.list_suspects(limit=limit, **selection)
+        names = list_names(page.items)
+        while page.next_cursor:
+            page = await node.maps.list_suspects(limit=limit, cursor=page.next_cursor, **selection)
+            names += list_names(page.items)
+        return names
+
+    assert await list_all_names() == ["ab", "cb", "ac"]
+    assert await list_all_names(resource="water") == ["cb"]
+    assert await list_all_names(loop="a") == ["ab", "ac"]
+    estimate = (await node.maps.get_pair("a", "c")).estimate
+    assert (estimate.effect, estimate.harmful, estimate.reason) == (9.0, True, UndecidedReason.DEADLINE)

@@ -91,7 +91,13 @@ async def test_export_has_every_field_of_every_verdict(nodes):
     verdicts = await save_random_map(nodes[0], random.Random(1), 1)
     rows = [to_builtins(row) async for batch in nodes[1].maps.export_verdicts() for row in batch]
     assert rows == [
-        asdict(x) | {"token": x.token, "effects": list(map(asdict, x.list_effects())), "bounds": []}
+        asdict(x)
+        | {
+            "token": x.token,
+            "effects": list(map(asdict, x.list_effects())),
+            "bounds": [],
+            "earlier_bounds": [],
+        }
         for x in verdicts
     ]
 

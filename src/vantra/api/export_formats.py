@@ -8,6 +8,7 @@ from xml.sax.saxutils import escape, quoteattr
 
 import msgspec
 
+from vantra.protocol.verdicts import TimeSpan
 from vantra.protocol.views import BoundRow, EffectRow, LoopSummary, VerdictRow, VerdictView
 
 _EMPTY_CELL = msgspec.Raw(b"")
@@ -17,7 +18,11 @@ _FORMULA_PREFIXES = tuple("=+-@'\uff1d\uff0b\uff0d\uff20")
 _LAST_COLUMNS = {
     name: index
     for index, name in enumerate(
-        ("tokens", "probe_count", "effects", "bounds", "unheld_loops", "covered_pushes"), 1
+        (
+            *("tokens", "probe_count", "effects", "bounds", "unheld_loops", "covered_pushes"),
+            *("longest_push_seconds", "is_provisional", "covered_hours", "evidence_spans", "earlier_bounds"),
+        ),
+        1,
     )
 }
 
@@ -99,7 +104,8 @@ _CSV_CONVERTERS: dict[object, Callable[[Any], Iterable[object]]] = {
     float | None: lambda column: [_EMPTY_CELL if value is None else value for value in column],
     str: partial(map, _quote_text),
     **dict.fromkeys(
-        (tuple[int, ...], tuple[str, ...], Sequence[EffectRow], Sequence[BoundRow]), _quote_json_lists
+        (tuple[int, ...], tuple[str, ...], tuple[TimeSpan, ...], Sequence[EffectRow], Sequence[BoundRow]),
+        _quote_json_lists,
     ),
 }
 ROW_ENCODERS: dict[str, Callable[[Sequence[VerdictRow]], bytes]] = {

@@ -52,7 +52,7 @@ async def list_couplings(
         owner=owner,
         sweep=sweep,
     )
-    _print_result(session, page, map_output.print_couplings)
+    _print_result(session, page, lambda _: map_output.print_couplings(page, resource))
     await _print_coverage(session, sweep, loop or sender or receiver, resource)
 
 
@@ -108,6 +108,17 @@ async def list_pairs(
     _print_result(session, page, map_output.print_pair_page)
 
 
+async def list_suspects(
+    session: Session,
+    loop: Annotated[str | None, typer.Option(help="Only pairs from or to this loop.")] = None,
+    resource: Annotated[str | None, typer.Option(help="Only pairs through this resource.")] = None,
+    limit: LimitOption = 100,
+) -> None:
+    """List the pairs that look coupled but have no verdict, with their estimates."""
+    page = await session.fetch_pages("/v1/suspects", limit, loop=loop, resource=resource)
+    _print_result(session, page, map_output.print_suspects)
+
+
 async def show_loop(session: Session, loop: str, sweep: SweepOption = None) -> None:
     """Show a loop, its couplings in both directions and its pairs without a verdict."""
     result = await session.client.get("/v1/loop", id=loop, sweep=sweep)
@@ -161,6 +172,7 @@ def register_commands(app: typer.Typer) -> None:
     app.command("map", rich_help_panel=panel)(connect_command(list_couplings))
     app.command("pair", rich_help_panel=panel)(connect_command(show_pair))
     app.command("pairs", rich_help_panel=panel)(connect_command(list_pairs))
+    app.command("suspects", rich_help_panel=panel)(connect_command(list_suspects))
     app.command("loop", rich_help_panel=panel)(connect_command(show_loop))
     app.command("resource", rich_help_panel=panel)(connect_command(show_resource))
     app.command("search", rich_help_panel=panel)(connect_command(search_fleet))

@@ -23,8 +23,39 @@ _MATRIX_LEGEND = (
 )
 
 
-def print_couplings(page: Document) -> None:
-    _print_coupling_table(page["items"], "No coupling is saved that matches.")
+def print_couplings(page: Document, resource: str | None = None) -> None:
+    """With `resource`, omit the effects that go through other resources."""
+    verdicts = page["items"]
+    if resource:
+        verdicts = [x | {"effects": _select_effects(x["effects"], resource)} for x in verdicts]
+    _print_coupling_table(verdicts, "No coupling is saved that matches.")
+    _print_page_footer(page)
+
+
+def _select_effects(effects: list[Document], resource: str) -> list[Document]:
+    """Like the API, accept `resource` in another case."""
+    return [x for x in effects if resource in x["resources"]] or [
+        x for x in effects if resource.casefold() in map(str.casefold, x["resources"])
+    ]
+
+
+def print_suspects(page: Document) -> None:
+    rows = [
+        (
+            x["sender"],
+            format_setpoints(x["push_values"]),
+            x["receiver"],
+            x["channel"],
+            _format_estimate(x),
+            _format_impact(x),
+            x["reason"] or "being measured",
+        )
+        for x in page["items"]
+    ]
+    if rows:
+        print("No verdict: these pairs look coupled, but no randomized push has confirmed them.\n")
+    headers = ("sender", "push", "receiver", "channel", "estimate", "impact", "state")
+    print_table(headers, rows, "No pair without a verdict looks coupled so far.")
     _print_page_footer(page)
 
 
@@ -38,6 +69,8 @@ def print_coverage(coverage: Document) -> None:
     if missing_count := sum(counts.values()):
         details = ", ".join(f"{count} {label}" for label, count in counts.items() if count)
         print(f"\n{missing_count} of {coverage['pair_count']} pairs have no current verdict: {details}.")
+        if missing_count > counts["not measured"]:
+            print("`vantra suspects` lists those that look coupled.")
 
 
 def print_pair_page(page: Document) -> None:
@@ -53,12 +86,21 @@ def print_pair(pair: Document, now: float) -> None:
         "undecided because": pair["reason"],
         **(pair["reason_description"] or {}),
     }
+    if estimate := pair["estimate"]:
+        fields |= {
+            "looks coupled": "yes, but unconfirmed; this is no verdict" if estimate["is_suspect"] else None,
+            "estimate so far": f"{estimate['channel']} {_format_estimate(estimate)}",
+            "estimate's push": format_setpoints(estimate["push_values"]) or None,
+        }
     if verdict := pair["verdict"]:
         unit, is_coupled = verdict["unit"], verdict["coupled"]
         fields |= {
             "pushes covered": "; ".join(map(format_setpoints, verdict["covered_pushes"])),
             "neutral": format_setpoints(verdict["neutral_values"]),
             "amplitude": f"{verdict['amplitude']:.0%}",
+            "longest push": _format_seconds(verdict["longest_push_seconds"]),
+            "hours covered": _format_hours(verdict["covered_hours"]),
+            "provisional": "further effects may be found" if verdict["is_provisional"] else None,
             "could not be held": verdict["unheld_loops"] or None,
             "path": _format_path(verdict) if is_coupled else None,
             "impact": _format_impact(verdict) if is_coupled else None,
@@ -78,6 +120,8 @@ def print_pair(pair: Document, now: float) -> None:
     if verdict:
         _print_effects(verdict["effects"])
         _print_bounds(f"Ruled out in sweep {verdict['sweep_id']}", verdict["bounds"])
+        if verdict["longest_push_seconds"]:
+            print("\nA response that needs a longer push, or another time of day, is not covered.")
         if verdict["probe_count"] is None:
             print("\nThis verdict is from an earlier release, which recorded only one channel.")
     if pair["trace"]:
@@ -145,7 +189,7 @@ def print_search_results(results: Document) -> None:
 def print_changes(page: Document) -> None:
     rows = (
         (
-            change["kind"],
+            "new (marginal)" if change["is_marginal"] else change["kind"],
             change["sender"],
             change["receiver"],
             _summarize_verdict(change["before"]) or change["before_status"],
@@ -206,14 +250,17 @@ def _print_effects(effects: list[Document]) -> None:
             effect["resources"],
             _format_change(effect),
             f"{effect['effect_error']:.2g}",
-            None if effect["lag_seconds"] is None else f"{effect['lag_seconds']:.0f} s",
+            _format_seconds(effect["lag_seconds"]),
+            _format_seconds(effect["longest_push_seconds"]),
             _format_impact(effect) + (f" (goal: {effect['goal']})" if effect["goal"] else ""),
         )
         for effect in effects
     ]
     if rows:
         print("\nEffects")
-        print_table(("push", "channel", "through", "change", "standard error", "lag", "impact"), rows)
+        print_table(
+            ("push", "channel", "through", "change", "standard error", "lag", "longest push", "impact"), rows
+        )
 
 
 def _print_bounds(title: str, bounds: list[Document]) -> None:
@@ -290,6 +337,19 @@ def _format_lags(bound: Document) -> str:
     if bound["lag_seconds"] is None:
         return "not recorded"
     return f"up to {bound['lag_seconds']:.0f} s" if bound["lag_seconds"] >= 1 else "within one trial"
+
+
+def _format_seconds(seconds: float | None) -> str | None:
+    return None if seconds is None else f"{seconds:.0f} s"
+
+
+def _format_hours(hours: list[list[int]]) -> str | None:
+    return ", ".join(f"{start:02}:00-{end:02}:00" for start, end in hours) + " UTC" if hours else None
+
+
+def _format_estimate(estimate: Document) -> str:
+    error = math.inf if estimate["effect_error"] is None else estimate["effect_error"]
+    return f"{_format_change(estimate | {'percent': None})} ± {error:.2g}"
 
 
 def _format_change(effect: Document) -> str:

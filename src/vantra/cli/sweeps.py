@@ -10,11 +10,22 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
-from vantra.cli.output import format_duration, format_time, print_fields, print_table
+from vantra.cli.output import escape_text, format_duration, format_time, print_fields, print_table
+from vantra.cli.schedule import parse_measurement_hours
 
 _POLL_SECONDS = 1.0
 
 WaitOption = Annotated[bool, typer.Option("--wait", help="Wait for the end; fail if it is cancelled.")]
+DeadlineOption = Annotated[
+    float | None,
+    typer.Option(
+        help="End within this time, without pauses, stops and blackouts. Default: the schedule's, or 168."
+    ),
+]
+HoursOption = Annotated[
+    list[str] | None,
+    typer.Option(metavar="HH:MM/HH:MM", help="Measure only then, in the schedule's time zone. Repeatable."),
+]
 ActiveSweepArgument = Annotated[
     int | None, typer.Argument(metavar="[ID]", min=1, help="Fail unless this is the active sweep.")
 ]
@@ -36,17 +47,26 @@ def _print_status(status: dict[str, Any]) -> None:
             "blackout until": format_time(status["blackout_until"]),
             "next sweep": format_time(status["next_scheduled_at"]) or "not scheduled",
             **(_describe_sweep(sweep) if sweep else {"sweep": "none; `vantra sweep start` starts one"}),
+            "idle": status.get("idle_reason") and status["idle_reason"].replace("_", " "),
             "next round": format_time(status.get("next_round_at")),
         }
     )
     if sweep:
-        _print_blocking_loops(sweep["progress"])
+        _print_obstacles(sweep)
     if faults := status.get("misbehaving_loops"):
         print()
         print_table(("misbehaving loop", "detail"), faults.items())
 
 
-def _print_blocking_loops(progress: dict[str, Any]) -> None:
+def _print_obstacles(sweep: dict[str, Any]) -> None:
+    progress = sweep["progress"]
+    if sweep.get("outcome") == "unfinished":
+        print(
+            f"\n{progress['overdue_count']} pairs did not fit the deadline. The next sweep continues"
+            " from their evidence.\n`vantra suspects` lists those that look coupled."
+        )
+    if warning := progress.get("deadline_warning"):
+        print(f"\nwarning: {escape_text(warning['message'])}")
     if loops := progress.get("blocking_loops"):
         print()
         print_table(
@@ -58,7 +78,7 @@ def _print_blocking_loops(progress: dict[str, Any]) -> None:
 
 def _print_sweep(sweep: dict[str, Any]) -> None:
     print_fields(_describe_sweep(sweep))
-    _print_blocking_loops(sweep["progress"])
+    _print_obstacles(sweep)
 
 
 def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
@@ -77,6 +97,8 @@ def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
         "duration": finished_at and format_duration(finished_at - sweep["started_at"]),
         "expected end": format_time(progress.get("expected_end_at")),
         "deadline": deadline,
+        "measurement hours": ["{start}-{end}".format(**x) for x in sweep.get("measurement_hours", ())]
+        or None,
         "pairs": _format_pair_counts(sweep),
         **({"waiting for loops": progress["waiting_for"]} if progress["waiting_for"] else {}),
         "held loop-hours": f"{progress['held_loop_hours']:.1f}"
@@ -100,8 +122,12 @@ def _format_pair_counts(sweep: dict[str, Any]) -> str:
 
 
 def _format_state(sweep: dict[str, Any]) -> str:
-    is_stopped = sweep["state"] == "running" and sweep["progress"].get("is_stopped")
-    return "halted by an emergency stop" if is_stopped else str(sweep["state"])
+    progress = sweep["progress"]
+    if sweep["state"] != "running" or not progress.get("is_stopped"):
+        return str(sweep.get("outcome") or sweep["state"])
+    if resources := progress.get("stopped_resources"):
+        return f"running, except for an emergency stop on {', '.join(resources)}"
+    return "halted by an emergency stop"
 
 
 def _print_state(sweep: dict[str, Any]) -> None:
@@ -124,23 +150,29 @@ async def start_sweep(
     plan_path: Annotated[
         Path | None, typer.Option("--plan", help="Stay within this output of `vantra plan --output`.")
     ] = None,
-    deadline_hours: Annotated[
-        float | None,
-        typer.Option(
-            help="End within this time, without pauses, stops and blackouts. Default: the schedule's, or 168."
-        ),
-    ] = None,
+    deadline_hours: DeadlineOption = None,
+    measurement_hours: HoursOption = None,
     wait: WaitOption = False,
 ) -> None:
     """Start a sweep of the whole fleet. It moves setpoints."""
     from vantra.documents.loading import load_document
     from vantra.protocol.sweeps import SweepPlan
 
-    if deadline_hours is not None and not math.isfinite(deadline_hours):  # JSON would turn it into null.
-        raise CommandError(f"--deadline-hours must be finite, got {deadline_hours}", 2)
-    plan = load_document(plan_path, SweepPlan, "plan") if plan_path else None
-    body = {"plan": plan, **({} if deadline_hours is None else {"deadline_seconds": deadline_hours * 3600})}
+    timing = _build_timing(deadline_hours, measurement_hours)
+    body = {"plan": load_document(plan_path, SweepPlan, "plan") if plan_path else None, **timing}
     await report_start(session, await session.client.post("/v1/sweeps", body), wait)
+
+
+def _build_timing(deadline_hours: float | None, measurement_hours: list[str] | None) -> dict[str, object]:
+    """Return only the fields that are set, because nodes of earlier releases reject the others."""
+    fields: dict[str, object] = {}
+    if deadline_hours is not None:
+        if not math.isfinite(deadline_hours):  # JSON would turn it into null.
+            raise CommandError(f"--deadline-hours must be finite, got {deadline_hours}", 2)
+        fields["deadline_seconds"] = deadline_hours * 3600
+    if measurement_hours:
+        fields["measurement_hours"] = parse_measurement_hours(measurement_hours)
+    return fields
 
 
 async def retest_pairs(
@@ -154,6 +186,8 @@ async def retest_pairs(
     pairs: Annotated[
         list[str] | None, typer.Option("--pair", metavar="SENDER:RECEIVER", help="One pair. Repeatable.")
     ] = None,
+    deadline_hours: DeadlineOption = None,
+    measurement_hours: HoursOption = None,
     wait: WaitOption = False,
 ) -> None:
     """Measure some pairs again. It moves setpoints."""
@@ -163,7 +197,8 @@ async def retest_pairs(
         if pair.count(":") != 1:
             raise CommandError(f"--pair must have the form SENDER:RECEIVER, got {pair!r}", 2)
     scope = {"loops": loops or [], "resources": resources or [], "pairs": [x.split(":") for x in pairs or ()]}
-    await report_start(session, await session.client.post("/v1/sweeps/retest", scope), wait)
+    body = {**scope, **_build_timing(deadline_hours, measurement_hours)}
+    await report_start(session, await session.client.post("/v1/sweeps/retest", body), wait)
 
 
 async def report_start(session: Session, sweep: dict[str, Any], wait: bool) -> None:
@@ -225,7 +260,9 @@ async def _wait_until_finished(session: Session, sweep: dict[str, Any]) -> dict[
             sweep = await session.client.get("/v1/sweep", id=sweep["id"])
             line = f"Sweep {sweep['id']} is {_format_state(sweep)}: {_format_pair_counts(sweep)}"
             if sweep["state"] == "running":
-                line = "\n".join([line, *await _fetch_warnings(session)])
+                line = "\n".join([escape_text(line), *await _fetch_warnings(session)])
+                if warning := sweep["progress"].get("deadline_warning"):
+                    line += f"\nwarning: {escape_text(warning['message'])}"
         except ApiError as error:
             if error.code != "unavailable":
                 raise
@@ -261,7 +298,7 @@ async def list_sweeps(session: Session) -> None:
 
 def _print_sweeps(sweeps: list[dict[str, Any]]) -> None:
     columns = ("started", "duration", "held loop-hours", "pairs")
-    rows = ([x["id"], _get_kind(x), x["state"], *map(_describe_sweep(x).get, columns)] for x in sweeps)
+    rows = ([x["id"], _get_kind(x), _format_state(x), *map(_describe_sweep(x).get, columns)] for x in sweeps)
     print_table(("id", "kind", "state", *columns), rows, "No sweep has been started.")
 
 

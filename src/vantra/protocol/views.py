@@ -11,7 +11,7 @@ from msgspec.structs import astuple
 from vantra.fleet.difference import FleetDifference
 from vantra.fleet.model import Loop
 from vantra.protocol.reasons import ReasonDescription
-from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason, Verdict
+from vantra.protocol.verdicts import EvidenceTrace, TimeSpan, UndecidedReason, Verdict
 
 DEFAULT_PAGE_SIZE = 100
 MAX_PAGE_SIZE = 10_000
@@ -86,12 +86,16 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     probe_count: int | None
     token: int
     unheld_loops: tuple[str, ...]
+    longest_push_seconds: float | None
+    is_provisional: bool
+    evidence_spans: tuple[TimeSpan, ...]
     effects: Sequence[EffectRow]
     bounds: Sequence[BoundRow]
+    earlier_bounds: Sequence[BoundRow]
 
 
 # The leading fields that a `VerdictRow` copies from a `Verdict`.
-get_copied_fields = attrgetter(*VerdictRow.__struct_fields__[:-2])
+get_copied_fields = attrgetter(*VerdictRow.__struct_fields__[:-3])
 
 
 def build_verdict_row(verdict: Verdict) -> VerdictRow:
@@ -99,6 +103,7 @@ def build_verdict_row(verdict: Verdict) -> VerdictRow:
         *get_copied_fields(verdict),
         [EffectRow(*astuple(effect)) for effect in verdict.list_effects()] if verdict.coupled else [],
         [BoundRow(bound.channel, bound.ruled_out_effect, bound.lag_seconds) for bound in verdict.bounds],
+        [BoundRow(*astuple(bound)) for bound in verdict.earlier_bounds],
     )
     return VerdictRow(*fields)
 
@@ -129,6 +134,7 @@ class VerdictView(VerdictRow, frozen=True, gc=False):
 
     effects: Sequence[EffectView]
     bounds: Sequence[BoundView]
+    earlier_bounds: Sequence[BoundView]
     sender_owner: str
     receiver_owner: str
     resources: tuple[str, ...]
@@ -140,6 +146,28 @@ class VerdictView(VerdictRow, frozen=True, gc=False):
     harmful: bool | None  # True if any effect is harmful; else None if any has no goal.
     is_outdated: bool  # The configuration of the sender or receiver changed after `decided_at`.
     covered_pushes: list[dict[str, float]]
+    covered_hours: list[tuple[int, int]]  # The whole hours of the day, in UTC, that `evidence_spans` touch.
+
+
+class EstimateView(msgspec.Struct, frozen=True, gc=False):
+    """What the readings show so far of a pair's least cleared test. It is no verdict."""
+
+    sender: str
+    receiver: str
+    is_suspect: bool  # The pair looks coupled, but no randomized train has confirmed it.
+    is_open: bool
+    reason: UndecidedReason | None
+    channel: str
+    moment: Literal["mean", "variance"]
+    effect: float
+    effect_error: float
+    ruled_out_effect: float
+    unit: str
+    goal: Literal["minimize", "maximize"] | None
+    harmful: bool | None
+    resources: tuple[str, ...]
+    push_values: dict[str, float]
+    neutral_values: dict[str, float]
 
 
 class PairSummary(msgspec.Struct, frozen=True, gc=False):
@@ -166,6 +194,7 @@ class PairView(msgspec.Struct, frozen=True):
     revision: int
     reason_description: ReasonDescription | None
     undecided_bounds: list[BoundView]  # What the sweep had ruled out when it stopped.
+    estimate: EstimateView | None  # Of an open or undecided pair.
 
 
 class PairFilter(msgspec.Struct, frozen=True):
@@ -269,6 +298,8 @@ class PairChange(msgspec.Struct, frozen=True):
     before: VerdictView | None
     after: VerdictView | None
     clearance: VerdictView | None  # The uncoupled verdict that replaced `before`.
+    # A new coupling whose effects are all near `min_effect`, so that the earlier sweep may have missed it.
+    is_marginal: bool
 
 
 class ChangePage(ResultPage[PairChange], frozen=True):

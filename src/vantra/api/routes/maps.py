@@ -14,6 +14,7 @@ from vantra.protocol.views import (
     ChangeKind,
     ChangePage,
     CouplingFilter,
+    EstimateView,
     LoopCouplings,
     LoopPairs,
     LoopSummary,
@@ -49,6 +50,11 @@ class PairsQuery(PageQuery, frozen=True):
     sweep: SweepId | None = None
     status: PairStatus | None = None
     reason: UndecidedReason | None = None
+    loop: Identifier | None = None
+    resource: Identifier | None = None
+
+
+class SuspectsQuery(PageQuery, frozen=True):
     loop: Identifier | None = None
     resource: Identifier | None = None
 
@@ -123,6 +129,17 @@ async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[P
         sweep_id=query.sweep,
         cursor=query.cursor,
         limit=query.limit,
+    )
+
+
+@routes.register_route("GET", "/v1/suspects", READERS, requires_time=False)
+async def list_suspects(context: RequestContext, query: SuspectsQuery) -> ResultPage[EstimateView]:
+    """List the open and undecided pairs that look coupled, with their estimates. None is a verdict.
+
+    On a large fleet, a page with a `next_cursor` may be short or empty.
+    """
+    return await context.coordinator.maps.list_suspects(
+        loop=query.loop, resource=query.resource, cursor=query.cursor, limit=query.limit
     )
 
 

@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
-from vantra.coordinator.maps.effects import RankKey, compute_rank_key
+from vantra.coordinator.maps.effects import RankKey, compute_rank_key, is_above_min_effect
 from vantra.coordinator.maps.snapshots import MapSnapshot, Pair
 from vantra.coordinator.maps.views import describe_verdict, summarize_any_pair
 from vantra.coordinator.tasks import RunBlocking
@@ -51,6 +51,8 @@ class MapComparison(NamedTuple):
 
 
 def describe_change(before: FleetVersion, after: FleetVersion, change: Change) -> PairChange:
+    receiver, effects = after.topology.loops[change.key[2]], change.after.effects if change.after else ()
+    is_marginal = bool(effects) and not any(is_above_min_effect(receiver, effect) for effect in effects)
     return PairChange(
         change.kind,
         *change.key[1:],
@@ -58,6 +60,7 @@ def describe_change(before: FleetVersion, after: FleetVersion, change: Change) -
         describe_verdict(before, change.before) if change.before else None,
         describe_verdict(after, change.after) if change.after else None,
         describe_verdict(after, change.clearance) if change.clearance else None,
+        is_marginal and change.before_status is PairStatus.UNCOUPLED,
     )
 
 

@@ -28,6 +28,10 @@ def parse_cursor(text: str | None, limit: int) -> Cursor:
         raise ValueError(f"cursor is {format_value(text)}: must be the next_cursor of a page") from None
 
 
+def encode_cursor(revision: int, after: Position) -> str:
+    return base64.urlsafe_b64encode(msgspec.msgpack.encode(Cursor(revision, after))).decode()
+
+
 def check_limit(limit: int) -> None:
     if not 1 <= limit <= MAX_PAGE_SIZE:
         raise ValueError(f"limit is {limit}: must be from 1 to {MAX_PAGE_SIZE}")
@@ -41,10 +45,7 @@ def build_page(
     get_position: Callable[[Item], Position],
 ) -> ResultPage[Item]:
     """`items` has more than `limit` entries if another page follows."""
-    next_cursor = None
-    if len(items) > limit:
-        cursor = Cursor(revision, get_position(items[limit - 1]))
-        next_cursor = base64.urlsafe_b64encode(msgspec.msgpack.encode(cursor)).decode()
+    next_cursor = encode_cursor(revision, get_position(items[limit - 1])) if len(items) > limit else None
     return ResultPage(items[:limit], total_count, revision, next_cursor)
 
 

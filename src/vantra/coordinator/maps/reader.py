@@ -14,7 +14,14 @@ from vantra.coordinator.maps.changes import (
     describe_change,
     select_previous_sweep,
 )
-from vantra.coordinator.maps.cursors import Position, build_page, check_limit, parse_cursor, slice_page
+from vantra.coordinator.maps.cursors import (
+    Position,
+    build_page,
+    check_limit,
+    encode_cursor,
+    parse_cursor,
+    slice_page,
+)
 from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, resolve_name
 from vantra.coordinator.maps.effects import RankKey
 from vantra.coordinator.maps.export import MapExporter
@@ -27,6 +34,7 @@ from vantra.coordinator.maps.pairs import (
     is_count_cheap,
 )
 from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
+from vantra.coordinator.maps.suspects import find_suspects
 from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol import views
@@ -116,6 +124,7 @@ class MapReader:
         pair = map_views.summarize_any_pair(topology, sender, receiver, codes)
         verdict, trace = snapshot.archived_clearances.get((sender, receiver)), None
         bounds: tuple[ChannelBound, ...] = ()
+        estimate = None
         if pair.status is PairStatus.COUPLED:
             verdict = snapshot.view_couplings().get_row(receiver)[sender]
             trace = await snapshot.receivers.load_trace(verdict, revision=revision if snapshot.is_live else 0)
@@ -127,6 +136,7 @@ class MapReader:
             for state in await snapshot.receivers.load_map_states([receiver], revision=revision):
                 verdict = next((x for x in state.verdicts if x.sender == sender), None)
                 bounds = state.undecided_bounds.get(sender, ()) if pair.reason else ()
+                estimate = map_views.describe_estimate(topology, state, sender)
         return views.PairView(
             sender,
             receiver,
@@ -138,6 +148,7 @@ class MapReader:
             revision,
             REASON_DESCRIPTIONS[pair.reason] if pair.reason else None,
             [map_views.describe_bound(topology.loops[sender], topology.loops[receiver], x) for x in bounds],
+            estimate,
         )
 
     async def get_resource_matrix(
@@ -165,6 +176,24 @@ class MapReader:
         items, count = await find_pairs(snapshot, selection, start.after, limit + 1), None
         if status is PairStatus.UNDECIDED and is_count_cheap(snapshot.fleet.topology, selection):
             count = (await count_pairs(snapshot, selection)).pair_count
+        return build_page(items, limit, count, snapshot.revision, _get_pair_position)
+
+    async def list_suspects(
+        self,
+        *,
+        loop: str | None = None,
+        resource: str | None = None,
+        cursor: str | None = None,
+        limit: int = DEFAULT_PAGE_SIZE,
+    ) -> ResultPage[views.EstimateView]:
+        """Return the open and undecided pairs of the live map that look coupled, by receiver and sender."""
+        start = parse_cursor(cursor, limit)
+        snapshot = await self._snapshots.open_map(None, start.revision)
+        selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
+        items, end = await find_suspects(snapshot, selection, start.after, limit + 1)
+        if end and len(items) <= limit:
+            return ResultPage(items, None, snapshot.revision, encode_cursor(snapshot.revision, end))
+        count = None if end or start.after else len(items)
         return build_page(items, limit, count, snapshot.revision, _get_pair_position)
 
     async def get_coverage(
@@ -285,7 +314,7 @@ def _describe_couplings(snapshot: MapSnapshot, keys: Iterable[RankKey]) -> list[
     ]
 
 
-def _get_pair_position(pair: Verdict | views.VerdictRow | views.PairSummary) -> Position:
+def _get_pair_position(pair: Verdict | views.VerdictRow | views.PairSummary | views.EstimateView) -> Position:
     return 0.0, pair.receiver, pair.sender
 
 

@@ -1,7 +1,7 @@
 """Pure functions that describe and select verdicts."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import Any
 
 from msgspec.structs import astuple
@@ -22,12 +22,13 @@ from vantra.coordinator.maps.index import RankFunction
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
-from vantra.protocol.verdicts import ChannelBound, Effect, Verdict
+from vantra.protocol.verdicts import ChannelBound, Effect, ReceiverState, TimeSpan, Verdict
 from vantra.protocol.views import (
     BoundRow,
     BoundView,
     CouplingFilter,
     EffectView,
+    EstimateView,
     PairStatus,
     PairSummary,
     VerdictView,
@@ -54,6 +55,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
         *get_copied_fields(verdict),
         [_describe_effect(sender, receiver, verdict, effect, pushes) for effect in verdict.list_effects()],
         [describe_bound(sender, receiver, bound) for bound in list_bounds(verdict)],
+        [describe_bound(sender, receiver, bound) for bound in verdict.earlier_bounds],
         sender.owner,
         receiver.owner,
         list_shared_resources(sender, receiver, verdict.channel),
@@ -65,8 +67,45 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
         is_harmful(topology, verdict),
         has_new_sender or has_new_receiver,
         list(pushes.values())[:probe_count],
+        list_covered_hours(verdict.evidence_spans),
     )
     return VerdictView(*fields)
+
+
+def list_covered_hours(spans: Iterable[TimeSpan]) -> list[tuple[int, int]]:
+    """Return the ranges of whole hours of the day that `spans` touch, in order."""
+    hours = {
+        hour % 24 for start, end in spans for hour in range(start // 3600, max(start, end - 1) // 3600 + 1)
+    }
+    starts = sorted(hour for hour in hours if hour - 1 not in hours)
+    return list(zip(starts, sorted(hour + 1 for hour in hours if hour + 1 not in hours), strict=True))
+
+
+def describe_estimate(topology: Topology, state: ReceiverState, sender_id: str) -> EstimateView | None:
+    """Return None unless the pair is open or undecided, and has evidence."""
+    is_open, reason = sender_id in state.open_senders, state.undecided.get(sender_id)
+    if not ((estimate := state.estimates.get(sender_id)) and (is_open or reason)):
+        return None
+    sender, receiver = topology.loops[sender_id], topology.loops[state.receiver]
+    channel, probe_index = find_channel(receiver, estimate.channel), estimate.probe_index
+    return EstimateView(
+        sender_id,
+        receiver.id,
+        estimate.is_suspect,
+        is_open,
+        reason,
+        estimate.channel,
+        estimate.moment,
+        estimate.effect,
+        estimate.effect_error,
+        estimate.ruled_out_effect,
+        channel.unit,
+        channel.goal,
+        is_effect_harmful(receiver, estimate),
+        list_shared_resources(sender, receiver, estimate.channel),
+        sender.compute_push_values(probe_index, 1.0) if probe_index < sender.probe_count else {},
+        sender.get_neutral_values(),
+    )
 
 
 def describe_bound(sender: Loop, receiver: Loop, bound: ChannelBound | BoundRow) -> BoundView:
