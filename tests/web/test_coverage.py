@@ -132,5 +132,10 @@ async def test_undecided_pairs_are_counted_filtered_and_retested(empty_server, p
     await open_route(page, server, "couplings")
     await expect(page.get_by_role("link", name="24 undecided")).to_be_visible()
     await open_route(page, server, "pair?sender=loop-6&receiver=loop-1")
-    for text in ("reached its deadline", "min_effect_absolute", "0.75 °C or more", "up to 45 s"):
+    for text in (
+        "more hold time than the sweep's deadline left",
+        "min_effect_absolute",
+        "0.75 °C or more",
+        "up to 45 s",
+    ):
         await expect(page.get_by_role("region", name="Result")).to_contain_text(text)

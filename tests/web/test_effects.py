@@ -114,3 +114,27 @@ async def test_colors_follow_harm_and_the_loop_page_separates_directions(empty_s
     await open_route(page, empty_server, "loop?id=b")
     for name, title in {"Incoming": "a → b", "Outgoing": "b → c"}.items():
         await expect(page.get_by_role("region", name=name).locator(".coupling h3")).to_have_text([title])
+
+
+async def test_list_of_one_resource_has_only_the_effects_through_it(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    effects = (Effect("power", 1, -56.0, 1.0, 200.0), Effect("flow", 0, 3.0, 0.1, 50.0))
+    await save_sweep(empty_server, 1, [build_verdict("a", "b", -2.0, effects=effects)])
+    await start_session(page, empty_server)
+    await expect(page.locator(".coupling .effect")).to_have_text("\N{MINUS SIGN}56 kW")
+    await open_route(page, empty_server, "couplings?resource=CHW-0")
+    await expect(page.locator(".coupling .effect")).to_have_text("+3")
+    await expect(page.locator(".coupling")).to_contain_text("1 more effect through other resources")
+    await expect(page.locator(".edge .curve")).to_have_css("stroke-dasharray", "2px, 3px")
+
+
+async def test_pair_states_its_longest_push_and_hours(empty_server, page):
+    await apply_loops(empty_server, LOOPS)
+    effects = (Effect("temp", 0, 4.0, 0.3, 20.0, longest_push_seconds=45.0),)
+    coverage = {"longest_push_seconds": 30.0, "evidence_spans": ((8 * 3600, 9 * 3600 + 60),)}
+    await save_sweep(empty_server, 1, [build_verdict("a", "b", 4.0, effects=effects, **coverage)])
+    await start_session(page, empty_server)
+    await open_route(page, empty_server, "pair?sender=a&receiver=b")
+    await expect(page.locator("[data-label='Longest push']")).to_have_text("45 s")
+    for text in ("30 s. A response that needs a longer one is not covered.", "08:00\N{EN DASH}10:00 UTC"):
+        await expect(page.get_by_role("region", name="verdict covers")).to_contain_text(text)

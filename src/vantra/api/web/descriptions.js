@@ -33,6 +33,23 @@ export const classifyCoupling = (verdict) => classifyEffect(sortEffects(verdict)
 export const formatEffectSize = ({ effect, unit, moment }) =>
   (moment === "variance" ? "standard deviation " : "") + formatChange(effect, unit);
 
+export const formatEstimate = (estimate) =>
+  `${formatEffectSize(estimate)} ± ${formatQuantity(estimate.effect_error, estimate.unit)}`;
+
+/** Return the verdict with only its effects through `resource`, which the API accepts in any case. */
+export function selectResourceEffects(verdict, resource) {
+  const selectEffects = (normalize) =>
+    verdict.effects.filter(({ resources }) => resources.map(normalize).includes(normalize(resource)));
+  const exactEffects = selectEffects(String);
+  const effects = exactEffects.length > 0 ? exactEffects : selectEffects((id) => id.toLowerCase());
+  return { ...verdict, effects, otherEffectCount: verdict.effects.length - effects.length };
+}
+
+export function describeHours(ranges) {
+  const formatHour = (hour) => `${String(hour).padStart(2, "0")}:00`;
+  return `${ranges.map((range) => range.map(formatHour).join("–")).join(", ")} UTC`;
+}
+
 export function describePush(pushValues, neutralValues) {
   const roundValue = (value) => Number(value.toPrecision(6));
   const changes = Object.entries(pushValues)
@@ -106,6 +123,7 @@ export function describeAge(serviceTime) {
 export function listCaveats(verdict) {
   return [
     verdict.amplitude < 1 && `At ${Math.round(verdict.amplitude * 100)}% amplitude`,
+    verdict.is_provisional && "Further effects may be found",
     verdict.is_outdated && "Configuration changed since",
     liveStatus.status?.time - verdict.decided_at > OLD_VERDICT_SECONDS && "Old verdict",
   ].filter(Boolean);
@@ -113,10 +131,13 @@ export function listCaveats(verdict) {
 
 export const describeSweepKind = ({ kind, diagnosis }) => (diagnosis ? "diagnosis" : kind);
 
-/** A running sweep that an emergency stop halts is "stopped". */
-export function describeSweepState({ state, progress }) {
-  const isStopped = progress.is_stopped || liveStatus.stops?.some(({ stop }) => stop.resources.length === 0);
-  return state === "running" && isStopped ? "stopped" : state;
+/** A running sweep is "stopped" only by an emergency stop of the whole fleet. */
+export function describeSweepState({ state, outcome }) {
+  const isStopped = liveStatus.stops?.some(
+    ({ stop, unknown_resources: unknownResources }) =>
+      stop.resources.length === 0 || unknownResources.length > 0,
+  );
+  return state === "running" && isStopped ? "stopped" : (outcome ?? state);
 }
 
 export const describeStopScope = ({ resources }) =>

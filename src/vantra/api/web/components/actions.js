@@ -8,9 +8,9 @@ import { openPage } from "../routes.js";
 import { isOperator } from "../session.js";
 import { openDialog } from "./dialog.js";
 import { createButton, createErrorMessage, createForm, createInputField } from "./elements.js";
+import { createSweepFields, parseSweepFields } from "./sweep_fields.js";
 
 const SWEEP_ACTIONS = {
-  start: ["Start sweep", "sweeps", "Loops will hold and push their parameters to the configured extremes."],
   pause: [
     "Pause sweep",
     "sweeps/pause",
@@ -87,20 +87,36 @@ export function createQuarantineReleaseButton({ loop }) {
 }
 
 /** The action names `sweepId`, so that a dialog that was left open cannot act on a later sweep. */
-export function createSweepButton(actionName, sweepId = undefined) {
+export function createSweepButton(actionName, sweepId) {
   const [label, path, consequence] = SWEEP_ACTIONS[actionName];
-  const description = sweepId ? `Sweep ${sweepId}: ${consequence}` : consequence;
+  const description = `Sweep ${sweepId}: ${consequence}`;
   return createActionButton(
     { label, description, sendRequest: () => postJson(path, { id: sweepId }) },
     { "data-sweep": sweepId },
   );
 }
 
-export function createRetestButton(label, loadScope) {
-  return createActionButton({
+/** `loadScope` gives the pairs of a retest, or nothing for a full sweep. */
+const createMeasurementButton = (label, description, path, loadScope) =>
+  createActionButton({
     label,
-    description:
-      "The senders will push, and the loops that share their resources will hold, until each pair is measured again.",
-    sendRequest: async () => postJson("sweeps/retest", await loadScope()),
+    description,
+    createFields: () => createSweepFields(loadScope),
+    sendRequest: async (values) => postJson(path, { ...(await loadScope()), ...parseSweepFields(values) }),
   });
-}
+
+export const createStartButton = () =>
+  createMeasurementButton(
+    "Start sweep",
+    "Loops will hold and push their parameters to the configured extremes.",
+    "sweeps",
+    () => undefined,
+  );
+
+export const createRetestButton = (label, loadScope) =>
+  createMeasurementButton(
+    label,
+    "The senders will push, and the loops that share their resources will hold, until each pair is measured again.",
+    "sweeps/retest",
+    loadScope,
+  );

@@ -77,6 +77,8 @@ function createCouplingItem(verdict, rank) {
       "Evidence",
     ),
     resources.length > 0 && ["via ", createResourceLinks(resources)],
+    verdict.otherEffectCount > 0 &&
+      `${formatPlural(verdict.otherEffectCount, "more effect")} through other resources`,
     owners.length > 0 && [
       "owned by ",
       joinNodes(owners.map((owner) => createLink("couplings", { owner }, owner))),

@@ -74,11 +74,11 @@ function createPaginator(list, extendList, renderItems, parameterName) {
   );
 }
 
-export async function loadPaginatedList(path, parameters, renderItems) {
+export async function loadPaginatedList(path, parameters, renderItems, parameterName = "page") {
   const list = {};
   const extendList = (itemCount) => loadItems(path, parameters, itemCount, list);
-  await extendList(Math.min(getPageNumber("page"), MAX_LINKED_PAGE_NUMBER) * PAGE_SIZE);
-  return createPaginator(list, extendList, renderItems, "page");
+  await extendList(Math.min(getPageNumber(parameterName), MAX_LINKED_PAGE_NUMBER) * PAGE_SIZE);
+  return createPaginator(list, extendList, renderItems, parameterName);
 }
 
 export const createPaginatedList = (items, renderItems, parameterName = "page") =>

@@ -1,6 +1,6 @@
 // A verdict's effects, and what it rules out.
 
-import { describeLagRange, describePush, formatEffectSize } from "../descriptions.js";
+import { describeHours, describeLagRange, describePush, formatEstimate } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatDuration, formatQuantity } from "../format.js";
 import { createEffectBadge } from "./coupling_list.js";
@@ -13,21 +13,25 @@ import {
   joinNodes,
 } from "./elements.js";
 
+const formatRecordedDuration = (seconds) => (seconds === null ? "not recorded" : formatDuration(seconds));
+
 export function createEffectsCard(verdict) {
   const rows = verdict.effects.map((effect) => [
     effect.channel,
-    `${formatEffectSize(effect)} ± ${formatQuantity(effect.effect_error, effect.unit)}`,
+    formatEstimate(effect),
     createEffectBadge(effect),
     capitalizeText(describePush(effect.push_values, verdict.neutral_values)),
     createResourceLinks(effect.resources),
-    effect.lag_seconds === null ? "not recorded" : formatDuration(effect.lag_seconds),
+    formatRecordedDuration(effect.lag_seconds),
+    formatRecordedDuration(effect.longest_push_seconds),
   ]);
   return createCard(
     "Effects",
     createTable(
-      ["Channel", "Steady-state change ± standard error", "Impact", "Push", "Through", "Lag"],
+      ["Channel", "Steady-state change ± standard error", "Impact", "Push", "Through", "Lag", "Longest push"],
       rows,
     ),
+    createElement("p.muted.small", {}, "A size omits any part of the response that needs a longer push."),
   );
 }
 
@@ -54,6 +58,14 @@ export function createScopeCard(verdict) {
       [
         "Pushes",
         pushes.length > 0 ? createElement("ul.effects", {}, pushes) : "Those of an earlier configuration",
+      ],
+      verdict.longest_push_seconds !== null && [
+        "Longest push",
+        `${formatDuration(verdict.longest_push_seconds)}. A response that needs a longer one is not covered.`,
+      ],
+      verdict.covered_hours.length > 0 && [
+        "Hours of the day",
+        `${describeHours(verdict.covered_hours)}. Other hours may differ.`,
       ],
       isComplete && [
         "Loops that could not be held",

@@ -49,7 +49,13 @@ function createChangeTable(changes) {
   const rows = changes.map((change) => [
     createBadge(formatEnumValue(change.kind), selectSeverity(change)),
     createPairLink(change),
-    change.before ? createVerdictSummary(change.before) : formatEnumValue(change.before_status),
+    change.before
+      ? createVerdictSummary(change.before)
+      : [
+          formatEnumValue(change.before_status),
+          change.is_marginal &&
+            ". The effect is near the smallest of interest, so that sweep may have missed it.",
+        ],
     change.after ? createVerdictSummary(change.after) : createClearanceSummary(change.clearance),
   ]);
   return createCard("Changed pairs", createTable(["Change", "Pair", "Before", "After"], rows));

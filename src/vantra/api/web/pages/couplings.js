@@ -13,6 +13,7 @@ import {
 import { handleFilterError } from "../components/errors.js";
 import { loadPaginatedList } from "../components/pagination.js";
 import { createMapSelector, loadSweeps } from "../components/sweep_selector.js";
+import { selectResourceEffects } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { updateParameters } from "../routes.js";
 
@@ -41,9 +42,10 @@ function createFilters(parameters, sweeps) {
 export async function renderCouplingsPage(parameters, signal) {
   const { sweep, loop, resource, owner } = parameters;
   const harmful = parameters.show === "all" ? null : true;
+  const selectEffects = (verdict) => (resource ? selectResourceEffects(verdict, resource) : verdict);
   const renderItems = (verdicts, offset) =>
     verdicts.length > 0
-      ? createCouplingSelection(verdicts, offset)
+      ? createCouplingSelection(verdicts.map(selectEffects), offset)
       : createEmptyMessage("No known coupling matches this selection.");
   const [sweeps, notices, list] = await Promise.all([
     loadSweeps(),

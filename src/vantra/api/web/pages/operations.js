@@ -3,6 +3,7 @@
 import { getJson } from "../api.js";
 import {
   createQuarantineReleaseButton,
+  createStartButton,
   createStopReleaseButton,
   createSweepButton,
 } from "../components/actions.js";
@@ -32,12 +33,59 @@ import { watchLiveStatus } from "../live_status.js";
 
 const MAX_LIVE_ROWS = 200;
 const ACTIONS_BY_STATE = { running: ["pause", "cancel"], paused: ["resume", "cancel"], cancelling: [] };
+const IDLE_TEXTS = {
+  measurement_hours: "It is outside of the sweep's measurement hours.",
+  time_of_day: "The open pairs must be measured at another time of day.",
+  rest: "The loops rest until the next round.",
+  planning: "The last round is being analyzed, or the next one planned.",
+};
 
 const createLimitMessage = (totalCount, rowCount = MAX_LIVE_ROWS) =>
   totalCount > rowCount &&
   createElement("p.muted.small", {}, `The first ${rowCount} of ${formatCount(totalCount)} are listed.`);
 
-function createProgress({ sweep, time, held_loop_count: heldLoopCount, loop_count: loopCount }) {
+function listForecasts({ sweep: { progress, ...sweep }, time, next_round_at: nextRoundAt }) {
+  const remainingHours = progress.remaining_held_loop_hours;
+  return [
+    remainingHours !== null && ["Remaining loop-hours", `about ${formatCount(remainingHours)}`],
+    progress.expected_end_at && ["Expected to end in", formatDuration(progress.expected_end_at - time)],
+    sweep.deadline_seconds && [
+      "Deadline in",
+      formatDuration(
+        progress.deadline_at ? progress.deadline_at - time : sweep.deadline_seconds - progress.active_seconds,
+      ),
+    ],
+    nextRoundAt !== null && ["Next round in", formatDuration(nextRoundAt - time)],
+  ];
+}
+
+function createSweepNotices({ sweep, idle_reason: idleReason }) {
+  const { progress, measurement_hours: hours } = sweep;
+  return [
+    sweep.outcome === "unfinished" &&
+      createNotice(
+        "warning",
+        `${formatPlural(progress.overdue_count, "pair")} did not fit the deadline. `,
+        "The next sweep continues from their evidence. ",
+        createLink("undecided", {}, "See which look coupled"),
+        ".",
+      ),
+    progress.deadline_warning && createNotice("warning", progress.deadline_warning.message),
+    sweep.diagnosis &&
+      sweep.finished_at !== null &&
+      createNotice("info", createLink("limits", {}, "See the recommended limits"), "."),
+    IDLE_TEXTS[idleReason] && createNotice("neutral", `No loop is held. ${IDLE_TEXTS[idleReason]}`),
+    hours.length > 0 &&
+      createElement(
+        "p.muted",
+        {},
+        `Measurement hours: ${hours.map(({ start, end }) => `${start}–${end}`).join(", ")}, in the schedule's time zone.`,
+      ),
+  ];
+}
+
+function createProgress(status) {
+  const { sweep, time, held_loop_count: heldLoopCount, loop_count: loopCount } = status;
   const { progress } = sweep;
   const decidedCount = progress.coupled_count + progress.uncoupled_count;
   const verdictCounts = [
@@ -67,13 +115,7 @@ function createProgress({ sweep, time, held_loop_count: heldLoopCount, loop_coun
       ["Loops held now", `${formatCount(heldLoopCount)} of ${formatCount(loopCount)}`],
       ["Held loop-hours", formatCount(progress.held_loop_hours)],
       ["Elapsed", formatDuration((sweep.finished_at ?? time) - sweep.started_at)],
-      sweep.finished_at === null &&
-        progress.expected_end_at && ["Expected to end in", formatDuration(progress.expected_end_at - time)],
-      sweep.finished_at === null &&
-        sweep.deadline_seconds && [
-          "Deadline in",
-          formatDuration(sweep.deadline_seconds - progress.active_seconds),
-        ],
+      ...(sweep.finished_at === null ? listForecasts(status) : []),
       ["Rounds", formatCount(progress.round_count)],
       ["Experiments", formatCount(progress.experiment_count)],
     ]),
@@ -104,12 +146,14 @@ function createSweepCard(status) {
   );
   const buttons =
     ACTIONS_BY_STATE[sweep?.state]?.map((action) => createSweepButton(action, sweep.id)) ??
-    createSweepButton("start");
+    createStartButton();
   return createCard(
     sweep
       ? `Sweep ${sweep.id}${sweep.kind === "full" ? "" : ` (${describeSweepKind(sweep)})`}: ${describeSweepState(sweep)}`
       : "No sweep yet",
     sweep ? createProgress(status) : createElement("p", {}, "Nothing moves until a sweep starts."),
+    // One element, so that a notice that appears does not replace the focused button below it.
+    createElement("div.stack", {}, sweep && createSweepNotices(status)),
     waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),
     sweep?.progress.blocking_loop_count > 0 && createBlockingLoopsTable(sweep.progress),
     blackoutUntil !== null &&

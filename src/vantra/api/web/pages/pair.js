@@ -14,6 +14,7 @@ import {
 } from "../components/elements.js";
 import { createEdgesPlot, createTrainPlots } from "../components/evidence_plot.js";
 import { createStatusBadge } from "../components/pair_table.js";
+import { createEstimateNotice } from "../components/suspects.js";
 import { createBoundsTable, createEffectsCard, createScopeCard } from "../components/verdict_tables.js";
 import { describeAge, describePair, describePush } from "../descriptions.js";
 import { createElement } from "../dom.js";
@@ -48,6 +49,7 @@ function createResultCard(pair, resource) {
         pair.status !== "undecided" && "A later sweep could not renew this verdict. ",
         `${reason.cause} ${reason.remedy}`,
       ),
+    pair.estimate && createEstimateNotice(pair.estimate),
     pair.undecided_bounds.length > 0 && [
       createElement("h3", {}, "Reached before the sweep stopped"),
       createBoundsTable(pair.undecided_bounds),
@@ -91,7 +93,8 @@ function createMeasurements(verdict) {
   ]);
 }
 
-const encodeResult = (pair) => JSON.stringify([pair.is_open, pair.reason, pair.verdict?.version]);
+const encodeResult = (pair) =>
+  JSON.stringify([pair.is_open, pair.reason, pair.verdict?.version, pair.estimate?.is_suspect]);
 
 export async function renderPairPage({ sweep, resource, ...parameters }, signal) {
   const loadPair = () => getJson("pair", { sender: parameters.sender, receiver: parameters.receiver, sweep });
@@ -114,7 +117,7 @@ export async function renderPairPage({ sweep, resource, ...parameters }, signal)
       canRetest && createRetestButton("Retest pair", () => ({ pairs: [[sender, receiver]] })),
     ),
     createResultCard(pair, resource),
-    !sweep && verdict?.coupled && (await loadDiagnosisCard(sender, receiver)),
+    !sweep && verdict?.coupled && (await loadDiagnosisCard(sender, receiver, signal)),
     verdict?.coupled && [createEvidenceCard(pair), createEffectsCard(verdict)],
     verdict && createScopeCard(verdict),
     verdict?.coupled === false && createCard("Measurements", createMeasurements(verdict)),

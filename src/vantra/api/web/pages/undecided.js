@@ -15,6 +15,7 @@ import {
 import { handleFilterError } from "../components/errors.js";
 import { loadItems, loadPaginatedList } from "../components/pagination.js";
 import { createPairTable } from "../components/pair_table.js";
+import { loadSuspects } from "../components/suspects.js";
 import { createElement } from "../dom.js";
 import { formatCount, formatEnumValue, formatPlural } from "../format.js";
 import { watchSweepBoundaries } from "../live_status.js";
@@ -53,15 +54,17 @@ function createSelectionRetestButton(query, pairCount) {
 
 async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
   const query = { status: "undecided", sweep, loop, resource, reason };
-  const [coverage, list] = await Promise.all([
+  const [coverage, list, suspects] = await Promise.all([
     getJson("coverage", { sweep, loop, resource }),
     loadPaginatedList("pairs", query, createPairTable),
+    !sweep && loadSuspects({ loop, resource }),
   ]);
   const pairCount = reason ? (coverage.undecided_reasons[reason] ?? 0) : coverage.undecided_count;
   const pendingCount = coverage.open_count + coverage.not_measured_count;
   const pendingText =
     pendingCount > 0 && ` Not measured yet, and not listed here: ${formatPlural(pendingCount, "pair")}.`;
-  if (pairCount === 0) return createEmptyMessage("No pair in this selection is undecided.", pendingText);
+  if (pairCount === 0)
+    return [suspects, createEmptyMessage("No pair in this selection is undecided.", pendingText)];
   const rows = Object.entries(coverage.undecided_reasons)
     .filter(([name]) => !reason || name === reason)
     .map(([name, count]) => [
@@ -70,6 +73,7 @@ async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
       session.reasons[name].remedy,
     ]);
   return [
+    suspects,
     createCard(
       "Reasons",
       createElement(
