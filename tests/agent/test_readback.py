@@ -28,7 +28,9 @@ from tests.agent.harness import (
 )
 from vantra import Actuation, WriteRejectedError
 from vantra.fleet.model import Parameter
+from vantra.protocol.messages import Assignment, HoldProgress, ReleaseLease
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse
 
 PULSES = [(PULSE_START, PULSE_END), (1400.0, 1500.0)]
 
@@ -227,3 +229,82 @@ async def test_replacement_stops_writing_against_a_running_controller(amplitude)
     await sleep_until(5000)
     assert harness.plant.list_values(since=PULSE_END) == []
     assert harness.service.list_void_reasons() == [VoidReason.AGENT_RESTARTED]
+
+
+@pytest.mark.parametrize("limit", [20.8, 21.0, 21.8])
+@use_virtual_time
+async def test_push_that_is_limited_by_more_than_the_declared_step_is_void(limit):
+    plant = ConvertingPlant(partial(min, limit))
+    plant.apply(Actuation({"setpoint": HIGH}))
+    harness = await start_round(plant, steps={"setpoint": 0.1})
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@pytest.mark.parametrize(
+    ("convert", "amplitude", "steps", "expected_fraction"),
+    [
+        (partial(min, 20.8), 1.0, {}, 0.7),  # It looks like a step of 2.8.
+        (partial(min, 21.92), 1.0, {}, 0.98),  # It is within the tolerance.
+        (partial(min, 19.2), 0.5, {}, 0.6),
+        (round, 0.6, {}, 0.83),
+        (float, 0.6, {"setpoint": 1}, 1.0),
+        (float, 1.0, {}, 1.0),
+    ],
+)
+@use_virtual_time
+async def test_release_has_the_fraction_that_was_in_force(convert, amplitude, steps, expected_fraction):
+    plant = ConvertingPlant(convert)
+    plant.apply(Actuation({"setpoint": HIGH}))
+    harness = await start_round(plant, amplitude=amplitude, steps=steps)
+    await sleep_until(HOLD_END + 100)
+    [release] = harness.service.list_messages(ReleaseLease)
+    assert (release.void_reason, release.applied_fraction) == (None, expected_fraction)
+
+
+@pytest.mark.parametrize(
+    ("convert", "steps", "expected_value"),
+    [(partial(min, 19.0), {}, 19.0), (float, {"setpoint": 4}, NEUTRAL)],
+)
+@use_virtual_time
+async def test_release_of_a_diagnosis_has_the_values_that_were_in_force(convert, steps, expected_value):
+    harness = Harness(plant=ConvertingPlant(convert))
+    await harness.start_agent(read_parameters=harness.plant.read_parameters, steps=steps)
+    await asyncio.sleep(1)
+    pulse = Pulse(PULSE_START + SERVICE_OFFSET, PULSE_END + SERVICE_OFFSET, EXPLICIT_PROBE_INDEX)
+    experiment = Experiment("1-0", LOOP.id, (pulse,), push_values=({"setpoint": 20.5},))
+    hold = Hold(LOOP.id, HOLD_START + SERVICE_OFFSET, HOLD_END + SERVICE_OFFSET)
+    harness.service.send_message(Assignment(1, hold, (experiment,), ()))
+    await sleep_until(HOLD_END + 100)
+    [release] = harness.service.list_messages(ReleaseLease)
+    assert (release.void_reason, release.applied_values) == (None, ({"setpoint": expected_value},))
+
+
+@use_virtual_time
+async def test_rejected_writes_do_not_make_a_continuous_parameter_an_integer():
+    def reject_during_outage(value):
+        if value % 1 and get_time() < 5000:
+            raise WriteRejectedError("the actuator is busy")
+        return value
+
+    harness = await start_round(ConvertingPlant(reject_during_outage), amplitude=0.6)
+    for round_id in (2, 3):
+        start = 2000.0 * round_id
+        harness.service.assign_round(
+            [(start + 100, start + 200)], round_id=round_id, hold=(start, start + 300), amplitude=0.6
+        )
+    await sleep_until(7000)
+    assert harness.plant.get_value_at(6150) == pytest.approx(20.4)
+
+
+@pytest.mark.parametrize("time", [HOLD_START + 20, PULSE_START + 50, PULSE_END - 2, 1502])
+@use_virtual_time
+async def test_second_writer_within_the_tolerance_of_an_exact_readback_leaves_no_evidence(time):
+    harness = await start_round()
+    await sleep_until(time)
+    harness.plant.apply(Actuation({"setpoint": harness.plant.writes[-1].value - 0.01}))
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR if time < 1500 else None]
+    assert not harness.service.list_messages(HoldProgress)
+    [observation] = harness.service.list_observations()
+    assert observation.end - SERVICE_OFFSET <= time

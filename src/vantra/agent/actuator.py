@@ -19,6 +19,7 @@ from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_ro
 
 RAMP_STEPS_PER_TRIAL = 5
 MAX_BACKOFF_EXPONENT = 4
+FLOAT32_TOLERANCE = 2**-23
 
 
 @dataclass(slots=True)
@@ -34,7 +35,7 @@ class Move:
     finished_at: float | None = None
     failure_count: int = 0  # Calls that raised or timed out.
     mismatch_count: int = 0  # Read-backs that differed from `target`.
-    last_reading: Values | None = None  # Of the last such read-back.
+    last_reading: Values | None = None  # Of the last read-back after a write.
     may_round_to_neutral: bool = False  # For a push that measures a level, and clears no amplitude.
     follows_tuner: bool = False  # `target` is from a trial after the hold, and was never read back.
     yields_to_writer: bool = False  # The hold is over, so another writer's values are as good as `target`.
@@ -67,6 +68,8 @@ class Actuator:
         self.push_deadline = 0.0
         self.push_levels: tuple[Values, ...] = ()  # The latest experiment's neutral, and then its targets.
         self.rounded_readings: dict[tuple[str, float], float] = {}  # By parameter and target.
+        self._confirming_readings: dict[tuple[str, float], float] = {}  # Likewise, also within the tolerance.
+        self.noisy_names: set[str] = set()  # Parameters whose read-back varies between two writes.
         self._settled_readings: dict[str, set[float]] = {}  # By parameter, since the agent took control.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
         self._call: Call | None = None
@@ -131,10 +134,18 @@ class Actuator:
                     names.append(name)
         return names
 
+    def get_applied_value(self, name: str, target: float) -> float:
+        """Return the value that was in force after the last confirmed write of `target`."""
+        if name in self.noisy_names:
+            return self._get_expected_reading(name, target)
+        reading = self._confirming_readings.get((name, target), target)
+        return target if math.isclose(reading, target, rel_tol=FLOAT32_TOLERANCE) else reading
+
     def release_control(self) -> None:
         """Return the actuator to the tuner."""
         self.move = self.position = None
         self.rounded_readings.clear()
+        self._confirming_readings.clear()
         self._settled_readings.clear()
 
     def record_settled_reading(self, reading: Values) -> None:
@@ -142,6 +153,10 @@ class Actuator:
         for name, value in reading.items():
             if math.isfinite(value):
                 self._settled_readings.setdefault(name, set()).add(value)
+
+    def record_confirming_reading(self, move: Move, reading: Values) -> None:
+        move.last_reading = reading
+        self._confirming_readings |= {(n, v): reading[n] for n, v in move.target.items() if n in reading}
 
     def revoke_token(self, token: int) -> None:
         self.revoked_token = max(token, self.revoked_token or 0)
@@ -324,6 +339,7 @@ class Actuator:
             if not (move.yields_to_writer and error_growth > compute_tolerance(parameters[name], target)):
                 return False
         self.rounded_readings |= rounded_readings
+        self.record_confirming_reading(move, reading)
         self.record_settled_reading(reading)
         return True
 
@@ -337,10 +353,15 @@ class Actuator:
         parameter = self._context.configuration.loop.parameters[name]
         if not is_plausible_rounding(parameter, target, value):
             return False
-        if move.token and is_clamped(parameter, target, value, self._settled_readings.get(name, ())):
+        step = self._context.configuration.owner_limits.steps.get(name)
+        if move.token and (
+            round(abs(value - target) / step, 9) >= 1
+            if step
+            else is_clamped(parameter, target, value, self._settled_readings.get(name, ()))
+        ):
             self._context.warnings.append(
                 f"the actuator stops at {name}={value!r} instead of {target!r}; "
-                "set the parameter's low and high to values that it reaches"
+                "set the parameter's low and high to values that it reaches, or pause what limits it"
             )
             return False
         return True

@@ -122,7 +122,10 @@ class LocalHold:
             self._advance_entering()
         if self.phase is HoldPhase.HELD and is_incarnation_saved:
             self._sender.advance(self._held_at)
-            self._sender.send_hold_progress(self._observation_start)
+            verified_at = self._monitor.verified_at if self._monitor else math.inf
+            self._sender.send_hold_progress(self._observation_start, verified_at)
+            if (move := self._actuator.move) and not self._sender.push:
+                move.planned_end = self.plan.end - self._context.clock.offset
         if self.phase is HoldPhase.EXITING:
             self._advance_exiting()
 
@@ -135,6 +138,8 @@ class LocalHold:
             return
         skip_reason = reason or VoidReason.NOT_STARTED
         if self.phase is HoldPhase.HELD:
+            if self._monitor and self._monitor.has_deviation:
+                self._valid_until, reason = self._monitor.verified_at, reason or VoidReason.ACTUATOR_ERROR
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
             self._outbox.add_observation(self._build_observation(reason))
         else:

@@ -1,4 +1,8 @@
-"""Reads the parameters back throughout a hold, to detect another writer (lease invariant 6)."""
+"""Reads the parameters back throughout a hold, to detect another writer (lease invariant 6).
+
+A change within the tolerance is noise only if the reading changes again, since another writer's value lasts.
+Until then it is a deviation, which ends the hold at the agent's next write.
+"""
 
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
@@ -15,6 +19,13 @@ MAX_UNVERIFIED_TRIALS = 4
 TOLERANCE_FACTOR = 2
 
 
+def _describe_other_writer(reading: Values, move: Move | None) -> str:
+    return (
+        f"read_parameters returned {reading!r} instead of {move and move.target!r}; if another "
+        "controller writes the parameters, set pause_controller and resume_controller"
+    )
+
+
 class PositionMonitor:
     def __init__(self, context: Context, actuator: Actuator) -> None:
         self._context = context
@@ -27,10 +38,17 @@ class PositionMonitor:
         self._call_move: Move | None = None
         self._started_at = context.now
         self._read_seconds = 0.0
+        self._deviations: Values = {}
+
+    @property
+    def has_deviation(self) -> bool:
+        return bool(self._deviations)
 
     def advance(self) -> str | None:
         """Describe why the hold must end, if it must."""
         context, move, call = self._context, self._actuator.move, self._call
+        if self._deviations and move is not self._call_move:
+            return _describe_other_writer(self._deviations, self._call_move)
         if call and call.finished_at is None and context.poll_pending_call(call):
             return None
         self._call = None
@@ -41,7 +59,7 @@ class PositionMonitor:
             previous_time = move.finished_at
         elif call:
             self._read_seconds = context.now - previous_time
-            if call.result == move.target:
+            if call.result == move.last_reading and not self._deviations:
                 self.verified_at = move.verified_at = previous_time
             elif problem := self._check_reading(call.result or {}, move):
                 return problem
@@ -56,11 +74,19 @@ class PositionMonitor:
             is_stale = self._context.now > move.verified_at + MAX_UNVERIFIED_TRIALS * self._trial_seconds
             return f"read_parameters has failed for {MAX_UNVERIFIED_TRIALS} trials" if is_stale else None
         if self._actuator.list_mismatches(reading, move.target, TOLERANCE_FACTOR):
-            return (
-                f"read_parameters returned {reading!r} instead of {move.target!r}; if another "
-                "controller writes the parameters, set pause_controller and resume_controller"
-            )
-        self.verified_at = move.verified_at = self._started_at
+            return _describe_other_writer(reading, move)
+        actuator, confirming_reading = self._actuator, move.last_reading or move.target
+        actuator.noisy_names |= {name for name, value in self._deviations.items() if reading[name] != value}
+        self._deviations = {
+            name: reading[name]
+            for name, target in move.target.items()
+            # An actuator may still be settling toward its target.
+            if name not in actuator.noisy_names
+            and abs(reading[name] - target) > abs(confirming_reading.get(name, target) - target)
+        }
+        if not self._deviations:
+            self.verified_at = move.verified_at = self._started_at
+            actuator.record_confirming_reading(move, reading)
         return None
 
     def _poll_schedule(self, move: Move, previous_time: float) -> bool:

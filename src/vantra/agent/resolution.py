@@ -8,7 +8,8 @@ from vantra.agent.actuation import Actuation
 from vantra.agent.limits import Values
 from vantra.fleet.model import Loop
 
-# One failure may be an outage. A parameter is taken for an integer once fractions have failed this often.
+# A failure may be an outage, so only a parameter that has always had the type `int` is taken for an integer,
+# once fractions have failed this often. The release then reports the rounded values.
 MIN_FRACTION_FAILURE_COUNT = 2
 _SIGNIFICANT_DIGITS = 15  # Removes the floating-point error of 3 * 0.1.
 
@@ -41,8 +42,8 @@ class Resolution:
     def get_step(self, name: str) -> float | None:
         if name in self._declared_steps:
             return self._declared_steps[name]
-        is_integer = (
-            name not in self._fractional_names and self._failure_counts[name] >= MIN_FRACTION_FAILURE_COUNT
+        is_integer = self._has_only_int_values(name) and (
+            self._failure_counts[name] >= MIN_FRACTION_FAILURE_COUNT
         )
         return 1 if is_integer else None
 
@@ -66,7 +67,10 @@ class Resolution:
         values = self.round_values(loop, actuation, {})
         for name, value in values.items():
             step = self.get_step(name)
-            is_int = step % 1 == 0 if step else name in self._int_names and name not in self._fractional_names
+            is_int = step % 1 == 0 if step else self._has_only_int_values(name)
             if is_int and value % 1 == 0:
                 values[name] = int(value)
         return Actuation(values, actuation.token, actuation.deadline_seconds, actuation.revoked_token)
+
+    def _has_only_int_values(self, name: str) -> bool:
+        return name in self._int_names and name not in self._fractional_names

@@ -23,6 +23,8 @@ URGENT_REASONS = frozenset(
 )
 # A timer may fire slightly early, and a clock request before the end of a phase would not verify it.
 _VERIFICATION_DELAY_SECONDS = 1e-3
+# A smaller amplitude restarts a pair's tests, which the last digits of a reading must not do.
+_FRACTION_DIGITS = 2
 
 
 class Sender:
@@ -33,6 +35,7 @@ class Sender:
         self._loop = context.configuration.loop
         self._experiments: deque[Experiment] = deque()
         self.push: Push | None = None
+        self._targets: list[Values] = []  # Of the pulses of `push`.
         self.pulse_history = PulseHistory()  # With all pulses of `push`, which a crash must not forget.
         self.highest_token = 0
         self.acquire_delay_seconds = 0.0
@@ -110,14 +113,16 @@ class Sender:
             elif not self._reserve_pulses(experiment):
                 self.skip_experiment(experiment, VoidReason.LOCAL_LIMIT)
             else:
+                self._targets = targets
                 self.push = Push(
                     context, self._actuator, experiment, self._loop.get_neutral_values(), targets
                 )
 
-    def send_hold_progress(self, hold_start: float) -> None:
+    def send_hold_progress(self, hold_start: float, verified_at: float) -> None:
         """Report each closing neutral phase once a clock measurement has verified its duration.
 
-        Call only while the loop is held. `hold_start` is service time.
+        Call only while the loop is held. `hold_start` is service time. Until `verified_at`, no other writer
+        has moved the actuator.
         """
         context, clock = self._context, self._context.clock
         for experiment_id, end in list(self._closing_ends.items()):
@@ -125,9 +130,12 @@ class Sender:
                 continue
             if context.clock_verified_at < end:
                 context.needs_clock_sync = True
+            elif verified_at < end:
+                context.poll_deadline(context.now + context.configuration.settings.trial_seconds / 2)
             else:
                 del self._closing_ends[experiment_id]
-                held_until = context.clock_verified_at + clock.offset - clock.compute_error(context.now)
+                held_until = min(context.clock_verified_at, verified_at) + clock.offset
+                held_until -= clock.compute_error(context.now)
                 context.messages.append(HoldProgress(experiment_id, min(hold_start, held_until), held_until))
 
     def send_proven_releases(self) -> None:
@@ -225,6 +233,29 @@ class Sender:
                 if release.token == token and move.started_at is None:  # It is `reason` that ends the push.
                     self._unproven_releases[experiment_id] = replace(release, void_reason=reason)
 
+    def _add_applied_values(self, release: ReleaseLease, experiment: Experiment) -> ReleaseLease:
+        """Report where the actuator, or another controller, has put other values in force than planned."""
+        planned_values = experiment.compute_pulse_values(self._loop)
+        applied_values = [
+            {name: self._actuator.get_applied_value(name, value) for name, value in target.items()}
+            for target in self._targets
+        ]
+        if applied_values == planned_values:
+            return release
+        if experiment.push_values:
+            return replace(release, applied_values=tuple(applied_values))
+        neutral, steps = self._loop.get_neutral_values(), self._context.configuration.owner_limits.steps
+        # Between a declared step and the planned value, the actuator has no other value.
+        fractions = [
+            (applied[name] - neutral[name]) / (value - neutral[name])
+            for planned, target, applied in zip(planned_values, self._targets, applied_values, strict=True)
+            for name, value in planned.items()
+            if value != neutral[name] and not (name in steps and applied[name] == target[name])
+        ]
+        if (fraction := round(min([1.0, *fractions]), _FRACTION_DIGITS)) <= 0:
+            return replace(release, pulses=(), void_reason=VoidReason.ACTUATOR_ERROR)
+        return replace(release, applied_fraction=fraction)
+
     def _finish_push(self, push: Push) -> None:
         release = push.release
         assert release is not None
@@ -235,6 +266,8 @@ class Sender:
         if not push.started_pulse_count:
             self._outbox.add_release(release)
             return
+        if release.void_reason is None:
+            release = self._add_applied_values(release, push.experiment)
         self._unproven_releases[release.experiment_id] = release
         if release.void_reason is None:
             self._closing_ends[release.experiment_id] = self._context.now + push.closing_seconds

@@ -14,6 +14,8 @@ Invariants:
 `now` is service time, and `error` is the bound on its error. Doubt counts against the lease.
 """
 
+import math
+
 from msgspec.structs import replace
 
 from vantra.fleet.model import Settings
@@ -25,6 +27,7 @@ from vantra.protocol.rounds import Experiment
 # In units of the fleet-wide `trial_seconds`.
 EARLY_GRANT_TRIALS = 2.0
 GUARD_TRIALS = 0.5
+MAX_LATE_WRITE_COUNT = 10_000  # Bounds what a faulty agent can add to the ledger.
 
 
 def is_open(lease: Lease) -> bool:
@@ -108,9 +111,27 @@ def release_lease(
         reason = request.void_reason or VoidReason.LATE_GRANT
     else:
         reason = request.void_reason or revocation_reason
+    if not (reason or _has_valid_values(request)):
+        reason = VoidReason.ACTUATOR_ERROR
     if reason:
-        return void_lease(lease, reason, now + error)
-    return replace(lease, state=LeaseState.COMPLETED, closed_at=now + error, pulses=request.pulses)
+        late_write_count = min(max(request.late_write_count, 0), MAX_LATE_WRITE_COUNT)
+        return replace(void_lease(lease, reason, now + error), late_write_count=late_write_count)
+    return replace(
+        lease,
+        state=LeaseState.COMPLETED,
+        closed_at=now + error,
+        pulses=request.pulses,
+        applied_fraction=request.applied_fraction,
+        applied_values=request.applied_values,
+    )
+
+
+def _has_valid_values(request: ReleaseLease) -> bool:
+    return (
+        0 < request.applied_fraction <= 1
+        and len(request.applied_values) in (0, len(request.pulses))
+        and all(math.isfinite(value) for values in request.applied_values for value in values.values())
+    )
 
 
 def lacks_sender_hold(lease: Lease) -> bool:

@@ -83,6 +83,12 @@ class ReleaseLease(Message, frozen=True):
     void_reason: VoidReason | None = None
     # The holder, if it is another incarnation that provably cannot write again.
     incarnation: str | None = None
+    # The smallest fraction of a planned push that was in force. Rounding to a declared step does not count.
+    applied_fraction: float = 1.0
+    # For `Experiment.push_values`, each pulse's values in force; empty if they were the planned ones.
+    applied_values: tuple[dict[str, float], ...] = ()
+    # Writes that may have taken effect out of order. Each counts against `max_pushes_per_day`.
+    late_write_count: int = 0
 
 
 class HoldProgress(Message, frozen=True):
@@ -101,6 +107,7 @@ class NeutralProven(Message, frozen=True):
 
     epoch: int
     highest_token: int = 0
+    incarnations: tuple[str, ...] = ()  # The processes that have held the lock of this agent's marker.
 
 
 class GuardrailHeartbeat(Message, frozen=True):

@@ -61,6 +61,12 @@ class Lease(msgspec.Struct, frozen=True, omit_defaults=True):
     void_reason: VoidReason | None = None
     # If COMPLETED, the (start, end) of the sender's hold as far as it has reported it; None until it does.
     sender_hold: tuple[float, float] | None = None
+    applied_fraction: float = 1.0  # This and the next two are as in `ReleaseLease`.
+    applied_values: tuple[dict[str, float], ...] = ()
+    late_write_count: int = 0
+    # In the quarantine of a restore, what the backup knows: the loop's only process, and the last token.
+    backup_process_id: int | None = None
+    backup_token: int = 0
 
 
 class Observation(msgspec.Struct, frozen=True):

@@ -41,7 +41,7 @@ class Push(msgspec.Struct, frozen=True):
 
 
 class CompletedPush(Push, frozen=True):
-    experiment: Experiment
+    experiment: Experiment  # Its `amplitude` is the one that was in force.
     token: int
     sender_hold: tuple[float, float]  # Empty if the sender has not reported it.
     edges: FloatArray  # The (start, end) of each pulse: the midpoints of the reported bounds.
@@ -49,6 +49,7 @@ class CompletedPush(Push, frozen=True):
     possible_edges: FloatArray
     # For each pulse, a half-open interval that contains only the times of readings certainly taken during it.
     reading_intervals: list[tuple[float, float]]
+    applied_values: tuple[dict[str, float], ...] = ()  # Those in force for `experiment.push_values`.
 
     def get_window(self) -> tuple[float, float]:
         return self.possible_edges.item(0), self.possible_edges.item(-1)
@@ -68,6 +69,15 @@ def _compute_edges(lease: Lease, experiment: Experiment) -> tuple[FloatArray, Fl
         boundaries = train.start + train.cell_seconds * np.arange(train.cell_count + 1)
         bounds = boundaries[:, None] + [offsets.min(), offsets.max()]
     return edges, bounds
+
+
+def _list_applied_values(lease: Lease, experiment: Experiment) -> tuple[dict[str, float], ...]:
+    if not (lease.applied_values and experiment.push_values):
+        return experiment.push_values
+    return tuple(
+        {name: applied.get(name, value) for name, value in planned.items()}
+        for planned, applied in zip(experiment.push_values, lease.applied_values, strict=True)
+    )
 
 
 def _find_reading_interval(observation: Observation, pulse: AppliedPulse) -> tuple[float, float]:
@@ -98,8 +108,12 @@ def list_pushes(observation: Observation, context: HoldContext) -> tuple[list[Pu
                 edges = _compute_edges(lease, experiment)
                 hold = lease.sender_hold or (start, start)
                 intervals = [_find_reading_interval(observation, pulse) for pulse in lease.pulses]
+                values = _list_applied_values(lease, experiment)
+                if lease.applied_fraction < 1:
+                    amplitude = experiment.amplitude * lease.applied_fraction
+                    experiment = msgspec.structs.replace(experiment, amplitude=amplitude)
                 push = CompletedPush(
-                    sender, resources, start, end, experiment, lease.token, hold, *edges, intervals
+                    sender, resources, start, end, experiment, lease.token, hold, *edges, intervals, values
                 )
                 pushes.append(push)
                 if sender != observation.loop and _has_sender_left(push, observation, context.round_index):
