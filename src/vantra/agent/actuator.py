@@ -43,6 +43,14 @@ class Move:
     planned_end: float = math.inf  # When the next move is due.
 
 
+@dataclass(frozen=True, slots=True)
+class LateWrite:
+    """`values` may have taken effect at any time until `time`."""
+
+    values: Values
+    time: float
+
+
 @dataclass(slots=True)
 class _UnresolvedWrite:
     call: Call | None  # None if an earlier incarnation made it.
@@ -64,6 +72,8 @@ class Actuator:
         self.is_exclusive = False  # Whether the tuner is certain not to write.
         self.position: Values | None = None
         self.changed_at = -math.inf
+        self.confirmed_at = -math.inf
+        self.late_writes: list[LateWrite] = []  # Those without a token that no confirmed move has replaced.
         self.push_token: int | None = None
         self.push_deadline = 0.0
         self.push_levels: tuple[Values, ...] = ()  # The latest experiment's neutral, and then its targets.
@@ -386,7 +396,8 @@ class Actuator:
             if self._has_missed_deadline:
                 self._assume_watchdog_ramp()
             self._is_displaced = self._has_missed_deadline = False
-        move.finished_at = move.verified_at = self._context.now
+        move.finished_at = move.verified_at = self.confirmed_at = self._context.now
+        self.late_writes = [write for write in self.late_writes if write.time > self.confirmed_at]
         self.position = move.target
         self.push_token = move.token
         self._has_read_position = False
@@ -426,6 +437,9 @@ class Actuator:
             if context.configuration.loop.fenced_actuator:
                 return True  # The write that revokes the token replaces or excludes this one.
             self._assume_push(write.token)
+        elif call and not (move and move.finished_at is not None and call.arguments[0] == move.target):
+            self.late_writes = [x for x in self.late_writes if x.values != call.arguments[0]]
+            self.late_writes.append(LateWrite(dict(call.arguments[0]), context.now))
         if move and not (call and call.arguments[0] == move.target and write.token is None):
             self._repeat_move()
         return True

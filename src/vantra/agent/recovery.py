@@ -1,4 +1,4 @@
-"""Writes outside a hold, while the marker or the service says that a push or a hold may be in force."""
+"""Writes outside a hold, while a push, a hold or a late write of one of them may be in force."""
 
 import math
 
@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from vantra.agent.actuator import Actuator
 from vantra.agent.context import Context
 from vantra.agent.hold import TunerState
+from vantra.agent.late_writes import LateWriteMonitor
 from vantra.agent.limits import Values
 from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker, Marker
 
@@ -20,6 +21,7 @@ class Recovery:
         # Nothing known has overwritten what was in force before the marker was created.
         self.is_state_unknown = True
         self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
+        self._late_writes = LateWriteMonitor(context, actuator, tuner)
         self._has_foreign_push = False
         self._targets: list[Values] = []
         self._started_at = math.inf
@@ -40,6 +42,9 @@ class Recovery:
             self._cap_time = max(
                 hold.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds, one_move_end
             )
+            # After an unfenced push, the last move is repeated until its writes are resolved.
+            if marker.loop.fenced_actuator or not (marker.push and marker.push.is_write_pending):
+                self._late_writes.expect_write(hold.neutral_values)
         restore_values = hold.restore_values if hold else marker.tuner_values
         self._tuner.values = self._tuner.values or restore_values
         if marker.push:
@@ -113,6 +118,9 @@ class Recovery:
             tuner.start_rest(context)  # The loop was at neutral until now.
         self._started_at, self.hold_marker = math.inf, None
         self.blocks_trials = self._has_foreign_push = False
+        if self._late_writes.poll_overwrite():
+            actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
+            self._started_at = context.now
 
     def _compute_timeout(self) -> float:
         return self._context.call_timeout_seconds + 2 * self._context.configuration.transition_seconds

@@ -1,0 +1,54 @@
+"""Notices a write of an agent or a watchdog that may have taken effect after the tuner has resumed.
+
+Pushes are not its concern: `Actuator` assumes that a late one is in force, and withholds proof of neutral.
+"""
+
+import math
+
+from vantra.agent.actuator import Actuator, LateWrite
+from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.hold import TunerState
+from vantra.agent.limits import Values
+
+
+class LateWriteMonitor:
+    def __init__(self, context: Context, actuator: Actuator, tuner: TunerState) -> None:
+        self._context = context
+        self._actuator = actuator
+        self._tuner = tuner
+        self._watchdog_time = -math.inf
+        self._call: Call | None = None
+        self._suspects: list[Values] = []  # What `_call` looks for.
+
+    def expect_write(self, values: Values) -> None:
+        """Allow for a write of `values` that a process has started before now."""
+        context = self._context
+        seconds = context.call_timeout_seconds + context.configuration.assumed_apply_seconds
+        self._actuator.late_writes.append(LateWrite(values, context.now + seconds))
+
+    def poll_overwrite(self) -> bool:
+        """Return True once if the tuner's values must be written again. Call only while no move is active."""
+        context, actuator = self._context, self._actuator
+        if context.watchdog_active_until > self._watchdog_time:
+            self._watchdog_time = context.watchdog_active_until
+            if actuator.push_levels and self._watchdog_time > actuator.confirmed_at:
+                actuator.late_writes.append(LateWrite(actuator.push_levels[0], self._watchdog_time))
+        if self._call and self._call.started_at < actuator.confirmed_at:
+            self._call = None
+        if self._call:
+            if context.poll_pending_call(self._call):
+                return False
+            reading, self._call = self._call.result, None
+            # The tuner may have written newer values without recording them.
+            if not reading or any(not actuator.list_mismatches(reading, values) for values in self._suspects):
+                return True
+        due_writes = [write for write in actuator.late_writes if context.poll_deadline(write.time)]
+        actuator.late_writes = [write for write in actuator.late_writes if write not in due_writes]
+        if not (due_writes and self._tuner.values and context.can_apply):
+            return False
+        self._suspects = [x.values for x in due_writes if x.values != self._tuner.compute_values(context)]
+        if self._suspects and context.has_readback:
+            self._call = context.start_call(CallKind.READ_PARAMETERS)
+            context.poll_pending_call(self._call)
+            return False
+        return bool(self._suspects)
