@@ -57,6 +57,7 @@ class _UnresolvedWrite:
     token: int | None
     failed_at: float
     expires_at: float
+    is_counted: bool = False  # In `Actuator.late_write_count`.
 
 
 def _is_resolved(call: Call) -> bool:
@@ -74,6 +75,7 @@ class Actuator:
         self.changed_at = -math.inf
         self.confirmed_at = -math.inf
         self.late_writes: list[LateWrite] = []  # Those without a token that no confirmed move has replaced.
+        self.late_write_count = 0  # Writes that may have added a push by overtaking one another.
         self.push_token: int | None = None
         self.push_deadline = 0.0
         self.push_levels: tuple[Values, ...] = ()  # The latest experiment's neutral, and then its targets.
@@ -251,6 +253,10 @@ class Actuator:
         if token is not None and not is_marker_saved:
             return
         self._call_token = token
+        for write in self._unresolved_writes:
+            if (write.token is None) != (token is None) and not write.is_counted:
+                write.is_counted = True
+                self.late_write_count += 1
         if token is not None and move.token is None:
             self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
         if token is None or (move.token is None and not move.is_fall):

@@ -42,6 +42,7 @@ class Sender:
         self._closing_ends: dict[str, float] = {}  # By completed experiment: the end of its neutral phase.
         self._violation: GuardrailViolation | None = None
         self._unproven_releases: dict[str, ReleaseLease] = {}
+        self._unreported_write_count = 0
 
     @property
     def has_lease(self) -> bool:
@@ -139,9 +140,11 @@ class Sender:
                 context.messages.append(HoldProgress(experiment_id, min(hold_start, held_until), held_until))
 
     def send_proven_releases(self) -> None:
+        self._count_late_writes()
         if self._unproven_releases and self._actuator.has_neutral_proof:
             for release in self._unproven_releases.values():
-                self._outbox.add_release(release)
+                self._outbox.add_release(replace(release, late_write_count=self._unreported_write_count))
+                self._unreported_write_count = 0
             self._unproven_releases.clear()
 
     def build_push_marker(self, incarnation: str) -> PushMarker | None:
@@ -209,6 +212,15 @@ class Sender:
         start_times = [pulse.start for pulse in experiment.pulses]
         self.pulse_history = history.add_pulses(start_times, context.now, context.clock.offset)
         return True
+
+    def _count_late_writes(self) -> None:
+        """A write of a push that takes effect after the return to neutral moves the equipment once more."""
+        context = self._context
+        count, self._actuator.late_write_count = self._actuator.late_write_count, 0
+        if count and context.configuration.loop.max_pushes_per_day is not None:
+            times = [context.service_time + context.configuration.assumed_apply_seconds] * count
+            self.pulse_history = self.pulse_history.add_pulses(times, context.now, context.clock.offset)
+            self._unreported_write_count += count
 
     def _classify_violation(self, violation: GuardrailViolation) -> VoidReason:
         if math.isnan(violation.value):

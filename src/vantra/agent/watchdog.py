@@ -125,7 +125,12 @@ class WatchdogMachine:
             and (marker.loop.fenced_actuator or not self._is_locked)
         ):
             self.release = ReleaseLease(
-                push.experiment_id, push.token, (), VoidReason.LEASE_EXPIRED, push.incarnation
+                push.experiment_id,
+                push.token,
+                (),
+                VoidReason.LEASE_EXPIRED,
+                push.incarnation,
+                late_write_count=actuator.late_write_count if marker.loop.max_pushes_per_day else 0,
             )
 
 

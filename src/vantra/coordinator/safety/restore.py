@@ -8,6 +8,7 @@ from vantra.coordinator.membership import election
 from vantra.fleet.topology import Topology
 from vantra.leasing.rules import expire_lease
 from vantra.leasing.tokens import Epoch, create_epoch
+from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.store.fleets import FleetRepository
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Store
@@ -15,11 +16,13 @@ from vantra.store.leases import (
     INCIDENT_PREFIX,
     LEASE_PREFIX,
     RECORD_CODEC,
+    RESTORE_ROUND_ID,
     LeaseRecord,
     LeaseRepository,
     format_restore_id,
 )
 from vantra.store.mirror import load_prefix
+from vantra.store.rounds import RoundRepository
 
 
 async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
@@ -31,11 +34,12 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     """
     page = await store.get_range(election.STATE_PREFIX)
     state = {entry.key: entry.value for entry in page.entries}
-    highest_token, operations = -1, []
+    highest_token, service_time, operations = -1, unix_time, []
     if election.TIME_KEY in state:
         record = election.TIME_CODEC.decode(state[election.TIME_KEY])
         previous = election.EPOCH_CODEC.decode(state[election.EPOCH_KEY])
         highest_token = max(previous.id, previous.token_offset + record.store_revision)
+        service_time = max(service_time, record.service_time)
         record = replace(record, leader="", receipts={}, store_revision=page.revision)
         operations.append(Put(election.TIME_KEY, election.TIME_CODEC.encode(record)))
     epoch = create_epoch(unix_time, page.revision, highest_token)
@@ -47,11 +51,21 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     fleets = FleetRepository(store)
     head, _ = await fleets.load_head()
     if head.version:
-        puts = _list_quarantine_puts(
-            Topology((await fleets.load_version(head.version)).fleet), epoch, unix_time
-        )
-        await _commit_in_batches(store, puts)
+        topology = Topology((await fleets.load_version(head.version)).fleet)
+        await _commit_in_batches(store, _list_quarantine_puts(topology, epoch, unix_time))
+        await _exhaust_daily_pushes(store, topology, service_time)
     return epoch
+
+
+async def _exhaust_daily_pushes(store: Store, topology: Topology, service_time: float) -> None:
+    """The ledger lacks the pulses after the backup, and an agent may lose its own count at any time."""
+    loops = {
+        loop.id: LoopUsage(service_time, 0.0, loop.max_pushes_per_day)
+        for loop in topology.loops.values()
+        if loop.max_pushes_per_day
+    }
+    if loops:
+        await RoundRepository(store).finish_round(RoundUsage(RESTORE_ROUND_ID, 0, service_time, loops=loops))
 
 
 async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
