@@ -276,6 +276,20 @@ async def test_restore_does_not_lower_the_proof_that_another_process_needs(close
 
 
 @use_virtual_time
+async def test_restart_does_not_forget_the_lease_of_another_process():
+    harness = await start_harness()
+    harness.service.send_message(FOREIGN_REVOCATION)
+    await asyncio.sleep(10)
+    harness.agent.terminate()
+    harness.service.welcome = replace(harness.service.welcome, epoch=100)
+    await harness.start_agent()
+    await asyncio.sleep(1)
+    harness.service.send_message(ProveNeutral(100))
+    await asyncio.sleep(10)
+    assert not harness.service.list_messages(NeutralProven)
+
+
+@use_virtual_time
 async def test_watchdog_overwrites_no_undisturbed_trial_of_an_agent_that_resumes():
     class SlowStorage(MemoryMarkerStorage):
         async def save_marker(self, marker):

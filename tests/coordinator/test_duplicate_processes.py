@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.coordinator.scripted_cluster import run_on_cluster
+from tests.coordinator.test_leases import restore_backup
 from tests.coordinator.test_observations import build_observation, read_outcome, start_receiver
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.protocol.messages import (
@@ -100,6 +101,8 @@ async def test_replacement_without_state_hears_of_the_open_lease_of_a_cancelled_
 @run_on_cluster
 async def test_restore_keeps_a_quarantine_that_a_replacement_cannot_prove(cluster, pause_seconds, prover):
     _, paused_experiment, token = await start_push(cluster)
+    for loop_id in "bc":
+        await cluster.connect_agent(1, loop_id, "second")
     await asyncio.sleep(pause_seconds)
     await cluster.crash_nodes()
     await asyncio.sleep(1)
@@ -117,5 +120,32 @@ async def test_restore_keeps_a_quarantine_that_a_replacement_cannot_prove(cluste
         revocation = holder.list_messages(RevokeLease)[0]
         assert revocation.token >= token
         await holder.release_lease(paused_experiment, revocation.token)
+        holder.send_message(NeutralProven(holder.list_messages(ProveNeutral)[0].epoch, token))
     await asyncio.sleep(1)
     assert isinstance(await agents["b"].acquire_lease(experiment), LeaseGranted)
+
+
+@pytest.mark.parametrize("restore_count", [1, 2])
+@pytest.mark.parametrize(
+    ("marker", "is_quarantined"), [("empty", True), ("older", True), ("continued", False), ("later", False)]
+)
+@run_on_cluster
+async def test_restore_needs_proof_from_an_agent_that_can_know_the_later_leases(
+    cluster, restore_count, marker, is_quarantined
+):
+    await cluster.start_fleet()
+    sender = await cluster.connect_agent(0, "a")
+    await asyncio.sleep(1)
+    backup = (await cluster.store.get_range("")).entries
+    (experiment,) = await cluster.save_round("a")
+    token = (await sender.acquire_lease(experiment)).token
+    for _ in range(restore_count):
+        await restore_backup(cluster, backup)
+        agent = await cluster.connect_agent(1, "a", "second")
+        await asyncio.sleep(1)
+        backup = (await cluster.store.get_range("")).entries
+    highest_token = {"older": 1, "later": token}.get(marker, 0)
+    incarnations = ("first", "second") if marker == "continued" else ("second",)
+    agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, highest_token, incarnations))
+    await asyncio.sleep(1)
+    assert bool(cluster.nodes[2].quarantines.list_sender_leases("a")) == is_quarantined

@@ -272,6 +272,8 @@ async def test_restoring_one_backup_twice_repeats_no_token(cluster, is_clock_wro
 @run_on_cluster
 async def test_sender_unproven_since_a_restore_counts_as_a_concurrent_push(cluster):
     await cluster.start_fleet(build_fleet(max_concurrent_pushes=1))
+    for loop_id in "abcd":
+        await cluster.connect_agent(0, loop_id)
     await restore_backup(cluster, (await cluster.store.get_range("")).entries)
     agents = [await prove_neutral(cluster, loop_id, 0) for loop_id in "abc"]
     (experiment,) = await cluster.save_round("a", concurrency_index=0)

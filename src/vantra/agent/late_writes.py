@@ -33,6 +33,8 @@ class LateWriteMonitor:
             self._watchdog_time = context.watchdog_active_until
             if actuator.push_levels and self._watchdog_time > actuator.confirmed_at:
                 actuator.late_writes.append(LateWrite(actuator.push_levels[0], self._watchdog_time))
+        if not actuator.has_neutral_proof:
+            return False  # The write that ends the push also replaces the late one.
         if self._call and self._call.started_at < actuator.confirmed_at:
             self._call = None
         if self._call:

@@ -115,6 +115,8 @@ class AgentMachine:
         self._epoch, self.stop_ids = marker.epoch, marker.stop_ids
         self.sender.pulse_history = PulseHistory.from_marker(marker, self.context.now)
         self.sender.highest_token = marker.highest_token
+        if marker.foreign_lease_epoch is not None:
+            self._unprovable_at, self._unprovable_epoch = self.context.now, marker.foreign_lease_epoch
         self.recovery.adopt_marker(marker)
         self.marker_writer.adopt_marker(marker)
         if marker.resume_deadline is not None:
@@ -145,7 +147,7 @@ class AgentMachine:
     def handle_disconnect(self) -> None:
         timeout = REVOCATION_TIMEOUT_SECONDS * self.context.speed
         if self.is_connected and self._unprovable_at and self.context.now > self._unprovable_at + timeout:
-            self._unprovable_at = None
+            self._unprovable_at, self.has_changed = None, True
         self.is_connected = False
         self._welcome_version = -1
         self._stop_version = 0
@@ -167,6 +169,8 @@ class AgentMachine:
             case messages.ClockReply():
                 self._handle_clock_reply(message)
             case messages.LeaseGranted() | messages.LeaseDenied():
+                if isinstance(message, messages.LeaseGranted) and message.token > self.sender.highest_token:
+                    self._unprovable_at = None  # The loop had no other open lease.
                 self.sender.handle_reply(message)
             case messages.LeaseClosed():
                 self.outbox.acknowledge_message(message.experiment_id)
@@ -245,6 +249,10 @@ class AgentMachine:
             self._sampler.set_origin(None)
         self._configure_loop(welcome.loop, welcome.settings)
         if not self.is_connected:
+            if (
+                self._unprovable_at is not None
+            ):  # The timeout counts only while a node can repeat its request.
+                self._unprovable_at = context.now
             self.is_connected = self._must_report_availability = context.needs_clock_sync = True
             self._clock_sync.reset_backoff()
             self.outbox.reset_backoff()
@@ -464,6 +472,7 @@ class AgentMachine:
             resume_deadline=self.controller.resume_deadline,
             epoch=self._epoch,
             stop_ids=self.stop_ids,
+            foreign_lease_epoch=None if self._unprovable_at is None else self._unprovable_epoch,
         )
 
     def _send_reports(self) -> None:
@@ -475,7 +484,9 @@ class AgentMachine:
                 context.messages.append(messages.StopConfirmed(self.stop_ids, self._stop_version))
             if self._must_prove_neutral and is_neutral:
                 self._must_prove_neutral = False
-                context.messages.append(messages.NeutralProven(self._proof_epoch, self.sender.highest_token))
+                context.messages.append(
+                    messages.NeutralProven(self._proof_epoch, self.sender.highest_token, self._incarnations)
+                )
         if not self.is_connected:
             return
         if self._must_report_availability and not self.recovery.blocks_trials:

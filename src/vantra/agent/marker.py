@@ -51,6 +51,8 @@ class Marker(msgspec.Struct, frozen=True):
     is_state_unknown: bool = False  # As in `Recovery`.
     # Set while another controller may be paused: the local time by which it must run again.
     resume_deadline: float | None = None
+    # Set while a process without this storage's lock may hold a lease: the epoch in which it was granted.
+    foreign_lease_epoch: int | None = None
     format_version: Literal[1] = 1
 
     def compute_watchdog_time(self) -> float:

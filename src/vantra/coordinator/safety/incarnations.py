@@ -17,6 +17,7 @@ from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.batching import BatchingStore
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Put, Store
+from vantra.store.mirror import load_prefix
 
 INCARNATION_PREFIX = "incarnation/"
 
@@ -27,6 +28,12 @@ class _SoleWriter(msgspec.Struct, frozen=True, array_like=True):
 
 
 _CODEC = Codec(_SoleWriter)
+
+
+async def load_process_ids(store: Store) -> dict[str, int | None]:
+    """Return, by loop, the last process that was connected alone; None while several are connected."""
+    entries = (await load_prefix(store, INCARNATION_PREFIX)).entries
+    return {x.key.removeprefix(INCARNATION_PREFIX): _CODEC.decode(x.value).process_id for x in entries}
 
 
 class Incarnations:

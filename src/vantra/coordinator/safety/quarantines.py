@@ -10,6 +10,7 @@ import msgspec
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
+from vantra.coordinator.membership.presence import compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import Observable, retry_store_errors
 from vantra.fleet.topology import Topology
@@ -132,8 +133,13 @@ class Quarantines(Observable[[str]]):
                 )
             records = await self._read_quarantined_records(loop)
 
-    async def accept_restore_proof(self, loop: str, epoch_id: int, highest_token: int) -> None:
-        """End the quarantine that a restore put on a loop; later tokens exceed `highest_token`."""
+    async def accept_restore_proof(
+        self, loop: str, epoch_id: int, highest_token: int, incarnations: Iterable[str] = ()
+    ) -> None:
+        """End the quarantine that a restore put on a loop; later tokens exceed `highest_token`.
+
+        `incarnations` are the processes that have held the lock of the proving agent's marker.
+        """
         record = await self._repository.read_record(format_restore_id(loop))
         if record is None or not rules.is_open(record.lease) or record.lease.token != epoch_id:
             return
@@ -148,7 +154,21 @@ class Quarantines(Observable[[str]]):
             put = Put(EPOCH_KEY, EPOCH_CODEC.encode(raised_epoch))
             if raised_epoch == epoch or await self._store.commit([Compare(EPOCH_KEY, entry.revision)], [put]):
                 break
-        await self._close_lease(record)
+        if self._is_proof_sufficient(record.lease, highest_token, incarnations):
+            await self._close_lease(record)
+
+    def _is_proof_sufficient(self, lease: Lease, highest_token: int, incarnations: Iterable[str]) -> bool:
+        """A paused process with another marker may hold a lease that the backup lacks (lease invariant 7).
+
+        So the agent must continue the backup's process, or have had a later lease, or have a fence.
+        """
+        topology = self._get_topology()
+        loop = topology.loops.get(lease.sender) if topology else None
+        return (
+            bool(loop and loop.fenced_actuator)
+            or highest_token > lease.backup_token
+            or lease.backup_process_id in set(map(compute_process_id, incarnations))
+        )
 
     async def _repair_incident(self, name: str) -> None:
         """Copy the lease record again. It exists as long as its lease is open or its round is unfinished."""

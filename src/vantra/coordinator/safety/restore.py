@@ -5,8 +5,9 @@ from collections.abc import Sequence
 from msgspec.structs import replace
 
 from vantra.coordinator.membership import election
+from vantra.coordinator.safety.incarnations import load_process_ids
 from vantra.fleet.topology import Topology
-from vantra.leasing.rules import expire_lease
+from vantra.leasing.rules import expire_lease, is_open
 from vantra.leasing.tokens import Epoch, create_epoch
 from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage
 from vantra.protocol.records import Lease, LeaseState, VoidReason
@@ -29,6 +30,7 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     """Start a token epoch in which every sender is quarantined until it proves that it is neutral.
 
     A lease that was open in the backup also stays quarantined, because only its own holder can prove it.
+    The holder of a later lease is unknown, so `accept_restore_proof` decides whose proof counts.
     No coordinator may run until this returns. If it is interrupted, it must be called again.
     Raises `ValueError` if `unix_time` is earlier than the backup.
     """
@@ -52,7 +54,7 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     head, _ = await fleets.load_head()
     if head.version:
         topology = Topology((await fleets.load_version(head.version)).fleet)
-        await _commit_in_batches(store, _list_quarantine_puts(topology, epoch, unix_time))
+        await _quarantine_senders(store, topology, epoch, unix_time, max(highest_token, 0))
         await _exhaust_daily_pushes(store, topology, service_time)
     return epoch
 
@@ -69,9 +71,10 @@ async def _exhaust_daily_pushes(store: Store, topology: Topology, service_time: 
 
 
 async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
-    """Expire each lease that owns locks, and delete the records of all others."""
+    """Expire each open lease, and delete the records of all others."""
     repository = LeaseRepository(store)
     open_ids = set(await repository.list_open_experiment_ids())
+    open_ids |= await _load_restore_quarantine_ids(store)
     for prefix in (LEASE_PREFIX, INCIDENT_PREFIX):
         keys = [entry.key for entry in (await load_prefix(store, prefix)).entries]
         await _commit_in_batches(
@@ -82,15 +85,25 @@ async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
         await repository.replace_lease(record, replace(expire_lease(record.lease), token=epoch.id))
 
 
+async def _load_restore_quarantine_ids(store: Store) -> set[str]:
+    page = await load_prefix(store, LEASE_PREFIX + format_restore_id(""))
+    leases = (RECORD_CODEC.decode(entry.value).lease for entry in page.entries)
+    return {lease.experiment_id for lease in leases if is_open(lease)}
+
+
 async def _commit_in_batches(store: Store, operations: Sequence[Put | Delete]) -> None:
     for start in range(0, len(operations), MAX_TRANSACTION_OPERATIONS):
         await store.commit([], operations[start : start + MAX_TRANSACTION_OPERATIONS])
 
 
-def _list_quarantine_puts(topology: Topology, epoch: Epoch, unix_time: float) -> list[Put]:
-    puts = []
+async def _quarantine_senders(
+    store: Store, topology: Topology, epoch: Epoch, unix_time: float, backup_token: int
+) -> None:
+    """An open quarantine of an earlier restore keeps the proof that it needs."""
+    process_ids, puts = await load_process_ids(store), []
+    quarantined_ids = await _load_restore_quarantine_ids(store)
     for loop in topology.loops.values():
-        if loop.parameters:
+        if loop.parameters and format_restore_id(loop.id) not in quarantined_ids:
             lease = Lease(
                 format_restore_id(loop.id),
                 loop.id,
@@ -99,7 +112,9 @@ def _list_quarantine_puts(topology: Topology, epoch: Epoch, unix_time: float) ->
                 locks=tuple(topology.list_locks(loop.id)),
                 expires_at=unix_time,
                 void_reason=VoidReason.RESTORED,
+                backup_process_id=process_ids.get(loop.id),
+                backup_token=backup_token,
             )
             value = RECORD_CODEC.encode(LeaseRecord(lease, tuple(range(loop.probe_count))))
             puts += [Put(prefix + lease.experiment_id, value) for prefix in (LEASE_PREFIX, INCIDENT_PREFIX)]
-    return puts
+    await _commit_in_batches(store, puts)
