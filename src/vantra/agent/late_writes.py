@@ -16,6 +16,7 @@ class LateWriteMonitor:
         self._context = context
         self._actuator = actuator
         self._tuner = tuner
+        self.resumed_at = -math.inf  # When the tuner last regained the actuator from `Recovery`.
         self._watchdog_time = -math.inf
         self._call: Call | None = None
         self._suspects: list[Values] = []  # What `_call` looks for.
@@ -44,8 +45,11 @@ class LateWriteMonitor:
             # The tuner may have written newer values without recording them.
             if not reading or any(not actuator.list_mismatches(reading, values) for values in self._suspects):
                 return True
-        due_writes = [write for write in actuator.late_writes if context.poll_deadline(write.time)]
-        actuator.late_writes = [write for write in actuator.late_writes if write not in due_writes]
+        writes = [write for write in actuator.late_writes if write.time >= self._tuner.values_changed_at]
+        # An active tuner replaces them with its next trial, which the agent must not race with.
+        delay = context.configuration.trial_seconds
+        due_writes = [x for x in writes if context.poll_deadline(max(x.time, self.resumed_at) + delay)]
+        actuator.late_writes = [write for write in writes if write not in due_writes]
         if not (due_writes and self._tuner.values and context.can_apply):
             return False
         self._suspects = [x.values for x in due_writes if x.values != self._tuner.compute_values(context)]

@@ -116,6 +116,8 @@ class Recovery:
             return
         if self.hold_marker or (self.is_active and not knows_tuner_values):
             tuner.start_rest(context)  # The loop was at neutral until now.
+        if self.is_active:
+            self._late_writes.resumed_at = context.now
         self._started_at, self.hold_marker = math.inf, None
         self.blocks_trials = self._has_foreign_push = False
         if self._late_writes.poll_overwrite():
