@@ -339,6 +339,22 @@ async def test_guardrails_are_reported_during_neighbor_pushes(hold, is_monitor_o
     assert max(b - a for a, b in itertools.pairwise([PULSE_START, *heartbeats, *violations])) < 15.1
 
 
+@pytest.mark.parametrize("seconds", [-100, -40, 40, 100])
+@use_virtual_time
+async def test_guardrail_is_read_during_a_push_on_either_side_of_a_clock_step(seconds):
+    """The sender's node may have stepped or not, so the push may be at either time."""
+    harness = await start_harness(GUARDED_LOOP)
+    harness.service.assign_round(hold=None, neighbors=[(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START - 150)
+    harness.service.clock_step = seconds
+    harness.service.connection.close()
+    await sleep_until(2000)
+    start, end = PULSE_START - max(seconds, 0), PULSE_END - min(seconds, 0)
+    times = [time for time in harness.service.list_times(GuardrailHeartbeat) if start < time < end]
+    assert max(b - a for a, b in itertools.pairwise([start, *times, end])) < 23
+    assert harness.service.list_times(GuardrailHeartbeat)[-1] < end + 150
+
+
 @use_virtual_time
 async def test_guardrail_checks_have_no_gap_at_the_start_and_end_of_a_hold():
     harness = await start_harness(GUARDED_LOOP)

@@ -263,6 +263,7 @@ class AgentMachine:
         if discrepancy is None:
             return
         self.outbox.verify_observations(discrepancy)
+        self.neighbors.add_clock_error(discrepancy)
         if self.sender.push:
             self.sender.push.add_clock_error(discrepancy)
         if self.holds:
@@ -373,7 +374,6 @@ class AgentMachine:
         violation = violations[0] if violations else None
         self.sender.handle_guardrail_result(violation)
         self.has_changed |= violation is not None
-        # After a clock step, a neighbor may be pushing outside the expected windows.
         if violation or self._monitor_origin is not None:
             context.messages += violations or [messages.GuardrailHeartbeat()]
         if violation is None:
@@ -443,9 +443,11 @@ class AgentMachine:
     def _update_sampler(self, hold: LocalHold | None) -> None:
         context = self.context
         can_monitor = context.configuration.guardrails and context.clock.is_known
-        window_start = self.neighbors.find_active_start() if can_monitor else None
-        if window_start is None or self._monitor_origin is None:
-            self._monitor_origin = window_start
+        # From the assignment on, because the sender's node may disagree on when a push starts.
+        if not (can_monitor and self.neighbors.poll_unfinished_push()):
+            self._monitor_origin = None
+        elif self._monitor_origin is None:
+            self._monitor_origin = context.service_time
         is_sampled = hold and (hold.phase is HoldPhase.HELD or self.actuator.push_token is not None)
         self._sampler.set_origin(hold.plan.start if hold and is_sampled else self._monitor_origin)
 

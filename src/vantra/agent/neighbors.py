@@ -17,6 +17,7 @@ class NeighborPushes:
         self._by_round: dict[int, tuple[Window, ...]] = {}
         # Disjoint and sorted. Replaced, never mutated, because the tuner's thread reads it.
         self._windows: list[Window] = []
+        self._clock_discrepancy = 0.0
 
     def list_unfinished_rounds(self) -> list[int]:
         now = self._context.service_time
@@ -61,12 +62,18 @@ class NeighborPushes:
         index = bisect.bisect_right(windows, service_time - tail, key=lambda window: window[1])
         return (windows[index][0], windows[index][1] + tail) if index < len(windows) else None
 
-    def find_active_start(self) -> float | None:
-        """Return the start of the current extended window, and request a wake-up for the next change."""
-        context = self._context
-        window = self.find_window(context.service_time)
-        while window and context.poll_deadline(window[0] - context.clock.offset):
-            if not context.poll_deadline(window[1] - context.clock.offset):
-                return window[0]
-            window = self.find_window(window[1] + 1e-3)
-        return None
+    def poll_unfinished_push(self) -> bool:
+        """Return whether a neighbor may push now or later, and request a wake-up for the end of that."""
+        context, configuration = self._context, self._context.configuration
+        if not self._windows:
+            return False
+        end = self._windows[-1][1] + configuration.settling_seconds + configuration.trial_seconds
+        if context.poll_deadline(end + self._clock_discrepancy - context.clock.offset):
+            self._clock_discrepancy = 0.0
+            return False
+        return True
+
+    def add_clock_error(self, seconds: float) -> None:
+        """After a step of any clock, a sender may be up to `seconds` behind this agent."""
+        max_seconds = self._context.configuration.settings.max_hold_seconds
+        self._clock_discrepancy = min(self._clock_discrepancy + seconds, max_seconds)

@@ -18,6 +18,8 @@ from vantra.protocol.messages import GuardrailViolation
 READ_TIMEOUT_TRIALS = 0.9
 # A sensor that is merely slow must not end every push, so a read may take this multiple of the slowest.
 SLOW_READ_FACTOR = 2
+# A backward step of a clock postpones the schedule. A guardrail is read after this long regardless.
+MAX_GUARDRAIL_GAP_TRIALS = 1.5
 # A coordinator refuses an observation with more rows.
 MAX_ROWS_PER_TRIAL = 3
 MIN_ROW_SECONDS = 0.001  # So that rounding cannot give two rows one time.
@@ -146,6 +148,7 @@ class Sampler:
         self._call: Call | None = None
         self._call_origin: float | None = None
         self.reaction_seconds = math.inf  # As in `Assignment`.
+        self._read_at = math.inf  # When the last read, or else the schedule, started.
         self._max_read_seconds = 0.0
         self._overdue_call: Call | None = None
 
@@ -154,6 +157,8 @@ class Sampler:
         if origin == self._origin:
             return
         context = self._context
+        if self._origin is None:
+            self._read_at = context.now
         if origin is not None:
             elapsed_trials = (context.service_time - origin) / context.configuration.trial_seconds
             self._next_index = math.ceil(elapsed_trials - 0.5)
@@ -207,5 +212,11 @@ class Sampler:
                 # Reads missed during a pause are skipped, and two reads are at least half a trial apart.
                 elapsed_trials = (context.now - local_origin) / trial_seconds
                 self._next_index = max(self._next_index + 1, math.ceil(elapsed_trials))
+            elif context.configuration.guardrails and (
+                context.now < self._read_at
+                or context.poll_deadline(self._read_at + MAX_GUARDRAIL_GAP_TRIALS * trial_seconds)
+            ):
+                self._call, self._call_origin = context.start_call(CallKind.READ), None
         if self._call is not None:
+            self._read_at = self._call.started_at
             context.poll_deadline(self._call.started_at + READ_TIMEOUT_TRIALS * trial_seconds)

@@ -113,8 +113,8 @@ class NeutralProven(Message, frozen=True):
 class GuardrailHeartbeat(Message, frozen=True):
     """Every guardrail reading is fresh and within its limits.
 
-    A loop with a guardrail sends this or `GuardrailViolation` once a trial during each interval
-    of `Assignment.neighbor_pushes`. Two trials without either count as a stale reading.
+    A loop with a guardrail sends this or `GuardrailViolation` once a trial, until after the last of
+    `Assignment.neighbor_pushes`. During one of those, two trials without either count as a stale reading.
     """
 
 
