@@ -19,6 +19,7 @@ class LateWriteMonitor:
         self.resumed_at = -math.inf  # When the tuner last regained the actuator from `Recovery`.
         self._watchdog_time = -math.inf
         self._call: Call | None = None
+        self._previous_matches: list[Values] = []
         self._suspects: list[Values] = []  # What `_call` looks for.
 
     def expect_write(self, values: Values) -> None:
@@ -42,9 +43,15 @@ class LateWriteMonitor:
             if context.poll_pending_call(self._call):
                 return False
             reading, self._call = self._call.result, None
-            # The tuner may have written newer values without recording them.
-            if not reading or any(not actuator.list_mismatches(reading, values) for values in self._suspects):
+            if not reading:
                 return True
+            # The tuner or a controller may have written newer values, so a match must last for a trial.
+            matches = [values for values in self._suspects if not actuator.list_mismatches(reading, values)]
+            has_lasted = any(values in self._previous_matches for values in matches)
+            self._previous_matches = [] if has_lasted else matches
+            if has_lasted:
+                return True
+            actuator.late_writes += [LateWrite(values, context.now) for values in matches]
         writes = [write for write in actuator.late_writes if write.time >= self._tuner.values_changed_at]
         # An active tuner replaces them with its next trial, which the agent must not race with.
         delay = context.configuration.trial_seconds
