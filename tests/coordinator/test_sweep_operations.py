@@ -94,11 +94,12 @@ def test_schedule_starts_one_sweep_a_week_outside_blackouts():
         blackouts = (Blackout("02:00", "04:00"), Blackout("04:40", "09:00", ("monday",)))
         policy = SweepPolicy(WeeklySchedule("monday", "03:00"), "Europe/Berlin", blackouts)
         await harness.call_service("sweeps.set_policy", policy)
-        for week in (0, 1):
+        # The first sweep can measure from 03:00 UTC, so the second starts 12 hours later in the day.
+        for week, start in enumerate((2 * HOUR, 7 * DAY + 15 * HOUR)):
             for seconds, expected_count in ((-5, week), (5, week + 1)):
-                await asyncio.sleep(7 * DAY * week + 2 * HOUR + seconds - harness.event_loop.now)
+                await asyncio.sleep(start + seconds - harness.event_loop.now)
                 assert len(await harness.call_service("sweeps.list_sweeps")) == expected_count
-        await asyncio.sleep(7.8 * DAY - harness.event_loop.now)
+        await asyncio.sleep(8 * DAY - harness.event_loop.now)
         second, _ = await harness.call_service("sweeps.list_sweeps")
         assert (second.state, second.started_by) == (SweepState.COMPLETED, "schedule")
         intervals = [interval for loop_id in "abc" for interval in harness.list_intervals(loop_id)]

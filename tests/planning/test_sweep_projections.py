@@ -17,5 +17,5 @@ def test_receiver_is_given_up_only_if_its_projection_declines_too_slowly(project
     assert expected_hours == [
         hour
         for hour, projection in projections_by_hour.items()
-        if history.record_projections({"a": projection} if projection else {}, hour, 168 - hour)
+        if history.record_projections({"a": projection} if projection else {}, hour, 3 * 168 - hour)
     ]

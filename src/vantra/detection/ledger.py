@@ -13,6 +13,7 @@ from vantra.detection.signal.responses import LagRange
 from vantra.experiment.demand import LagPolicy, compute_held_limit, list_probe_factors
 from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology
+from vantra.protocol.reasons import UNFINISHED_REASONS
 from vantra.protocol.verdicts import ReceiverState
 
 HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
@@ -110,11 +111,18 @@ class Ledger:
     def list_open_senders(self) -> tuple[str, ...]:
         return tuple(itertools.compress(self.sender_indexes, self.is_open.tolist()))
 
+    def list_carried_senders(self) -> tuple[int, ...]:
+        """Return the indexes of the open pairs that an earlier sweep left unfinished."""
+        indexes = (self.sender_indexes[sender] for sender in self.evidence.carried_since)
+        return tuple(x for x in indexes if self.is_open[x] and not self.pairs[x].is_confirmed)
+
     def store_evidence(self, state: ReceiverState) -> ReceiverState:
-        """Return `state` with the evidence. A channel without open pairs drops its readings."""
+        """Return `state` with the evidence. A channel without open or unfinished pairs drops its readings."""
+        is_unfinished = [state.undecided.get(x.sender) in UNFINISHED_REASONS for x in self.pairs]
+        is_kept = self.is_open | np.array(is_unfinished, bool)
         for channel in self.channels:
             tests = channel.tests
-            if not self.is_open[tests["sender"]].any():
+            if not is_kept[tests["sender"]].any():
                 channel.model.segments, channel.model.noise.fitted_count = [], 0
                 tests = tests[channel.mark_uncleared(int(~LagRange(0)))]
             channel.model.tests = tests.tobytes()

@@ -7,16 +7,17 @@ from collections.abc import Mapping
 import numpy as np
 from msgspec.structs import replace
 
+from vantra.detection.carry_over import list_unfinished_pairs, select_usable_pairs
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import (
     TEST_DTYPE,
     ChannelModel,
-    Evidence,
     Neighbor,
     PairEvidence,
     Table,
     decode_evidence,
 )
+from vantra.detection.inference.screening import MIN_DEFLECTION
 from vantra.detection.ledger import Ledger
 from vantra.detection.signal.own_lag import OwnLag
 from vantra.detection.signal.sensor import Sensor
@@ -67,7 +68,7 @@ def _expect_effects(channel: ChannelState, sender: int, verdict: Verdict | None,
         return
     neighbor = neighbors.pop(sender, Neighbor())
     if not effects:
-        neighbor = Neighbor(parameter_sizes=neighbor.parameter_sizes, must_hold=neighbor.must_hold)
+        neighbor = replace(neighbor, lag=None, is_slower=None, is_confirmed=False)
     neighbor.previous_effects = {x.probe_index: x.effect for x in effects}
     neighbor.size = max((abs(x.effect) for x in effects), default=0.0)
     if neighbor.largest_size:
@@ -80,36 +81,75 @@ def _expect_effects(channel: ChannelState, sender: int, verdict: Verdict | None,
         )
 
 
+def _keep_readings(model: ChannelModel, senders: Mapping[int, float]) -> bool:
+    """Keep the readings that the tests of `senders` have had since the given times. Return whether any."""
+    tests = np.frombuffer(model.tests, TEST_DTYPE)
+    starts = (senders.get(x, math.inf) for x in tests["sender"][np.isfinite(tests["error"])].tolist())
+    start = min(starts, default=math.inf)
+    segments = [segment for segment in model.segments if segment.start >= start]
+    if len(segments) < len(model.segments):
+        model.segments, model.noise.fitted_count = segments, 0
+    return bool(segments)
+
+
+def _rebuild_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
+    """Return `pair` without evidence, apart from the times of its responses, which outlast a sweep."""
+    return PairEvidence(
+        pair.sender, false_alarm_budget, amplitude, observed_responses=pair.observed_responses
+    )
+
+
+def _require_look(ledger: Ledger, sender: int) -> None:
+    """A verdict needs an experiment of its own sweep, so a pair with only cleared tests gets another look."""
+    channels = [x for x in ledger.channels if (x.tests["sender"] == sender).any()]
+    if not any(x.mark_uncleared(x.planned_ranges)[x.tests["sender"] == sender].any() for x in channels):
+        for tests in (channel.tests for channel in channels[:1]):
+            row = (tests["sender"] == sender).argmax()
+            tests["cleared"][row], tests["deficit"][row] = 0, MIN_DEFLECTION**2
+
+
 def rebuild_evidence(
-    topology: Topology, state: ReceiverState, opened: set[str], is_new_sweep: bool
+    topology: Topology,
+    old_state: ReceiverState,
+    state: ReceiverState,
+    opened: set[str],
+    retested: set[str],
+    started_at: float,
 ) -> ReceiverState:
-    """Return `state`, which has its new pairs already, with the evidence for them."""
-    loop, old = topology.loops[state.receiver], decode_evidence(state)
+    """Return `state`, which has its new pairs already, with the evidence for them.
+
+    The `retested` pairs are those of `opened` that must not continue from an earlier sweep's evidence.
+    """
+    loop, old = topology.loops[state.receiver], decode_evidence(old_state)
+    is_new_sweep = state.sweep_id != old_state.sweep_id
     indexes = {sender: index for index, sender in enumerate(topology.list_senders(loop.id))}
-    old_models = {model.id: model for model in old.channels}
-    kept = {pair.sender: pair for pair in old.pairs if pair.sender in indexes and pair.sender not in opened}
+    old_models, old_pairs = {x.id: x for x in old.channels}, {x.sender: x for x in old.pairs}
     # Readings refer to senders by index, so they are of no use with other senders.
-    is_same_layout = [x.sender for x in old.pairs] == list(indexes) and list(old_models) == [
-        x.id for x in loop.channels
-    ]
-    restarted = {*opened, *(() if is_same_layout else state.open_senders)} & indexes.keys()
+    is_same_layout = list(old_pairs) == list(indexes) and list(old_models) == [x.id for x in loop.channels]
+    carried = list_unfinished_pairs(old_state, old) if is_new_sweep else old.carried_since
+    carried = {x: start for x, start in carried.items() if x in indexes and x not in retested}
+    usable = (
+        select_usable_pairs(old_state, old, carried, started_at) if is_new_sweep and is_same_layout else {}
+    )
+    continued = opened & usable.keys()
+    restarted = {*(opened - continued), *(() if is_same_layout else state.open_senders)} & indexes.keys()
     verdicts = {verdict.sender: verdict for verdict in state.verdicts}
     # These stay uncleared on a channel without tests, so that they hold during its confirmations.
     uncleared = {x for x in indexes if x not in verdicts or verdicts[x].coupled}
-    new_indexes = np.array([indexes.get(pair.sender, -1) for pair in old.pairs], int)
-    is_carried = np.array(
-        [pair.sender in indexes and pair.sender not in restarted for pair in old.pairs], bool
-    )
+    new_indexes = np.array([indexes.get(sender, -1) for sender in old_pairs], int)
+    is_kept = np.array([sender in indexes and sender not in restarted for sender in old_pairs], bool)
+    usable_starts = {indexes[x]: start for x, start in usable.items()}
     models = []
     for channel in loop.channels:
         model = old_models.get(channel.id) or ChannelModel(channel.id)
-        model = _start_sweep(model) if is_new_sweep else model
+        if is_new_sweep and not _keep_readings(model, usable_starts):
+            model = _start_sweep(model)
         if not is_same_layout:
             model.segments, model.noise.fitted_count = [], 0
         if not loop.parameters:
             model.own_lag = OwnLag(is_absent=True, was_missed=True)
         tests = np.frombuffer(model.tests, TEST_DTYPE)
-        tests = tests[is_carried[tests["sender"]]]
+        tests = tests[is_kept[tests["sender"]]]
         tests["sender"] = new_indexes[tests["sender"]]
         senders = restarted if channel.id in old_models else restarted | uncleared
         added = _build_tests(topology, loop, channel, {x: indexes[x] for x in senders})
@@ -117,17 +157,40 @@ def rebuild_evidence(
         model.tests = tests[np.argsort(tests["sender"], kind="stable")].tobytes()
         model.neighbors = {int(new_indexes[x]): y for x, y in model.neighbors.items() if new_indexes[x] >= 0}
         models.append(model)
-    rate = topology.settings.false_alarm_rate
-    pairs = [kept.get(sender) or PairEvidence(sender, rate) for sender in indexes]
-    for sender in restarted & kept.keys():
-        pairs[indexes[sender]] = PairEvidence(sender, kept[sender].false_alarm_budget, kept[sender].amplitude)
-    pool = old.false_alarm_pool if kept and not is_new_sweep else 0.0
+    rate, pairs = topology.settings.false_alarm_rate, []
+    for sender in indexes:
+        pair = old_pairs.get(sender) or PairEvidence(sender, rate)
+        if sender in continued:  # Its confirmation is forfeited, and the debit for it stays.
+            pair = replace(pair, attempt=None, experiment_count=0, empty_count=0)
+        elif sender in opened:
+            pair = _rebuild_pair(pair, rate)
+        elif sender in restarted:
+            pair = _rebuild_pair(pair, pair.false_alarm_budget, pair.amplitude)
+        pairs.append(pair)
+    has_kept_pairs = any(x in indexes and x not in opened for x in old_pairs)
+    pool = old.false_alarm_pool if has_kept_pairs and not is_new_sweep else 0.0
     # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
     pool = max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
-    ledger = Ledger(topology, state, Evidence(models, pairs, pool, old.lag_policies))
+    if is_new_sweep or not is_same_layout:
+        # A pair without usable evidence still comes first. Unless it is restarted now, it must be later.
+        start = started_at if is_new_sweep else old.opened_at
+        carried = dict.fromkeys([*carried, *list_unfinished_pairs(state, old)], start)
+        carried |= {x: usable.get(x, -math.inf) for x in carried.keys() - restarted}
+    evidence = replace(
+        old,
+        channels=models,
+        pairs=pairs,
+        false_alarm_pool=pool,
+        opened_at=started_at if is_new_sweep or not old_state.version else old.opened_at,
+        carried_since=carried,
+    )
+    ledger = Ledger(topology, state, evidence)
     for channel_state in ledger.channels:
         for sender in sorted(restarted if channel_state.model.id in old_models else uncleared):
             _expect_effects(channel_state, indexes[sender], verdicts.get(sender), sender in restarted)
         if channel_state.model.segments:
             channel_state.reset_tests(np.isin(channel_state.tests["sender"], [indexes[x] for x in restarted]))
-    return ledger.store_evidence(state)
+    for sender in continued:
+        _require_look(ledger, indexes[sender])
+    estimates = {x: y for x, y in state.estimates.items() if x in indexes and x not in restarted}
+    return ledger.store_evidence(replace(state, estimates=estimates))

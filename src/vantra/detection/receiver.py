@@ -25,12 +25,14 @@ def open_pairs(
     state: ReceiverState | None,
     sweep_id: int,
     senders: Collection[str] | None = None,
+    started_at: float = 0.0,
 ) -> ReceiverState:
-    """Discard the evidence of the pairs with `senders` (default: all) and open them.
+    """Discard the evidence of the pairs with `senders` and open them, in a sweep that `started_at`.
 
+    Without `senders`, a new sweep opens all pairs, and unfinished ones continue from their evidence.
     Verdicts stay until they are replaced. Pairs that `topology` no longer has are removed.
     """
-    state = state or ReceiverState(receiver_id, sweep_id, 0, -1, (), (), {}, b"")
+    state = old = state or ReceiverState(receiver_id, sweep_id, 0, -1, (), (), {}, b"")
     all_senders, is_new_sweep = topology.list_senders(receiver_id), state.sweep_id != sweep_id
     opened = set(all_senders).intersection(all_senders if senders is None else senders)
     kept, still_open = set(all_senders) - opened, set(() if is_new_sweep else state.open_senders)
@@ -43,11 +45,16 @@ def open_pairs(
         undecided={x: reason for x, reason in state.undecided.items() if x in kept},
         undecided_bounds={x: bounds for x, bounds in state.undecided_bounds.items() if x in kept},
     )
-    return rebuild_evidence(topology, state, opened, is_new_sweep)
+    return rebuild_evidence(topology, old, state, opened, set(senders or ()), started_at)
 
 
 def resume_pairs(
-    topology: Topology, receiver_id: str, state: ReceiverState | None, sweep_id: int, senders: Collection[str]
+    topology: Topology,
+    receiver_id: str,
+    state: ReceiverState | None,
+    sweep_id: int,
+    senders: Collection[str],
+    started_at: float = 0.0,
 ) -> ReceiverState:
     """Like `open_pairs`, but a pair that an absence interrupted keeps the readings that remain stored."""
     if state and state.sweep_id == sweep_id and (ledger := Ledger(topology, state)).is_current:
@@ -70,7 +77,7 @@ def resume_pairs(
             undecided={x: reason for x, reason in state.undecided.items() if x not in resumed},
             undecided_bounds={x: bounds for x, bounds in state.undecided_bounds.items() if x not in resumed},
         )
-    return open_pairs(topology, receiver_id, state, sweep_id, senders)
+    return open_pairs(topology, receiver_id, state, sweep_id, senders, started_at)
 
 
 def abandon_pairs(
@@ -141,6 +148,7 @@ def summarize_demand(
         uncoupled_count=len(results) - sum(results),
         undecided_count=len(state.undecided),
         payload=build_payload(ledger) if ledger and ledger.is_current else b"",
+        carried_senders=ledger.list_carried_senders() if ledger and ledger.is_current else (),
     )
 
 

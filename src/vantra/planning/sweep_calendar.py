@@ -10,7 +10,12 @@ from typing import get_args
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
 from vantra.protocol.sweeps import Blackout, DailyInterval, SweepPolicy, Weekday
+from vantra.protocol.verdicts import DAY_SECONDS
 
+# Each scheduled sweep avoids the times of day of this many before it. Any 4 in a row then start 6 hours
+# apart, so one of them starts in any 8 hours of the day, with at least 2 of those left.
+AVOIDED_START_COUNT = 3
+START_STEP_SECONDS = 3600
 MAX_BLACKOUTS = 200
 MAX_MEASUREMENT_INTERVALS = 12
 
@@ -53,7 +58,7 @@ class SweepCalendar:
         return bool(self._weekly or self._single)
 
     def find_next_start(self, after: float) -> float | None:
-        """Return the first scheduled start later than `after`, or None without a schedule."""
+        """Return the first time of the weekly schedule later than `after`, or None without a schedule."""
         if self._schedule is None:
             return None
         weekday, time_of_day = self._schedule
@@ -62,6 +67,24 @@ class SweepCalendar:
             for day in self._iterate_days(after, [weekday])
         )
         return next(start for start in starts if start > after)
+
+    def find_varied_start(self, after: float, earliest: float, previous: Sequence[float]) -> float | None:
+        """Return the first result of `vary_start` from `earliest` on, for a weekly time after `after`."""
+        start = self.find_next_start(max(after, earliest - DAY_SECONDS))
+        while start is not None and self.vary_start(start, previous) < earliest:
+            start = self.find_next_start(start)
+        return start and self.vary_start(start, previous)
+
+    def vary_start(self, start: float, previous: Sequence[float]) -> float:
+        """Return the time in the day from `start` whose time of day is farthest from all of `previous`."""
+
+        def count_distance_steps(time: float) -> int:
+            seconds = min(abs(math.remainder(time - other, DAY_SECONDS)) for other in previous)
+            return round(seconds / START_STEP_SECONDS)
+
+        times = [start + seconds for seconds in range(0, DAY_SECONDS, START_STEP_SECONDS) if previous]
+        times.sort(key=count_distance_steps, reverse=True)
+        return next((x for x in times if not self.has_blackout(x, x + START_STEP_SECONDS)), start)
 
     def find_window(self, earliest: float, min_seconds: float = 0.0) -> tuple[float, float] | None:
         """Return the first interval from `earliest` on that has no blackout and exceeds `min_seconds`.

@@ -15,6 +15,7 @@ Weekday = Literal["monday", "tuesday", "wednesday", "thursday", "friday", "satur
 DEFAULT_DEADLINE_SECONDS = 7 * 24 * 3600.0
 # `Sweep.started_by` of a retest that the service starts for loops that are available again.
 RETURN_ACTOR = "returned loops"
+SCHEDULE_ACTOR = "schedule"
 
 
 class ConflictError(Exception):
@@ -59,7 +60,8 @@ class SweepPolicy(_Input, frozen=True):
     loop_hold_budget_seconds: dict[str, float] = msgspec.field(default_factory=dict)
     # For later sweeps; a week if unset. It is encoded only if set, because nodes of f012e28 reject it.
     deadline_seconds: float | msgspec.UnsetType = msgspec.UNSET
-    # Later scheduled sweeps measure only in these. It is encoded only if set: nodes of e847266 reject it.
+    # Later sweeps that no operator starts measure only in these hours. It is encoded only if set, because
+    # nodes of e847266 reject it.
     measurement_hours: tuple[DailyInterval, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
@@ -188,6 +190,7 @@ class SweepProgress(msgspec.Struct, frozen=True):
     blocking_loops: tuple[BlockingLoop, ...] = ()  # The first of `blocking_loop_count`.
     blocking_loop_count: int = 0
     is_stopped: bool = False  # An emergency stop is in force.
+    stopped_resources: tuple[str, ...] = ()  # The first few of those; none if the whole fleet is stopped.
     # The time that counts toward the deadline, up to `counted_at`. That is None during a pause or a stop.
     active_seconds: float = 0.0
     counted_at: float | None = None

@@ -53,6 +53,7 @@ class SweepControl(msgspec.Struct, frozen=True):
     pending_scope: PairScope | None = None  # Pairs that the leader has yet to reopen.
     policy: SweepPolicy = msgspec.field(default_factory=SweepPolicy)
     scheduled_after: float = 0.0  # Scheduled starts up to this time are done or skipped.
+    scheduled_starts: tuple[float, ...] = ()  # When the last few scheduled sweeps could first measure.
 
     @property
     def active_sweep(self) -> Sweep | None:

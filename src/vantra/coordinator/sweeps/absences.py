@@ -115,13 +115,16 @@ class LoopAbsences:
             await self._start_retest(context, loop_ids, sum(map(len, pairs.values())))
             return
         if sweep:
-            await self._receivers.resume_pairs(topology, sweep.id, pairs)
+            await self._receivers.resume_pairs(topology, sweep, pairs)
         absence = Absence(sweep.id, has_returned=True) if sweep and sweep.kind == "full" else None
         await self._save_records(context, dict.fromkeys(loop_ids, absence))
 
     async def _start_retest(self, context: SweepContext, loop_ids: list[str], pair_count: int) -> None:
         now, scope = self._cluster.service_clock.get_time(), PairScope(tuple(loop_ids))
-        control = build_started_control(context.control, context.fleet, now, RETURN_ACTOR, scope)
+        hours = context.control.policy.measurement_hours or ()
+        control = build_started_control(
+            context.control, context.fleet, now, RETURN_ACTOR, scope, measurement_hours=hours
+        )
         # The pairs themselves may not fit the control record, so the next step selects them again.
         sweep = control.sweep and replace(
             control.sweep, progress=SweepProgress(pair_count, pair_count, counted_at=now)

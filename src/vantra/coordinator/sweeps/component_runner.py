@@ -5,7 +5,7 @@ import logging
 import math
 import random
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -31,9 +31,15 @@ from vantra.planning.sweeps.blocking import (
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import forecast_completion
 from vantra.planning.sweeps.ledger import RoundUsage
-from vantra.planning.sweeps.projections import OPENING_MARGIN, OPENING_TRIALS, ProjectionHistory
+from vantra.planning.sweeps.projections import (
+    FOLLOWING_SWEEP_COUNT,
+    OPENING_MARGIN,
+    OPENING_TRIALS,
+    ProjectionHistory,
+)
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
+from vantra.planning.sweeps.selection import prioritize_carried_pairs, select_due_demands
 from vantra.planning.sweeps.workload import Workload
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
@@ -90,16 +96,22 @@ class ComponentRunner:
             constraints = await self._update_constraints()
             if await self._abandon_blocked_pairs(demands, constraints):
                 continue
+            intervals = self._timing.iterate_start_intervals(window)
+            due = await self.cluster.run_blocking(select_due_demands, topology, demands, intervals)
             if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():
                 await self._abandon_overdue_pairs(constraints)
+            elif senders := due.unreachable_senders:
+                await self._save_reasons(
+                    {x: dict.fromkeys(senders[x], UndecidedReason.BLACKOUT) for x in senders}
+                )
             elif reasons := await self._update_projections(demands, workload):
                 await self._save_reasons(reasons)
             elif self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
-            elif plan := await self._plan_round(demands, constraints, window):
+            elif plan := await self._plan_carried_pairs_first(due.demands, constraints, window):
                 await self._run_round(plan)
             else:
-                await self._handle_stall(demands, constraints, has_full_window)
+                await self._handle_stall(demands, constraints, has_full_window, due.next_start)
         if self.effort.open_count:
             await self._update_constraints()  # The finished sweep names its blocking loops.
         self._progress.end_seconds, self._progress.remaining_held_seconds = None, 0.0
@@ -173,12 +185,18 @@ class ComponentRunner:
     async def _update_projections(
         self, demands: dict[str, ReceiverDemand], workload: Workload
     ) -> dict[str, dict[str, UndecidedReason]]:
-        """Record the projections, and return the pairs that cannot fit before the deadline."""
+        """Record the projections, and return the pairs that neither this sweep nor the next can fit."""
         component, run_blocking = self.component, self.cluster.run_blocking
         if (deadline := self._timing.find_deadline()) == math.inf:
             return {}
-        now, seconds = self.cluster.service_clock.get_time(), self._timing.compute_remaining_seconds()
-        budgets = await run_blocking(self.rules.compute_hold_budgets, component.topology, now, deadline)
+        later_seconds = FOLLOWING_SWEEP_COUNT * (self.publisher.sweep.deadline_seconds or 0.0)
+        now, seconds = (
+            self.cluster.service_clock.get_time(),
+            self._timing.compute_remaining_seconds() + later_seconds,
+        )
+        budgets = await run_blocking(
+            self.rules.compute_hold_budgets, component.topology, now, deadline + later_seconds
+        )
         select_pairs = component.workloads.select_infeasible_pairs
         opening_seconds = OPENING_TRIALS * component.topology.settings.trial_seconds
         if not self.effort.held_seconds and self.publisher.compute_active_seconds() < opening_seconds:
@@ -237,8 +255,22 @@ class ComponentRunner:
             analysis_errors=self.cluster.faults.list_analysis_errors(),
         )
 
+    async def _plan_carried_pairs_first(
+        self,
+        demands: Mapping[str, ReceiverDemand],
+        constraints: RoundConstraints,
+        window: tuple[float, float],
+    ) -> RoundPlan | None:
+        topology, fraction = self.component.topology, self._timing.compute_remaining_fraction()
+        first_demands = await self.cluster.run_blocking(prioritize_carried_pairs, topology, demands, fraction)
+        plan = await self._plan_round(first_demands, constraints, window) if first_demands else None
+        return plan or await self._plan_round(demands, constraints, window)
+
     async def _plan_round(
-        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, window: tuple[float, float]
+        self,
+        demands: Mapping[str, ReceiverDemand],
+        constraints: RoundConstraints,
+        window: tuple[float, float],
     ) -> RoundPlan | None:
         clock, takeover_seconds = self.cluster.service_clock, self.component.takeover_seconds
         self._round_id = self._round_id or self.rounds.allocate_round_id()
@@ -281,9 +313,16 @@ class ComponentRunner:
         await self.count_round(active_round, await self.rounds.finish_round(active_round))
 
     async def _handle_stall(
-        self, demands: dict[str, ReceiverDemand], constraints: RoundConstraints, has_full_window: bool
+        self,
+        demands: dict[str, ReceiverDemand],
+        constraints: RoundConstraints,
+        has_full_window: bool,
+        awaited_time: float,
     ) -> None:
-        """Abandon the pairs for which no round can be planned, or wait for better conditions."""
+        """Abandon the pairs for which no round can be planned, or wait for better conditions.
+
+        `awaited_time` is the next time of day that some pair needs. Other pairs may depend on that one.
+        """
         clock, topology = self.cluster.service_clock, self.component.topology
         # The detector can reopen a pair, so final conditions are applied again once in each stall.
         if self._open_pairs is None:
@@ -291,27 +330,20 @@ class ComponentRunner:
             if await self._abandon_blocked_pairs(demands, constraints):
                 return
         conditions = (await self._load_open_pairs(demands)).list_conditions(constraints.conditions)
-        timeout_seconds = compute_stall_timeout(conditions)
+        timeout_seconds = compute_stall_timeout(conditions) if awaited_time == math.inf else math.inf
         is_final = all(x.is_final for x in conditions) or self.effort.stalled_seconds >= timeout_seconds
         if is_final and await self.receivers.update_lag_policies(topology, is_final):
             self._open_pairs = None
             return
-        round_seconds = topology.settings.min_rest_seconds + self.component.max_hold_seconds
+        default = self._explain_stall(has_full_window)
         if self.effort.stalled_seconds >= timeout_seconds:
-            default = UndecidedReason.TOO_SLOW_FOR_CAP
-            if not has_full_window:
-                default = UndecidedReason.BLACKOUT
-            elif self._timing.compute_remaining_seconds() < round_seconds:
-                default = UndecidedReason.DEADLINE
-            elif topology.settings.max_held_fraction < 1:
-                default = UndecidedReason.HELD_FRACTION
             await self._abandon_pairs(demands, constraints.conditions, default)
             return
-        self._publish_wait(condition.reason for condition in conditions if not condition.is_final)
+        reasons = [condition.reason for condition in conditions if not condition.is_final]
+        self._publish_wait(reasons or [default] * (awaited_time == math.inf), awaited_time)
         started_at = clock.get_time()
-        await wait_for_event(
-            self.component.has_new_conditions, self._timing.compute_replan_seconds() / clock.speed
-        )
+        seconds = min(self._timing.compute_replan_seconds(), max(awaited_time - started_at, 0.0))
+        await wait_for_event(self.component.has_new_conditions, seconds / clock.speed)
         await sleep_for(clock, self._timing.compute_lead_seconds())  # Changes come in bursts.
         if timeout_seconds < math.inf:
             # A blackout counts toward the timeout, but a pause of this process does not.
@@ -323,6 +355,22 @@ class ComponentRunner:
             await clock.sleep_until(window_start - self._timing.compute_lead_seconds())
             seconds += self.effort.stalled_seconds + max(0.0, window_start - now)
             await self._save_effort(replace(self.effort, stalled_seconds=seconds))
+
+    def _explain_stall(self, has_full_window: bool) -> UndecidedReason:
+        """Return why no round fits if no loop is constrained."""
+        settings = self.component.topology.settings
+        if not has_full_window:
+            return UndecidedReason.BLACKOUT
+        if (
+            self._timing.compute_remaining_seconds()
+            < settings.min_rest_seconds + self.component.max_hold_seconds
+        ):
+            return UndecidedReason.DEADLINE
+        return (
+            UndecidedReason.HELD_FRACTION
+            if settings.max_held_fraction < 1
+            else UndecidedReason.TOO_SLOW_FOR_CAP
+        )
 
     async def _abandon_pairs(
         self, demands: dict[str, ReceiverDemand], conditions: LoopConditions, default: UndecidedReason
@@ -348,7 +396,8 @@ class ComponentRunner:
             self._open_pairs = await self.cluster.run_blocking(OpenPairs, self.component.topology, senders)
         return self._open_pairs
 
-    def _publish_wait(self, reasons: Iterable[UndecidedReason]) -> None:
+    def _publish_wait(self, reasons: Iterable[UndecidedReason], awaited_time: float = math.inf) -> None:
+        self._progress.awaited_time = awaited_time if awaited_time < math.inf else None
         self._progress.waiting_for = Counter(reasons)
         self.receivers.has_progress.set()
 

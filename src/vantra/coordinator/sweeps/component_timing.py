@@ -1,14 +1,15 @@
 """When a component's next round may run."""
 
 import math
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 from vantra.coordinator.sweeps.component import Component
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.rounds import compute_report_timeout
-from vantra.planning.sweeps.deadline import add_active_seconds
-from vantra.planning.sweeps.ledger import SweepLedger
+from vantra.planning.sweeps.deadline import add_active_seconds, iterate_active_intervals
+from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, SweepLedger
 
 # Event-loop seconds in which a saved round must reach its agents.
 DELIVERY_SECONDS = 1.0
@@ -57,16 +58,24 @@ class ComponentTiming:
     def find_window(self) -> tuple[tuple[float, float], bool]:
         """Return the next interval without a blackout, and whether any hold fits in it."""
         calendar, clock, component = self.context.calendar, self.cluster.service_clock, self.component
-        now, lead_seconds = clock.get_time(), self.compute_lead_seconds()
+        now = clock.get_time()
         if not calendar.has_blackouts:
             return (now, math.inf), True
-        hold_ends = map(self.ledger.get_last_hold_end, component.topology.loops)
-        rest_end = (
-            max(filter(None, hold_ends), default=-math.inf) + component.topology.settings.min_rest_seconds
-        )
-        earliest = max(now + lead_seconds, rest_end)
+        earliest = self._find_earliest_start()
         full_window = calendar.find_window(
             earliest, component.max_hold_seconds + 4 * component.takeover_seconds
         )
         window = full_window or calendar.find_window(earliest) or (now, now)
         return window, full_window is not None
+
+    def iterate_start_intervals(self, window: tuple[float, float]) -> Iterator[tuple[float, float]]:
+        """Yield the intervals in which a round can start, from `window` on, for a whole weekly calendar."""
+        start = max(window[0], self._find_earliest_start())
+        yield from iterate_active_intervals(self.context.calendar, start, start + WEEK_SECONDS + DAY_SECONDS)
+
+    def _find_earliest_start(self) -> float:
+        """Return when all loops have rested, and a round that is planned now could have reached them."""
+        topology = self.component.topology
+        hold_ends = map(self.ledger.get_last_hold_end, topology.loops)
+        rest_end = max(filter(None, hold_ends), default=-math.inf) + topology.settings.min_rest_seconds
+        return max(self.cluster.service_clock.get_time() + self.compute_lead_seconds(), rest_end)

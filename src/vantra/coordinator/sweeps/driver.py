@@ -24,7 +24,11 @@ from vantra.coordinator.sweeps.context import (
     run_until_first_returns,
 )
 from vantra.coordinator.sweeps.fleet_change import FleetChange
-from vantra.coordinator.sweeps.operations import build_started_control
+from vantra.coordinator.sweeps.operations import (
+    build_schedule_calendar,
+    build_started_control,
+    record_scheduled_start,
+)
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.coordinator.sweeps.rounds import SweepRounds
@@ -34,8 +38,8 @@ from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.rules import SweepRules, select_valid_limits
 from vantra.planning.sweeps.scope import count_pairs, expand_scope, split_components
-from vantra.protocol.sweeps import Sweep, SweepCost, SweepProgress, SweepState
-from vantra.protocol.verdicts import UndecidedReason
+from vantra.protocol.sweeps import SCHEDULE_ACTOR, Sweep, SweepCost, SweepProgress, SweepState
+from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import Compare, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
@@ -47,7 +51,6 @@ MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by m
 FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
 CLOCK_CHECK_SECONDS = 60.0
 MAX_CALENDAR_ERROR_SECONDS = 2
-SCHEDULE_ACTOR = "schedule"
 
 Finisher = tuple[ActiveRound, asyncio.Task[RoundUsage]]
 
@@ -201,11 +204,11 @@ class SweepDriver:
         control, topology = context.control, context.fleet.topology
         if control.is_opened:
             senders = await self._cluster.run_blocking(expand_scope, topology, control.pending_scope)
-            await self._receivers.reopen_pairs(topology, sweep.id, senders)
+            await self._receivers.reopen_pairs(topology, sweep, senders)
         else:
             revision = await self._cluster.amplitudes.restore_amplitudes(topology, context.compares)
             await self._rounds.amplitudes.wait_for_revision(revision)
-            await self._receivers.open_all_pairs(topology, sweep.id)
+            await self._receivers.open_all_pairs(topology, sweep)
         control = replace(control, is_opened=True, pending_scope=None)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
@@ -221,7 +224,8 @@ class SweepDriver:
         earliest, last = clock.get_time() - MAX_SCHEDULE_DELAY_SECONDS, control.sweep
         if last and last.finished_at and last.finished_at > earliest:  # A retest only postpones a start.
             earliest = min(earliest, last.started_at - MAX_SCHEDULE_DELAY_SECONDS)
-        start = context.calendar.find_next_start(max(control.scheduled_after, earliest))
+        calendar = build_schedule_calendar(control.policy, context.unix_offset)
+        start = calendar.find_varied_start(control.scheduled_after, earliest, control.scheduled_starts)
         await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
         control = replace(control, scheduled_after=clock.get_time())
         if context.fleet.version:
@@ -229,6 +233,7 @@ class SweepDriver:
             control = build_started_control(
                 control, context.fleet, now, SCHEDULE_ACTOR, measurement_hours=hours
             )
+            control = record_scheduled_start(control, now, context.unix_offset)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
     def _get_work(self, sweep: Sweep) -> PairWork:
@@ -347,8 +352,12 @@ class SweepDriver:
             outcome="unfinished" if state is SweepState.COMPLETED and progress.overdue_count else state.value,
         )
         control = replace(context.control, sweep=sweep, is_opened=True, pending_scope=None)
-        if sweep.kind == "full":  # It replaces a scheduled sweep that became due in the meantime.
-            control = replace(control, scheduled_after=now)
+        if sweep.kind == "full":
+            # It replaces a scheduled sweep that became due in the meantime, unless its own late start in the
+            # day explains the overlap.
+            is_delayed = sweep.started_by == SCHEDULE_ACTOR and state is SweepState.COMPLETED
+            replaced_until = now - DAY_SECONDS if is_delayed else now
+            control = replace(control, scheduled_after=max(control.scheduled_after, replaced_until))
         # A sweep that decided few of its pairs says little about the cost of the next.
         if (
             sweep.kind == "full"

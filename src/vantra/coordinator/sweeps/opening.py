@@ -12,7 +12,7 @@ from dataclasses import dataclass, replace
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
-from vantra.protocol.sweeps import SweepState
+from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import ReceiverState
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
@@ -36,16 +36,18 @@ class ReceiverUpdater:
     compares: Sequence[Compare]
     concurrency: int = CONCURRENT_BATCHES
 
-    async def open_unclaimed_shards(self, topology: Topology, sweep_id: int) -> None:
+    async def open_unclaimed_shards(self, topology: Topology, sweep: Sweep) -> None:
         loop_ids, updater = list(topology.loops), replace(self, concurrency=CONCURRENT_SHARD_BATCHES)
         for start in range(0, len(loop_ids), SHARD_SIZE):
             if await SweepRepository(self.store).claim_shard(start, self.compares):
-                await updater.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep_id)
+                await updater.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep)
 
-    async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep_id: int) -> None:
+    async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep: Sweep) -> None:
         def open_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
-            is_open = state and state.sweep_id == sweep_id
-            return None if is_open else open_pairs(topology, receiver, state, sweep_id)
+            is_open = state and state.sweep_id == sweep.id
+            return (
+                None if is_open else open_pairs(topology, receiver, state, sweep.id, None, sweep.started_at)
+            )
 
         await self.update_receivers(topology, receiver_ids, open_receiver)
 
@@ -98,7 +100,7 @@ async def share_sweep_opening(store: Store, fleets: FleetRegistry) -> None:
                 if head.reconciled_version == head.version:
                     topology = (await fleets.resolve_head(head, head_guard)).topology
                     await ReceiverUpdater(store, [control_guard, head_guard]).open_unclaimed_shards(
-                        topology, sweep.id
+                        topology, sweep
                     )
         except* StoreError:
             pass  # The leader opens the rest.

@@ -14,7 +14,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
 from vantra.fleet.topology import Topology
-from vantra.planning.sweep_calendar import SweepCalendar
+from vantra.planning.sweep_calendar import AVOIDED_START_COUNT, SweepCalendar
 from vantra.planning.sweeps.estimate import estimate_scope
 from vantra.planning.sweeps.idling import explain_idling
 from vantra.planning.sweeps.requests import convert_plan, validate_measurement_hours, validate_policy
@@ -23,6 +23,7 @@ from vantra.planning.sweeps.scope import count_pairs, expand_scope, merge_scopes
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
+    SCHEDULE_ACTOR,
     ConflictError,
     DailyInterval,
     PairScope,
@@ -76,6 +77,16 @@ def build_started_control(
         measurement_hours=measurement_hours,
     )
     return replace(control, sweep=sweep, is_opened=scope is not None, pending_scope=scope)
+
+
+def record_scheduled_start(control: SweepControl, now: float, unix_offset: float) -> SweepControl:
+    """Return `control` with the time at which a scheduled sweep that starts `now` can first measure."""
+    start, _ = build_schedule_calendar(control.policy, unix_offset).find_window(now) or (now, now)
+    return replace(control, scheduled_starts=(*control.scheduled_starts, start)[-AVOIDED_START_COUNT:])
+
+
+def build_schedule_calendar(policy: SweepPolicy, unix_offset: float) -> SweepCalendar:
+    return SweepCalendar(policy, unix_offset, policy.measurement_hours or ())
 
 
 def _select_deadline(policy: SweepPolicy, deadline_seconds: float | None) -> float:
@@ -140,12 +151,20 @@ class SweepService:
             control = build_started_control(
                 control, fleet, now, actor, None, bool(plan), deadline_seconds, measurement_hours
             )
+            if actor == SCHEDULE_ACTOR:
+                control = record_scheduled_start(control, now, self._clock.get_unix_offset())
             detail = plan.fleet_digest if plan else ""
             audit_put = self._build_audit_put(actor, "start_sweep", control.sweep, detail)
             if control.sweep and await self._save_control(
                 control, guard, [audit_put, *list_progress_deletes()], limits
             ):
                 return control.sweep
+
+    async def find_scheduled_start(self, weekly_time: float) -> float:
+        """Return when a sweep that is scheduled for `weekly_time` would start."""
+        control, _ = await self.repository.load_control()
+        calendar = build_schedule_calendar(control.policy, self._clock.get_unix_offset())
+        return calendar.vary_start(weekly_time, control.scheduled_starts)
 
     async def start_diagnosis(self, request: DiagnosisRequest, actor: str) -> Sweep:
         """Start the sweep for a `request` that `DiagnosisService` has validated."""
@@ -290,8 +309,7 @@ class SweepService:
         control = await self.repository.load_control_with_progress()
         loop_count = len((await self._fleets.load_current()).topology.loops)
         unix_offset, now = self._clock.get_unix_offset(), self._clock.get_time()
-        calendar = SweepCalendar(control.policy, unix_offset)
-        window_start, _ = calendar.find_window(now) or (now, now)
+        window_start, _ = SweepCalendar(control.policy, unix_offset).find_window(now) or (now, now)
         plans = [x.index.plan for x in self._rounds.rounds.values() if not x.is_cancelled]
         next_round_at, idle_reason = min((x.start for x in plans if x.start > now), default=None), None
         if (sweep := control.active_sweep) and not any(x.start <= now < x.end for x in plans):
@@ -303,7 +321,9 @@ class SweepService:
             loop_count,
             sum(self._count_held_loops(active_round, now) for active_round in self._rounds.rounds.values()),
             control.sweep,
-            calendar.find_next_start(now),
+            build_schedule_calendar(control.policy, unix_offset).find_varied_start(
+                control.scheduled_after, now, control.scheduled_starts
+            ),
             window_start if window_start > now else None,
             next_round_at,
             idle_reason,

@@ -20,7 +20,7 @@ from vantra.store.interface import StoreError
 from vantra.store.sweeps import require_commit
 
 PROGRESS_INTERVAL_SECONDS = 1.0  # Event-loop time.
-MAX_LISTED_LOOP_COUNT = 20
+MAX_LISTED_COUNT = 20
 # Other commands list these loops too, so they come last.
 _ROUTINE_REASONS = {UndecidedReason.LOOP_OFFLINE: 1, UndecidedReason.LOOP_EXCLUDED: 2}
 
@@ -115,6 +115,7 @@ class ProgressPublisher:
             self.summarize_results(),
             waiting_for=dict(sum((x.waiting_for for x in components if x.waiting_for), Counter())),
             is_stopped=is_stopped,
+            stopped_resources=self._list_stopped_resources(),
             counted_at=self._counted_at,
             deadline_at=self._find_deadline(now),
             awaited_time=min(filter(None, (x.awaited_time for x in components)), default=None),
@@ -132,6 +133,12 @@ class ProgressPublisher:
         if self._counted_at is None:
             progress = replace(progress, expected_end_at=None)
         require_commit(await self._cluster.sweeps.repository.save_progress(progress, self._context.compares))
+
+    def _list_stopped_resources(self) -> tuple[str, ...]:
+        topology = self._context.fleet.topology
+        resources = self._cluster.stops.list_stopped_resources(topology)
+        is_whole_fleet = resources >= topology.senders_by_resource.keys()
+        return () if is_whole_fleet else tuple(sorted(resources)[:MAX_LISTED_COUNT])
 
     def _find_deadline(self, now: float) -> float | None:
         if self._counted_at is None or not self.sweep.deadline_seconds:
@@ -155,7 +162,7 @@ class ProgressPublisher:
             ),
             overdue_count=min(sum(x.overdue_count for x in self.efforts.values()), progress.undecided_count),
             not_measured_count=self._not_measured_count,
-            blocking_loops=tuple(loops[:MAX_LISTED_LOOP_COUNT]) if self.components else stored.blocking_loops,
+            blocking_loops=tuple(loops[:MAX_LISTED_COUNT]) if self.components else stored.blocking_loops,
             blocking_loop_count=len(loops) if self.components else stored.blocking_loop_count,
             active_seconds=self.compute_active_seconds(),
         )

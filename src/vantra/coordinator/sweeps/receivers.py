@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import BATCH_SIZE, ReceiverUpdater, Transform
+from vantra.detection.carry_over import expire_evidence
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.topology import Topology
@@ -116,26 +117,30 @@ class SweepReceivers:
             )
         return bool(changes)
 
-    async def open_all_pairs(self, topology: Topology, sweep_id: int) -> None:
-        await self._updater.open_unclaimed_shards(topology, sweep_id)
+    async def open_all_pairs(self, topology: Topology, sweep: Sweep) -> None:
+        await self._updater.open_unclaimed_shards(topology, sweep)
         await self.synchronize_demands()
         remaining = [
-            x for x in topology.loops if x not in self.demands or self.demands[x].sweep_id != sweep_id
+            x for x in topology.loops if x not in self.demands or self.demands[x].sweep_id != sweep.id
         ]
-        await self._updater.open_receivers(topology, remaining, sweep_id)
+        await self._updater.open_receivers(topology, remaining, sweep)
 
     async def reopen_pairs(
-        self, topology: Topology, sweep_id: int, senders: Mapping[str, Collection[str]]
+        self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
         await self._update_receivers(
-            topology, sorted(senders), lambda x, state: open_pairs(topology, x, state, sweep_id, senders[x])
+            topology,
+            sorted(senders),
+            lambda x, state: open_pairs(topology, x, state, sweep.id, senders[x], sweep.started_at),
         )
 
     async def resume_pairs(
-        self, topology: Topology, sweep_id: int, senders: Mapping[str, Collection[str]]
+        self, topology: Topology, sweep: Sweep, senders: Mapping[str, Collection[str]]
     ) -> None:
         await self._update_receivers(
-            topology, sorted(senders), lambda x, state: resume_pairs(topology, x, state, sweep_id, senders[x])
+            topology,
+            sorted(senders),
+            lambda x, state: resume_pairs(topology, x, state, sweep.id, senders[x], sweep.started_at),
         )
 
     async def abandon_pairs(
@@ -168,9 +173,10 @@ class SweepReceivers:
                 return state and ReceiverState(
                     receiver, 0, state.version + 1, state.last_round_id, (), (), {}, b""
                 )
+            state = state and expire_evidence(state, changed_pairs[receiver])
             if sweep and (scope is None or receiver in scope):
                 senders = changed_pairs[receiver] & scope[receiver] if scope else changed_pairs[receiver]
-                return open_pairs(new, receiver, state, sweep.id, senders)
+                return open_pairs(new, receiver, state, sweep.id, senders, sweep.started_at)
             return state and open_pairs(new, receiver, state, state.sweep_id, ())
 
         await self._update_receivers(new, [*changed_pairs, *difference.removed_loops], reconcile_receiver)

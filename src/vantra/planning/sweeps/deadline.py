@@ -11,8 +11,17 @@ MAX_SEARCHED_WINDOW_COUNT = 400
 
 def count_active_seconds(calendar: SweepCalendar, start: float, end: float) -> float:
     """Return the time from `start` to `end` that is outside of blackouts."""
-    windows = itertools.takewhile(lambda window: window[0] < end, _iterate_windows(calendar, start))
-    return math.fsum(min(window_end, end) - window_start for window_start, window_end in windows)
+    return math.fsum(last - first for first, last in iterate_active_intervals(calendar, start, end))
+
+
+def iterate_active_intervals(
+    calendar: SweepCalendar, start: float, end: float
+) -> Iterator[tuple[float, float]]:
+    """Yield the intervals from `start` to `end` that are outside of blackouts."""
+    for first, last in _iterate_windows(calendar, start):
+        if first >= end:
+            return
+        yield first, min(last, end)
 
 
 def add_active_seconds(calendar: SweepCalendar, start: float, seconds: float) -> float | None:

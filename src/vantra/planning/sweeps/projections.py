@@ -1,13 +1,15 @@
-"""When a projection that exceeds the deadline is trusted enough to give up pairs.
+"""When a projection that exceeds the available time is trusted enough to give up pairs.
 
-A channel's first noise and lag estimates can overstate its cost more than tenfold, and giving up is final.
+A channel's first noise and lag estimates can overstate its cost more than tenfold.
 See journal/sweep-deadline.md.
 """
 
 from collections.abc import Mapping
 
-# A projection's decline is measured over this fraction of the deadline.
-OBSERVATION_FRACTION = 1 / 7
+# Weekly sweeps that can still use this one's evidence. Work that they could finish is not given up.
+FOLLOWING_SWEEP_COUNT = 2
+# A projection's decline is measured over this fraction of the time of all those sweeps: one day.
+OBSERVATION_FRACTION = 1 / (7 * (1 + FOLLOWING_SWEEP_COUNT))
 # Before the first round, a projection that is this many times too large needs no observation.
 OPENING_MARGIN = 4.0
 # Later, a cancelled round may have left a few readings that inflate it, although no held time is counted.

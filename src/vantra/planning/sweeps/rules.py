@@ -274,8 +274,9 @@ def _describe_blocking_loop(
         return BlockingLoop(loop_id, UndecidedReason.GUARDRAIL, detail)
     for failures, void_reason, is_hold in _list_failures(account):
         reason = classify_failure(void_reason)
-        # The guardrail's loop is the cause of its neighbors' failures.
-        if failures.count >= MIN_REPORTED_FAILURE_COUNT and reason is not UndecidedReason.GUARDRAIL:
+        # The cause of these is the guardrail's loop or an operator, and it may have ended.
+        is_external = reason in (UndecidedReason.GUARDRAIL, UndecidedReason.EMERGENCY_STOP)
+        if failures.count >= MIN_REPORTED_FAILURE_COUNT and not is_external:
             event = f"its {'hold' if is_hold else 'experiments'} failed with {void_reason}"
             if void_reason is VoidReason.MISSING_PHASE:
                 event = "its agent sent no usable observation"

@@ -1,6 +1,7 @@
 """A scenario's plant, tuners, coordinators and store in virtual time, and the operator's requests."""
 
 import asyncio
+import math
 import random
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
@@ -10,7 +11,8 @@ import msgspec
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.coordinator.timing import CoordinatorTiming
-from vantra.protocol.sweeps import ConflictError, Sweep
+from vantra.protocol.sweeps import SCHEDULE_ACTOR, ConflictError, Sweep
+from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.protocol.views import VerdictRow
 from vantra.simulation.plant import Plant
 from vantra.simulation.run_record import ActuationRow
@@ -25,12 +27,12 @@ from vantra.simulation.virtual.snapshot import StoreSnapshot, restore_snapshot
 from vantra.simulation.virtual.store import StoreCluster
 from vantra.store.interface import Put, StoreError, StoreUnavailableError
 from vantra.store.memory import MemoryStore
+from vantra.store.sweeps import CONTROL_CODEC, CONTROL_KEY
 
 Result = TypeVar("Result")
 Request = Callable[[Coordinator], Coroutine[Any, Any, Result]]
 
 FIRST_UNIX_TIME = 1_767_571_200.0  # Monday 2026-01-05 00:00 UTC.
-SWEEP_INTERVAL_SECONDS = 7 * 86400.0
 STARTUP_TIMEOUT_SECONDS = 600.0
 REQUEST_TIMEOUT_SECONDS = 6 * 3600.0
 POLL_SECONDS = 300.0
@@ -57,7 +59,7 @@ class Deployment:
         self.network = Network(self.event_loop, seed)
         self.store = StoreCluster(self.network, MemoryStore(), node_count, seed)
         self._previous = previous
-        self._unix_offset = previous.unix_time + SWEEP_INTERVAL_SECONDS if previous else FIRST_UNIX_TIME
+        self._unix_offset = _find_next_run_time(previous) if previous else FIRST_UNIX_TIME
         self._rng = random.Random(f"{seed}/operator")
         self.nodes = [NodeHost(self.store, i, seed, self._unix_offset, timing) for i in range(node_count)]
         for node in self.nodes:
@@ -134,9 +136,15 @@ class Deployment:
             await asyncio.sleep(5.0)
         raise SimulationError(f"no coordinator answered for {REQUEST_TIMEOUT_SECONDS:g} virtual seconds")
 
-    async def start_sweep(self) -> Sweep:
+    async def start_scheduled_sweep(self) -> Sweep:
+        """Start a sweep as a weekly schedule for the run's first midnight would."""
+        start = await self.retry_request(lambda node: node.sweeps.find_scheduled_start(self._unix_offset))
+        await asyncio.sleep(max(start - self._unix_offset - self.event_loop.now, 0.0))
+        return await self.start_sweep(SCHEDULE_ACTOR)
+
+    async def start_sweep(self, actor: str = "simulation") -> Sweep:
         try:
-            return await self.retry_request(lambda node: node.sweeps.start_sweep("simulation"))
+            return await self.retry_request(lambda node: node.sweeps.start_sweep(actor))
         except ConflictError:
             # An attempt with an unknown outcome may have started it.
             sweep = (await self.retry_request(lambda node: node.sweeps.get_status())).sweep
@@ -224,6 +232,13 @@ class Deployment:
     def update_connectivity(self) -> None:
         self.network.detect_failures()
         self.store.update_leader()
+
+
+def _find_next_run_time(previous: StoreSnapshot) -> float:
+    """Return the midnight a week after the day of the last scheduled start, or the first after `previous`."""
+    controls = (CONTROL_CODEC.decode(x.value) for x in previous.entries if x.key == CONTROL_KEY)
+    start = max((x for control in controls for x in control.scheduled_starts), default=previous.unix_time)
+    return DAY_SECONDS * max(start // DAY_SECONDS + 7, math.ceil(previous.unix_time / DAY_SECONDS))
 
 
 async def export_verdicts(node: Coordinator) -> list[VerdictRow]:

@@ -75,7 +75,7 @@ def run_simulation(
     batches_reads: bool = True,
     diagnosis: DiagnosisRequest | None = None,
 ) -> SimulationResult:
-    """Map `scenario`, a week after the sweep of `previous` if given. Raises `SimulationError`.
+    """Map `scenario`, as the next scheduled sweep after `previous` if given. Raises `SimulationError`.
 
     With `diagnosis`, diagnose the map of `previous` instead. `batches_reads` changes only the run time.
     """
@@ -87,7 +87,9 @@ def run_simulation(
 
     async def run_sweep() -> SimulationResult:
         await deployment.start_hosts()
-        sweep = await (start_diagnosis(deployment, diagnosis) if diagnosis else deployment.start_sweep())
+        sweep = await (
+            start_diagnosis(deployment, diagnosis) if diagnosis else deployment.start_scheduled_sweep()
+        )
         injector = FaultInjector(scenario.plant.faults, deployment, deployment.event_loop, seed)
         async with asyncio.TaskGroup() as group:
             group.create_task(injector.run())

@@ -1,0 +1,105 @@
+"""Which of the receivers' requests the next round may serve, and which of those come first."""
+
+import itertools
+import math
+from collections.abc import Iterable, Mapping, Sequence
+from typing import NamedTuple
+
+import msgspec
+import numpy as np
+from msgspec.structs import replace
+from numpy.typing import NDArray
+
+from vantra.experiment.demand import REQUEST_DTYPE, compute_held_limit, decode_payload
+from vantra.fleet.topology import Topology
+from vantra.protocol.verdicts import DAY_SECONDS, ReceiverDemand, TimeSpan
+
+# A round starts before this last part of a required window, which leaves time for its pulses to start in it.
+WINDOW_MARGIN_FRACTION = 1 / 3
+# Carried pairs have no current verdict, so they come first. This last part of the time to the deadline is
+# shared, so that pairs that never finish cannot keep all others from being measured.
+SHARED_DEADLINE_FRACTION = 1 / 4
+
+Interval = tuple[float, float]
+
+
+class DueDemands(NamedTuple):
+    demands: Mapping[str, ReceiverDemand]  # Without the requests that need another time of day.
+    next_start: float  # The earliest time at which one of those is due; infinite if there is none.
+    unreachable_senders: dict[str, list[str]]  # By receiver: those of them that no interval allows.
+
+
+def select_due_demands(
+    topology: Topology, demands: Mapping[str, ReceiverDemand], intervals: Iterable[Interval]
+) -> DueDemands:
+    """Rounds may start in `intervals`, which are finite and sorted. The next starts with the first."""
+    timed_demands = [demand for demand in demands.values() if demand.required_windows]
+    if not (timed_demands and (intervals := list(intervals))):
+        return DueDemands(demands, math.inf, {})
+    due_demands, next_start = dict(demands), math.inf
+    unreachable_senders: dict[str, list[str]] = {}
+    for demand in timed_demands:
+        senders = topology.list_senders(demand.receiver)
+        is_due = np.ones(len(senders), bool)
+        for index, sender in enumerate(senders):
+            windows = demand.required_windows.get(sender)
+            if windows and (start := _find_start(windows, intervals)) > intervals[0][0]:
+                is_due[index], next_start = False, min(next_start, start)
+                if start == math.inf:
+                    unreachable_senders.setdefault(demand.receiver, []).append(sender)
+        due_demands[demand.receiver] = _select_requests(demand, is_due)
+    return DueDemands(due_demands, next_start, unreachable_senders)
+
+
+def prioritize_carried_pairs(
+    topology: Topology, demands: Mapping[str, ReceiverDemand], remaining_fraction: float
+) -> Mapping[str, ReceiverDemand] | None:
+    """Return `demands` without the requests that compete with a carried pair's; None if none comes first."""
+    if remaining_fraction <= SHARED_DEADLINE_FRACTION:
+        return None
+    busy_resources: set[str] = set()
+    for demand in demands.values():
+        if demand.carried_senders:
+            senders = topology.list_senders(demand.receiver)
+            requests = np.frombuffer(decode_payload(demand.payload).requests, REQUEST_DTYPE)
+            for index in np.intersect1d(requests["sender"], demand.carried_senders).tolist():
+                busy_resources.update(topology.loops[senders[index]].resources)
+    if not busy_resources:
+        return None
+    settings = topology.settings
+    busy_resources.update(*(x for x in settings.exclusion_groups if not busy_resources.isdisjoint(x)))
+    has_shared_limit = compute_held_limit(topology) < len(topology.loops) or settings.max_concurrent_pushes
+    free_loops = {
+        loop.id
+        for loop in (() if has_shared_limit else topology.loops.values())
+        if busy_resources.isdisjoint(loop.resources)
+    }
+    selected_demands = {}
+    for receiver, demand in demands.items():
+        senders = topology.list_senders(receiver)
+        is_selected = np.fromiter(map(free_loops.__contains__, senders), bool, len(senders))
+        is_selected[list(demand.carried_senders)] = True
+        if is_selected.any():
+            selected_demands[receiver] = _select_requests(demand, is_selected)
+    return selected_demands
+
+
+def _find_start(windows: Sequence[TimeSpan], intervals: Sequence[Interval]) -> float:
+    """Return the first time in `intervals` at which a round can serve one of the daily `windows`."""
+    for first, last in intervals:
+        days = range(math.floor(first / DAY_SECONDS) - 1, math.ceil(last / DAY_SECONDS))
+        for day, (start, end) in itertools.product(days, sorted(windows)):
+            earliest = max(first, day * DAY_SECONDS + start)
+            if earliest <= min(last, day * DAY_SECONDS + end - WINDOW_MARGIN_FRACTION * (end - start)):
+                return earliest
+    return math.inf
+
+
+def _select_requests(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
+    """Keep the requests of the senders that `is_selected` marks by index."""
+    if is_selected.all():
+        return demand
+    payload = decode_payload(demand.payload)
+    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)
+    payload = replace(payload, requests=requests[is_selected[requests["sender"]]].tobytes())
+    return replace(demand, payload=msgspec.msgpack.encode(payload))

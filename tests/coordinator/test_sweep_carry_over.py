@@ -1,0 +1,81 @@
+"""An unfinished sweep hands its evidence and its open pairs to the next."""
+
+import asyncio
+
+import pytest
+from msgspec.structs import replace
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.fleet.model import Channel
+from vantra.protocol.sweeps import PairScope
+from vantra.protocol.verdicts import UndecidedReason
+
+
+def build_harness():
+    """The pairs toward "c" and "d" need several holds each."""
+    channels = (Channel("draw", min_effect_absolute=0.5),)
+    return SweepHarness([*map(build_loop, "ab"), *(build_loop(x, channels=channels) for x in "cd")])
+
+
+async def run_unfinished_sweep(harness):
+    """Return the names of the pairs that it leaves, and its largest token."""
+    sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=7 * HOUR)
+    sweep = await harness.finish_sweep(sweep)
+    reasons = await harness.read_reasons()
+    assert set(reasons.values()) == {UndecidedReason.DEADLINE}
+    assert (sweep.outcome, sweep.progress.overdue_count) == ("unfinished", len(reasons))
+    return set(reasons), max(row.token or 0 for row in harness.actuations)
+
+
+async def list_continued_pairs(harness, last_token):
+    """Run a whole sweep, and return the pairs whose verdicts cite an experiment up to `last_token`."""
+    assert (await harness.finish_sweep()).outcome == "completed"
+    await harness.assert_complete_map()
+    verdicts = await harness.read_verdicts()
+    assert all(max(verdict.tokens) > last_token for verdict in verdicts.values())
+    return {name for name, verdict in verdicts.items() if min(verdict.tokens) <= last_token}
+
+
+@pytest.mark.parametrize(("day_count", "is_continued"), [(14, True), (21, False)])
+def test_next_sweep_continues_from_evidence_of_under_three_weeks(day_count, is_continued):
+    harness = build_harness()
+
+    @harness.run_script
+    async def run_test():
+        unfinished, last_token = await run_unfinished_sweep(harness)
+        await asyncio.sleep(day_count * DAY - harness.event_loop.now)
+        # A confirmation uses only fresh trains.
+        assert await list_continued_pairs(harness, last_token) == (
+            unfinished - {"ab"} if is_continued else set()
+        )
+
+
+def test_evidence_outlasts_a_retest_but_not_a_change_of_its_loops():
+    harness = build_harness()
+
+    @harness.run_script
+    async def run_test():
+        unfinished, _ = await run_unfinished_sweep(harness)
+        retested, changed_loop = min(unfinished - {"ab"}), "d"
+        scope = PairScope(pairs=(tuple(retested),))
+        await harness.finish_sweep(await harness.call_service("sweeps.retest_pairs", scope))
+        fleet = harness.scenario.fleet
+        loop = replace(fleet.loops[-1], channels=(Channel("draw", min_effect_absolute=0.6),))
+        await harness.call_service("fleets.apply_fleet", replace(fleet, loops=(*fleet.loops[:-1], loop)))
+        await asyncio.sleep(HOUR)
+        expected = {name for name in unfinished - {"ab", retested} if name[1] != changed_loop}
+        assert expected and any(name[1] == changed_loop for name in unfinished)
+        last_token = max(row.token or 0 for row in harness.actuations)
+        assert await list_continued_pairs(harness, last_token) == expected
+
+
+def test_next_sweep_takes_the_unfinished_pairs_first():
+    harness = build_harness()
+
+    @harness.run_script
+    async def run_test():
+        unfinished, _ = await run_unfinished_sweep(harness)
+        await harness.finish_sweep()
+        verdicts = await harness.read_verdicts()
+        others = verdicts.keys() - unfinished
+        assert max(verdicts[x].decided_at for x in unfinished) < min(verdicts[x].decided_at for x in others)
