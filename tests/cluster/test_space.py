@@ -53,8 +53,9 @@ async def test_compactors_keep_retention():
     for _ in range(10):
         for compactor in compactors:
             revisions.append(await store.commit([], [Put("a", b"")]))
+            await compactor.sample_revision()
             with suppress(CompactedError):
-                await compactor.advance_interval(2 * INTERVAL_SECONDS)
+                await compactor.compact_history(2 * INTERVAL_SECONDS)
     assert await store.get("a", revision=revisions[-7])
     with pytest.raises(CompactedError):
         await store.get("a", revision=revisions[-13])

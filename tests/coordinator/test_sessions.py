@@ -108,16 +108,23 @@ async def test_presence_follows_an_agent_and_ends_with_its_node(cluster):
 
 
 @run_on_cluster
-async def test_overloaded_worker_sheds_agents_but_not_a_sender(cluster):
+async def test_overloaded_worker_moves_its_newest_agents_once_they_rest(cluster):
     fleet = build_fleet(*(build_loop(f"loop-{index}", "r1") for index in range(296)))
     await cluster.start_fleet(fleet)
-    agents = {loop.id: await cluster.connect_agent(0, loop.id) for loop in fleet.loops}
+    agents = [await cluster.connect_agent(0, loop.id) for loop in fleet.loops]
     await cluster.save_round("a", delay=2)
-    await asyncio.sleep(10)
-    assert sum(agent.is_closed for agent in agents.values()) == 100
-    for agent in agents.values():
+    await cluster.sleep_until(cluster.nodes[0].rounds.rounds[1].index.plan.end)
+    assert not any(agent.is_closed for agent in agents)
+    await asyncio.sleep(5)
+    assert agents[-1].is_closed and cluster.nodes[1].presence.online_count == len(agents)
+    await asyncio.sleep(1)
+    for index, (loop, agent) in enumerate(zip(fleet.loops, agents, strict=True)):
         assert (Rebalance() in agent.received) == agent.is_closed
-    assert not agents["a"].is_closed
+        if agent.is_closed:
+            await cluster.connect_agent(1 + index % 2, loop.id)
+    await asyncio.sleep(10)
+    assert not any(agent.is_closed for agent in agents[:50]) and all(x.is_closed for x in agents[102:])
+    assert not cluster.nodes[1].presence.is_online(fleet.loops[102].id)
 
 
 @run_on_cluster

@@ -106,6 +106,7 @@ class SessionRunner:
         machine, event_loop = self._machine, asyncio.get_running_loop()
         started_at = event_loop.time()
         self._driver.connection = connection
+        connection.is_urgent = self._is_urgent
         timeout = URGENT_WELCOME_TIMEOUT_SECONDS if self._is_urgent() else WELCOME_TIMEOUT_SECONDS
         self._schedule_connect(timeout + self._backoff_seconds)
         try:

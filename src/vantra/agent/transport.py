@@ -1,5 +1,6 @@
 """The interface between an agent and the network."""
 
+from collections.abc import Callable
 from typing import Protocol
 
 from vantra.protocol.messages import AgentMessage, CoordinatorMessage
@@ -7,6 +8,9 @@ from vantra.protocol.messages import AgentMessage, CoordinatorMessage
 
 class Connection(Protocol):
     """A session with one coordinator. Messages may be lost, repeated, delayed or reordered."""
+
+    # The agent may replace it. While it returns False, the transport may tolerate a longer silence.
+    is_urgent: Callable[[], bool]
 
     def send(self, message: AgentMessage) -> None:
         """Queue `message`. Never blocks or raises."""

@@ -4,7 +4,8 @@ import asyncio
 import random
 import ssl
 from collections import deque
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from contextlib import suppress
 from typing import Any
 from weakref import WeakSet
 
@@ -21,8 +22,13 @@ from vantra.protocol.messages import (
     encode_message,
 )
 
-# aiohttp pings after this much silence and waits half as long for the pong: 2.4 s in total.
+# An agent that needs the service pings after this much silence and waits half as long for the pong: 2.4 s.
 HEARTBEAT_SECONDS = 1.6
+# Any other pings after this many intervals and waits for one more: 6.4 s. So a worker that stalls briefly
+# keeps most of its agents, and the senders of a silent node reconnect first.
+IDLE_HEARTBEAT_COUNT = 3
+# If the agent's own process stalled, its timer fires before the pong is read.
+BUFFERED_FRAME_SECONDS = 0.02
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
 # it more likely means a failed node.
 HEDGE_SECONDS = 3.0
@@ -38,6 +44,12 @@ class EndpointQueue:
         # A shuffle, unlike a random rotation, spreads a failed node's agents over all other nodes.
         self.endpoints = random.SystemRandom().sample(endpoints, len(endpoints))
         self.hedge_seconds = HEDGE_SECONDS
+        self._home_endpoint = self.endpoints[0]
+
+    def prepare_rebalance(self) -> None:
+        """Try the first choice again, since those are evenly spread, and its node may have recovered."""
+        self.hedge_seconds = REBALANCE_HEDGE_SECONDS
+        self.endpoints.sort(key=lambda endpoint: endpoint != self._home_endpoint)
 
     def move_to_end(self, endpoint: str) -> None:
         self.endpoints.remove(endpoint)
@@ -45,7 +57,15 @@ class EndpointQueue:
 
 
 class WebSocketConnection:
-    def __init__(self, socket: aiohttp.ClientWebSocketResponse, endpoint: str, queue: EndpointQueue) -> None:
+    def __init__(
+        self,
+        socket: aiohttp.ClientWebSocketResponse,
+        endpoint: str,
+        queue: EndpointQueue,
+        heartbeat_seconds: float,
+    ) -> None:
+        self.is_urgent: Callable[[], bool] = lambda: True
+        self._heartbeat_seconds = heartbeat_seconds
         self._socket = socket
         self.endpoint = endpoint
         self._queue = queue
@@ -60,18 +80,22 @@ class WebSocketConnection:
                 self._start_task(self._write_frames())
 
     async def receive(self) -> CoordinatorMessage:
-        frame = await self._socket.receive()
-        if frame.type is not aiohttp.WSMsgType.BINARY:
+        try:
+            while (frame := await self._receive_frame()).type is not aiohttp.WSMsgType.BINARY:
+                if frame.type is aiohttp.WSMsgType.PING:
+                    await asyncio.wait_for(self._socket.pong(frame.data), self._heartbeat_seconds)
+                elif frame.type is not aiohttp.WSMsgType.PONG:
+                    raise ConnectionError(self._socket.exception() or "the connection closed")
+        except (OSError, aiohttp.ClientError) as error:
             self._queue.move_to_end(self.endpoint)
-            cause = self._socket.exception()
-            error_type = TimeoutError if isinstance(cause, TimeoutError) else ConnectionError
-            raise error_type(f"{self.endpoint}: {cause or 'the connection closed'}")
+            error_type = TimeoutError if isinstance(error, TimeoutError) else ConnectionError
+            raise error_type(f"{self.endpoint}: {str(error) or 'the node is silent'}") from error
         try:
             message: CoordinatorMessage = decode_coordinator_message(frame.data)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise ConnectionError(f"{self.endpoint}: invalid message: {error}") from error
         if isinstance(message, Rebalance):
-            self._queue.hedge_seconds = REBALANCE_HEDGE_SECONDS
+            self._queue.prepare_rebalance()
         return message
 
     def close(self) -> None:
@@ -81,6 +105,19 @@ class WebSocketConnection:
 
     async def wait_closed(self) -> None:
         await asyncio.gather(*self._tasks, return_exceptions=True)
+
+    async def _receive_frame(self) -> aiohttp.WSMessage:
+        """Raise `TimeoutError` if the node is silent and answers no ping."""
+        for _ in range(IDLE_HEARTBEAT_COUNT):
+            with suppress(TimeoutError):
+                return await self._socket.receive(self._heartbeat_seconds)
+            if is_urgent := self.is_urgent():
+                break
+        with suppress(TimeoutError):
+            async with asyncio.timeout(self._heartbeat_seconds / (2 if is_urgent else 1)):
+                await self._socket.ping()
+                return await self._socket.receive()
+        return await self._socket.receive(BUFFERED_FRAME_SECONDS)
 
     def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
         task = asyncio.create_task(coroutine)
@@ -168,7 +205,7 @@ class WebSocketConnector:
                     endpoint + AGENT_PATH,
                     headers={"Authorization": f"Bearer {self._credential}"},
                     ssl=self._ssl_context or True,
-                    heartbeat=self._heartbeat_seconds,
+                    autoping=False,
                 )
         except TimeoutError as error:
             raise ConnectionError(f"{endpoint}: no handshake within {CONNECT_TIMEOUT_SECONDS:g} s") from error
@@ -178,7 +215,7 @@ class WebSocketConnector:
             raise ConnectionError(f"{endpoint}: {cause} (HTTP {error.status}){hint}") from error
         except (aiohttp.ClientError, OSError) as error:
             raise ConnectionError(f"{endpoint}: {error}") from error
-        connection = WebSocketConnection(socket, endpoint, self._queue)
+        connection = WebSocketConnection(socket, endpoint, self._queue, self._heartbeat_seconds)
         self._connections.add(connection)
         return connection
 

@@ -99,7 +99,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     metrics.agent_connection_count += 1
     frame_count = 0
     try:
-        with context.services.keepalives.register_socket(socket, context.request.transport):
+        with context.services.keepalives.register_socket(socket, context.request.transport) as keepalive:
             async for frame in socket:
                 if not limits.admit_message(len(frame.data) if frame.type is WSMsgType.BINARY else 0):
                     description = f"disconnected for sending over {MESSAGES_PER_SECOND} messages per second"
@@ -110,6 +110,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                 if frame_count % FRAMES_PER_YIELD == 0:  # Reading a buffered frame does not yield.
                     await asyncio.sleep(0)
                 if frame.type is WSMsgType.PING:
+                    keepalive.record_ping()
                     await socket.pong(frame.data)
                 if frame.type in (WSMsgType.PING, WSMsgType.PONG):
                     continue

@@ -8,41 +8,61 @@ import asyncio
 import itertools
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from dataclasses import dataclass
 
 from aiohttp import web
 
-from vantra.agent.websocket import HEARTBEAT_SECONDS
+from vantra.agent.websocket import HEARTBEAT_SECONDS, IDLE_HEARTBEAT_COUNT
 
 INTERVAL_SECONDS = 0.95 * HEARTBEAT_SECONDS
 GROUP_COUNT = 128
+# An agent that has pinged needs the service, so it gets a pong in each of this many intervals.
+URGENT_INTERVAL_COUNT = 8
+
+
+@dataclass(slots=True)
+class Keepalive:
+    transport: asyncio.Transport
+    urgent_count: int = 0  # Remaining intervals.
+
+    def record_ping(self) -> None:
+        self.urgent_count = URGENT_INTERVAL_COUNT
 
 
 class KeepaliveSender:
-    """Serves `GROUP_COUNT` groups of connections in turn, each once in `interval_seconds`."""
+    """Serves `GROUP_COUNT` groups in turn, and an idle connection in every `IDLE_HEARTBEAT_COUNT`th turn."""
 
     def __init__(self, interval_seconds: float = INTERVAL_SECONDS) -> None:
         self._step_seconds = interval_seconds / GROUP_COUNT
-        self._groups: list[dict[web.WebSocketResponse, asyncio.Transport]] = [{} for _ in range(GROUP_COUNT)]
+        self._groups: list[dict[web.WebSocketResponse, Keepalive]] = [{} for _ in range(GROUP_COUNT)]
         self._next_groups = itertools.cycle(self._groups)
 
     @contextmanager
-    def register_socket(self, socket: web.WebSocketResponse, transport: asyncio.Transport) -> Iterator[None]:
+    def register_socket(
+        self, socket: web.WebSocketResponse, transport: asyncio.Transport
+    ) -> Iterator[Keepalive]:
         group = next(self._next_groups)
-        group[socket] = transport
+        group[socket] = Keepalive(transport)
         try:
-            yield
+            yield group[socket]
         finally:
             del group[socket]
 
     async def run(self) -> None:
         event_loop = asyncio.get_running_loop()
         due_time = event_loop.time()
-        for group in itertools.cycle(self._groups):
+        for turn, (index, group) in itertools.cycle(
+            itertools.product(range(IDLE_HEARTBEAT_COUNT), enumerate(self._groups))
+        ):
             # After a stall the schedule restarts, because catching up would extend the stall.
             due_time = max(due_time + self._step_seconds, event_loop.time())
             await asyncio.sleep(due_time - event_loop.time())
-            for socket, transport in list(group.items()):
+            for socket, keepalive in list(group.items()):
+                if keepalive.urgent_count:
+                    keepalive.urgent_count -= 1
+                elif index % IDLE_HEARTBEAT_COUNT != turn:
+                    continue
                 # A write to a full buffer would wait for that agent.
-                if not transport.is_closing() and not transport.get_write_buffer_size():
+                if not keepalive.transport.is_closing() and not keepalive.transport.get_write_buffer_size():
                     with suppress(OSError):
                         await socket.pong()

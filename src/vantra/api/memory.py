@@ -8,26 +8,46 @@ import asyncio
 import ctypes
 import gc
 import random
-from collections.abc import Callable
+
+from vantra.api.metrics import WorkerMetrics
+from vantra.coordinator.node import Coordinator
 
 # A full collection traverses every connection's objects, so it is made rare. The others are kept short.
 GC_THRESHOLDS = (2000, 1, 7500)
-CHECK_INTERVAL_SECONDS = 10.0
+CHECK_INTERVAL_SECONDS = 5.0
 MAX_UNCOLLECTED_SOCKETS = 1000
-# The mean intervals between other full collections. In a large fleet, one blocks a process for about 0.5 s.
+# The mean intervals between other full collections.
 SERVER_COLLECTION_SECONDS = 900.0
 PLANNER_COLLECTION_SECONDS = 60.0
+# A collection blocks the worker, so it waits until no round is this close, but no longer than the maximum.
+ROUND_MARGIN_SECONDS = 2.0
+MAX_DELAY_SECONDS = 600.0
 
 
-async def reclaim_memory(get_closed_socket_count: Callable[[], int], *, is_serving: bool) -> None:
-    trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has it.
-    interval_seconds = SERVER_COLLECTION_SECONDS if is_serving else PLANNER_COLLECTION_SECONDS
-    event_loop = asyncio.get_running_loop()
-    while True:
-        due_count = get_closed_socket_count() + MAX_UNCOLLECTED_SOCKETS
-        due_time = event_loop.time() + interval_seconds * random.uniform(0.5, 1.5)
-        while get_closed_socket_count() < due_count and event_loop.time() < due_time:
-            await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-        gc.collect()
-        if trim_heap:
-            trim_heap(0)
+class MemoryReclaimer:
+    def __init__(self, metrics: WorkerMetrics, coordinator: Coordinator, *, is_serving: bool) -> None:
+        self._metrics = metrics
+        self._coordinator = coordinator
+        self._is_serving = is_serving
+
+    async def run(self) -> None:
+        trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has it.
+        interval_seconds = SERVER_COLLECTION_SECONDS if self._is_serving else PLANNER_COLLECTION_SECONDS
+        event_loop, metrics = asyncio.get_running_loop(), self._metrics
+        while True:
+            due_count = metrics.closed_socket_count + MAX_UNCOLLECTED_SOCKETS
+            due_time = event_loop.time() + interval_seconds * random.uniform(0.5, 1.5)
+            while metrics.closed_socket_count < due_count and event_loop.time() < due_time:
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS)
+            latest_time = event_loop.time() + MAX_DELAY_SECONDS
+            while self._is_serving and self._is_round_near() and event_loop.time() < latest_time:
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
+            gc.collect()
+            if trim_heap:
+                await asyncio.to_thread(trim_heap, 0)
+
+    def _is_round_near(self) -> bool:
+        clock = self._coordinator.service_clock
+        now, margin = clock.get_time(), ROUND_MARGIN_SECONDS * clock.speed
+        plans = (active_round.index.plan for active_round in self._coordinator.rounds.rounds.values())
+        return any(plan.start - margin < now < plan.end + margin for plan in plans)

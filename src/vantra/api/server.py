@@ -18,6 +18,7 @@ import sys
 import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, ExitStack, asynccontextmanager, suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -31,8 +32,9 @@ from vantra.api.alertmanager import AlertPublisher
 from vantra.api.application import create_application
 from vantra.api.credentials import Role, issue_credential
 from vantra.api.keepalives import KeepaliveSender
+from vantra.api.listener import accept_connections, open_listeners
 from vantra.api.logs import configure_logging
-from vantra.api.memory import GC_THRESHOLDS, reclaim_memory
+from vantra.api.memory import GC_THRESHOLDS, MemoryReclaimer
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings, TlsFiles
@@ -44,6 +46,7 @@ from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import DirectoryStopStorage
+from vantra.coordinator.tasks import RequestTasks, supervise_job
 from vantra.detection.analysis import compile_detector
 from vantra.planning.rounds.planner import compile_planner
 from vantra.store.etcd import EtcdStore
@@ -51,8 +54,6 @@ from vantra.store.interface import Store
 
 logger = logging.getLogger("vantra.api.server")
 
-# The agents of a failed node all reconnect at once.
-LISTEN_BACKLOG = 4096
 SHUTDOWN_TIMEOUT_SECONDS = 1.5
 # Bounds how long a planning or parsing thread delays each turn of the event loop.
 THREAD_SWITCH_SECONDS = 0.0005
@@ -73,32 +74,31 @@ async def open_worker(
         shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
     )
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
-        for service in (services.coordinator, services.access, services.metrics, services.keepalives):
+        for service in (services.coordinator, services.access):
             cleanup.callback(group.create_task(service.run()).cancel)
         is_serving = settings.role is not CoordinatorRole.PLANNER
-        reclamation = reclaim_memory(lambda: services.metrics.closed_socket_count, is_serving=is_serving)
-        cleanup.callback(group.create_task(reclamation).cancel)
+        reclaimer = MemoryReclaimer(services.metrics, services.coordinator, is_serving=is_serving)
+        jobs = [services.metrics.run, services.keepalives.run, reclaimer.run]
         if settings.alertmanager:
-            publisher = AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id)
-            cleanup.callback(group.create_task(publisher.run()).cancel)
+            jobs.append(AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id).run)
+        for job in jobs:
+            cleanup.callback(group.create_task(supervise_job(job)).cancel)
         await runner.setup()
         cleanup.push_async_callback(services.stop_forwarder.close)
         cleanup.push_async_callback(runner.cleanup)
         cleanup.callback(services.access.close_connections)
-        if is_serving:
-            await _start_listening(runner, settings)
+        if is_serving and runner.server:
+            _serve_port(settings, runner.server, cleanup)
         yield services
 
 
-async def _start_listening(runner: web.AppRunner, settings: ServerSettings) -> None:
-    await web.TCPSite(
-        runner,
-        settings.host,
-        settings.port,
-        ssl_context=_create_server_context(settings.tls) if settings.tls else None,
-        backlog=LISTEN_BACKLOG,
-        reuse_port=True,
-    ).start()
+def _serve_port(settings: ServerSettings, server: web.Server, resources: AsyncExitStack) -> None:
+    context = _create_server_context(settings.tls) if settings.tls else None
+    tasks = RequestTasks()
+    for listener in open_listeners(settings.host, settings.port):
+        resources.enter_context(listener)
+        tasks.start_task(supervise_job(partial(accept_connections, listener, server, context)))
+    resources.push_async_callback(tasks.close)
     logger.info("Listening", extra={"host": settings.host, "port": settings.port})
 
 

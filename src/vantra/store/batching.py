@@ -15,7 +15,7 @@ Result = TypeVar("Result")
 
 
 class Batcher(Generic[Item, Result]):
-    """Processes one batch at a time. It never waits for a batch to fill."""
+    """Each call of `run` processes one batch at a time. It never waits for a batch to fill."""
 
     def __init__(
         self, process_batch: Callable[[list[Item]], Awaitable[Sequence[Result]]], batch_size: int = BATCH_SIZE
@@ -33,10 +33,10 @@ class Batcher(Generic[Item, Result]):
 
     async def run(self) -> None:
         while True:
-            await self._has_items.wait()
-            batch = [self._queue.popleft() for _ in range(min(self._batch_size, len(self._queue)))]
-            if not self._queue:
+            while not self._queue:
                 self._has_items.clear()
+                await self._has_items.wait()
+            batch = [self._queue.popleft() for _ in range(min(self._batch_size, len(self._queue)))]
             try:
                 results = await self._process_batch([item for item, _ in batch])
             except StoreError as error:
@@ -93,7 +93,9 @@ def _merge_transactions(transactions: list[_Transaction]) -> _Transaction | None
 class BatchingStore:
     """Implements `Store` while `run` runs. Not for grants: merged transactions share a revision."""
 
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, concurrency: int = 1) -> None:
+        """With a `concurrency` above 1, that many batches are in flight, and commits may be reordered."""
+        self._concurrency = concurrency
         self.get_range, self.watch = store.get_range, store.watch
         self.compact, self.close = store.compact, store.close
         self._store = store
@@ -102,8 +104,9 @@ class BatchingStore:
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._reads.run())
-            group.create_task(self._commits.run())
+            for _ in range(self._concurrency):
+                group.create_task(self._reads.run())
+                group.create_task(self._commits.run())
 
     async def get(self, key: str, *, revision: int = 0) -> Entry | None:
         return (await self.get_many([key], revision=revision))[0]
@@ -127,6 +130,8 @@ class BatchingStore:
             return [await self._store.commit(*transactions[0])]
         if (merged := _merge_transactions(transactions)) and (revision := await self._store.commit(*merged)):
             return [revision] * len(transactions)
+        if self._concurrency > 1:  # Bisection would take up to two round trips per transaction.
+            return await asyncio.gather(*(self._store.commit(*transaction) for transaction in transactions))
         middle = len(transactions) // 2
         return await self._commit_batch(transactions[:middle]) + await self._commit_batch(
             transactions[middle:]

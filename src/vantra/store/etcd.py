@@ -7,7 +7,7 @@ after a pause while any member is older than 3.4.42, 3.5.28 or 3.6.9 (etcd issue
 import asyncio
 import ssl
 from collections.abc import AsyncGenerator, AsyncIterator, Mapping, Sequence
-from contextlib import aclosing, nullcontext, suppress
+from contextlib import aclosing, suppress
 from typing import TypeVar
 
 import aiohttp
@@ -228,15 +228,14 @@ class EtcdStore:
                 endpoint = await self._selector.get_endpoint(deadline)
                 minimum_revision = self._selector.highest_revision
                 try:
-                    # A write is not aborted, because its outcome would be unknown.
-                    async with self._selector.abort_on_change(endpoint) if is_idempotent else nullcontext():
+                    async with self._selector.abort_on_change(endpoint, is_idempotent=is_idempotent):
                         reply = await self._gateway.send_request(
                             endpoint, method, request, reply_type, timeout_seconds
                         )
                     self._selector.record_header(endpoint, reply.header, minimum_revision)
                     return reply
                 except RequestAbortedError:
-                    if loop.time() >= deadline:
+                    if loop.time() >= deadline or not is_idempotent:
                         raise
                 except StoreUnavailableError as error:
                     self._selector.report_failure(endpoint, error)

@@ -10,6 +10,8 @@ from vantra.store.interface import StoreError, StoreUnavailableError
 PROBE_INTERVAL_SECONDS = 0.5
 PROBE_TIMEOUT_SECONDS = 1.5
 RETRY_SECONDS = 0.1
+# A new leader applies at once what its predecessor replicated. A write that takes longer was probably lost.
+WRITE_GRACE_SECONDS = 0.25
 
 
 class RequestAbortedError(StoreUnavailableError):
@@ -32,6 +34,7 @@ class EndpointSelector:
         self.change_callbacks: set[Callable[[], None]] = set()
         self._raft_term = 0
         self._request_timeouts: set[asyncio.Timeout] = set()
+        self._write_timeouts: set[asyncio.Timeout] = set()
         self._gateway = gateway
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._probe_key = probe_key
@@ -58,16 +61,20 @@ class EndpointSelector:
         await probe_member(self._gateway, self._endpoints[0], self._probe_key)
 
     @asynccontextmanager
-    async def abort_on_change(self, endpoint: str) -> AsyncIterator[None]:
-        """Abort the block if `endpoint` is deselected, or if a new leader may have lost its proposal."""
+    async def abort_on_change(self, endpoint: str, *, is_idempotent: bool) -> AsyncIterator[None]:
+        """Abort the block if `endpoint` is deselected, or if a new leader may have lost its proposal.
+
+        An abort leaves the outcome of a write unknown, so that needs a new leader and `WRITE_GRACE_SECONDS`.
+        """
+        timeouts = self._request_timeouts if is_idempotent else self._write_timeouts
         try:
             async with asyncio.timeout(None) as timeout:
-                self._request_timeouts.add(timeout)
+                timeouts.add(timeout)
                 yield
         except TimeoutError:
             raise RequestAbortedError(f"etcd at {endpoint} or its leader failed during a request") from None
         finally:
-            self._request_timeouts.discard(timeout)
+            timeouts.discard(timeout)
 
     def is_selected(self, endpoint: str) -> bool:
         return endpoint == self._selected
@@ -86,6 +93,8 @@ class EndpointSelector:
             )
         self.highest_revision = max(self.highest_revision, header.revision)
         if header.raft_term > self._raft_term:
+            while self._raft_term and self._write_timeouts:
+                self._write_timeouts.pop().reschedule(asyncio.get_running_loop().time() + WRITE_GRACE_SECONDS)
             self._raft_term = header.raft_term
             self._abort_requests()
 

@@ -6,9 +6,10 @@ from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.interface import Entry, Store, StoreError
 from vantra.store.receivers import COUPLING_HEAD_KEY
 
-# With fewer, a query waits for an earlier request as well as its own. With many more, readers could take
-# the connections that leases need.
-MAX_CONCURRENT_REQUESTS = 4
+# Each request is a Raft proposal, which costs as much as a grant. These bound the readers' share of the log.
+# With one request at a time, most queries would wait for an earlier request as well as their own.
+MAX_CONCURRENT_REQUESTS = 2
+MIN_REQUEST_SECONDS = 0.03
 
 
 class HeadReader:
@@ -30,6 +31,7 @@ class HeadReader:
                 self._has_waiters.clear()
                 await self._has_waiters.wait()
             waiters, self._waiters = self._waiters, []
+            next_time = asyncio.get_running_loop().time() + MIN_REQUEST_SECONDS
             outcome: list[Entry | None] | StoreError
             try:
                 outcome = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
@@ -39,6 +41,7 @@ class HeadReader:
             for waiter in waiters:
                 if not waiter.cancelled():
                     waiter.set_result(outcome)
+            await asyncio.sleep(next_time - asyncio.get_running_loop().time())
 
     async def read_heads(self) -> list[Entry | None]:
         """Return the entries of the fleet's head and of the couplings' head."""

@@ -8,6 +8,7 @@ rounds that it affects.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 
 from vantra.coordinator.errors import InvalidMessageError
@@ -35,13 +36,17 @@ from vantra.protocol.messages import (
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.protocol.rounds import Experiment
 from vantra.store.batching import BatchingStore, BatchTimer
-from vantra.store.interface import Store, StoreFullError
+from vantra.store.interface import Store, StoreFullError, StoreUnavailableError
 from vantra.store.leases import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
 
 # The store's cost is per transaction, so a large fleet merges concurrent renewals and releases.
 # There, renewals wait for up to the shorter of these intervals.
 RENEWAL_INTERVAL_SECONDS = 0.2  # Event-loop time.
 RENEWAL_INTERVAL_LEASES = 0.075
+# A release that waits for another request keeps its locks, and voids the next experiments on them.
+MAX_CONCURRENT_BATCHES = 8
+# An agent repeats an unanswered release only after seconds, so the node repeats a failed write itself.
+RELEASE_ATTEMPT_COUNT = 3
 
 
 @dataclass(slots=True)
@@ -69,7 +74,7 @@ class Leases(Observable[[str]]):
     ) -> None:
         super().__init__()
         self.repository = LeaseRepository(store)
-        self._merging_store = BatchingStore(store)
+        self._merging_store = BatchingStore(store, MAX_CONCURRENT_BATCHES)
         self._renewal_timer = BatchTimer()
         self._plans = plans
         self._election = election
@@ -81,6 +86,8 @@ class Leases(Observable[[str]]):
         self._statistics = statistics
         self._local_leases: dict[str, _LocalLease] = {}  # By sender.
         self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
+        # By sender: an experiment that had no record at its last denial, and no later write of this node.
+        self._ungranted_ids: dict[str, str] = {}
         presence.add_listener(self._revoke_if_unsafe)
 
     async def run(self) -> None:
@@ -94,18 +101,22 @@ class Leases(Observable[[str]]):
         if experiment is None:  # This node may not have received the round yet.
             return LeaseDenied(request.experiment_id, is_retryable=True)
         record = self._get_local_record(sender, experiment.id)
-        reason = None
+        reason: VoidReason | None = None
         if record is None:
+            is_ungranted = self._ungranted_ids.pop(sender, None) == experiment.id
             result = await self._create_lease(experiment, incarnation)
             if isinstance(result, LeaseRecord):
                 record = result
                 self._statistics.record_latency(LEASE_GRANT, asyncio.get_running_loop().time() - started_at)
                 self._statistics.counters["leases_granted"] += 1
+            elif is_ungranted and result is VoidReason.LEASE_DENIED:
+                reason = result  # A read for each retry would double the load that a late release causes.
             else:  # An earlier copy of the request may have been granted.
-                record, reason = await self.repository.read_record(experiment.id), result
+                record, reason = await self._select_repository().read_record(experiment.id), result
             self._remember_record(record)
         if reason and record is None:
             self._statistics.counters["leases_denied"] += 1
+            self._ungranted_ids[sender] = experiment.id
             if reason is not VoidReason.LATE_GRANT:
                 self._denials[sender] = (experiment.id, reason)
             is_final = reason in (VoidReason.LATE_GRANT, VoidReason.CANCELLED, VoidReason.STORE_FULL)
@@ -135,6 +146,13 @@ class Leases(Observable[[str]]):
         return self._build_reply(request.experiment_id, record, incarnation)
 
     async def release_lease(self, sender: str, incarnation: str, request: ReleaseLease) -> LeaseClosed:
+        self._ungranted_ids.pop(sender, None)
+        for _ in range(RELEASE_ATTEMPT_COUNT - 1):
+            with suppress(StoreUnavailableError):
+                return await self._close_lease(sender, incarnation, request)
+        return await self._close_lease(sender, incarnation, request)
+
+    async def _close_lease(self, sender: str, incarnation: str, request: ReleaseLease) -> LeaseClosed:
         experiment = self._find_experiment(sender, request.experiment_id)
 
         def apply_release(lease: Lease) -> Lease:
@@ -152,7 +170,7 @@ class Leases(Observable[[str]]):
             if denied_id != experiment.id:
                 reason = request.void_reason or VoidReason.NOT_STARTED
             tombstone = rules.cancel_experiment(experiment, reason, self._clock.get_time())
-            if await self.repository.create_tombstones([tombstone]):
+            if await self._select_repository().create_tombstones([tombstone]):
                 break
         return LeaseClosed(request.experiment_id)
 
@@ -180,6 +198,7 @@ class Leases(Observable[[str]]):
     def forget_sender(self, sender: str) -> None:
         self._local_leases.pop(sender, None)
         self._denials.pop(sender, None)
+        self._ungranted_ids.pop(sender, None)
 
     def revoke_unsafe_leases(self) -> None:
         for sender in list(self._local_leases):
@@ -248,11 +267,14 @@ class Leases(Observable[[str]]):
     def _merges_updates(self) -> bool:
         return len(self._plans.fleets.topology.loops) >= LARGE_LOOP_COUNT
 
+    def _select_repository(self) -> LeaseRepository:
+        return LeaseRepository(self._merging_store) if self._merges_updates() else self.repository
+
     async def _update_lease(
         self, sender: str, experiment_id: str, transition: Callable[[Lease], Lease]
     ) -> LeaseRecord | None:
         parse_round_id(experiment_id)
-        repository = LeaseRepository(self._merging_store) if self._merges_updates() else self.repository
+        repository = self._select_repository()
         record = self._get_local_record(sender, experiment_id)
         while record := record or await self.repository.read_record(experiment_id):
             if record.lease.sender != sender:

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -33,11 +34,13 @@ DELIVERY_BATCH_SIZE = 8
 # All nodes deliver at once, so a large round is spread over this fraction of the time until its start.
 DELIVERY_LEAD_FRACTION = 0.35
 MAX_DELIVERY_SECONDS = 5.0  # Event-loop time.
-# Agents stay where they are after a failover, so a worker this far above the mean sheds some.
-MAX_LOAD_RATIO = 1.2
+# Agents stay where they are after a failover. So a worker above the first multiple of the mean moves
+# sessions away until it is below the second.
+MAX_LOAD_RATIO, TARGET_LOAD_RATIO = 1.15, 1.02
 MIN_EXCESS_SESSIONS = 100
-# Event-loop time between two disconnections, and around an experiment in which there is none.
-SHED_INTERVAL_SECONDS = 0.02
+# Event-loop time: between two moves, between two searches for resting loops, and the longest move.
+MOVE_INTERVAL_SECONDS = 0.04
+MOVE_SEARCH_SECONDS = 1.0
 RECONNECT_SECONDS = 3.0
 
 
@@ -127,6 +130,8 @@ class Connections:
         self._is_ready = is_ready
         self._connections: dict[Session, AgentConnection] = {}
         self._sessions_by_loop: dict[str, list[Session]] = {}
+        self._moving_loops: set[str] = set()
+        self._is_rebalancing = False
         services.plans.fleets.add_listener(self.refresh_sessions)
         services.plans.feed.add_listener(lambda active_round: self._start_delivery(active_round.index))
         services.stops.add_listener(self._notify_all_loops)
@@ -184,8 +189,8 @@ class Connections:
 
     def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:
         presence = self._services.presence
-        hellos = [x.hello for x in self._sessions_by_loop[loop_id] if x.welcome and not x.hello.is_watchdog]
-        if hellos:
+        sessions = self._sessions_by_loop.get(loop_id, ())
+        if hellos := [x.hello for x in sessions if x.welcome and not x.hello.is_watchdog]:
             entry = replace(
                 presence.get_local_presence(loop_id),
                 reports_trials=hellos[-1].reports_trials,
@@ -193,7 +198,7 @@ class Connections:
                 process_ids=tuple(sorted({compute_process_id(hello.incarnation) for hello in hellos})),
             )
             presence.set_local_presence(loop_id, entry, has_guardrail=has_guardrail)
-        else:
+        elif loop_id not in self._moving_loops:
             self._services.leases.forget_sender(loop_id)
             presence.set_local_presence(loop_id, None)
 
@@ -221,7 +226,7 @@ class Connections:
                     session.forget_round(index.plan.id)
             if count % DELIVERY_BATCH_SIZE == 0:
                 await asyncio.sleep(pause_seconds)
-        await self._shed_sessions(index, sessions)
+        await self._rebalance_sessions()
 
     def _compute_delivery_seconds(self, index: RoundIndex) -> float:
         clock = self._services.clock
@@ -230,29 +235,46 @@ class Connections:
         lead_seconds = max(0.0, index.plan.start - clock.get_time()) / clock.speed
         return min(DELIVERY_LEAD_FRACTION * lead_seconds, MAX_DELIVERY_SECONDS)
 
-    async def _shed_sessions(self, index: RoundIndex, sessions: list[Session]) -> None:
-        """Disconnect excess agents during a round, when the planner does not look at presence."""
-        services = self._services
-        if not (record := services.election.record) or not record.server_count:
-            return
-        mean = services.presence.online_count / record.server_count
-        limit, margin = (
-            max(MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS),
-            RECONNECT_SECONDS * services.clock.speed,
+    def _compute_mean_load(self) -> float:
+        record = self._services.election.record
+        return (
+            self._services.presence.online_count / record.server_count
+            if record and record.server_count
+            else math.inf
         )
-        for session in sessions:
-            now = services.clock.get_time()
-            if self.session_count <= limit or not services.plans.is_active(index.plan.id):
-                return
-            assignment = index.build_assignment(session.hello.loop)
-            if (
-                session in self._connections
-                and assignment
-                and assignment.hold
-                and now + margin < assignment.hold.end
-                and not any(x.start - margin < now < x.end + margin for x in assignment.experiments)
-                and not has_guardrail(index.topology.loops[session.hello.loop])
-            ):
-                self._connections[session].send_message(Rebalance())
-                self._connections[session].disconnect()
-                await asyncio.sleep(SHED_INTERVAL_SECONDS)
+
+    async def _rebalance_sessions(self) -> None:
+        """Move the excess sessions of resting loops. The newest go first: they came from a failed node."""
+        mean = self._compute_mean_load()
+        if self._is_rebalancing or self.session_count <= max(
+            MAX_LOAD_RATIO * mean, mean + MIN_EXCESS_SESSIONS
+        ):
+            return
+        self._is_rebalancing = True
+        try:
+            while (excess_count := self.session_count - TARGET_LOAD_RATIO * mean) >= 1:
+                for session in list(reversed(self._connections))[: int(excess_count)]:
+                    if session in self._connections and session.is_resting(RECONNECT_SECONDS):
+                        self._move_session(session)
+                        await asyncio.sleep(MOVE_INTERVAL_SECONDS)
+                    else:
+                        await asyncio.sleep(0)
+                if not self._services.plans.list_rounds():
+                    return
+                await asyncio.sleep(MOVE_SEARCH_SECONDS)
+                mean = max(mean, self._compute_mean_load())  # Agents that are slow to return lower it.
+        finally:
+            self._is_rebalancing = False
+
+    def _move_session(self, session: Session) -> None:
+        """The loop stays present meanwhile, or the planner could leave it out of the next round."""
+        loop_id, connection = session.hello.loop, self._connections[session]
+
+        def finish_move() -> None:
+            self._moving_loops.discard(loop_id)
+            self._publish_presence(loop_id)
+
+        self._moving_loops.add(loop_id)
+        asyncio.get_running_loop().call_later(RECONNECT_SECONDS, finish_move)
+        connection.send_message(Rebalance())
+        connection.disconnect()

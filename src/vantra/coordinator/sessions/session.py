@@ -151,6 +151,15 @@ class Session:
             if index.plan.id in self._round_messages:
                 self.send_unacknowledged()
 
+    def is_resting(self, margin_seconds: float) -> bool:
+        """Return whether no request is in progress, and the loop's rounds ended `margin_seconds` ago."""
+        clock, loop_id = self._services.clock, self.hello.loop
+        horizon = clock.get_time() - margin_seconds * clock.speed
+        return not self._requests and not any(
+            index.plan.end > horizon and (loop_id in index.holds or index.build_assignment(loop_id))
+            for index in self._services.plans.list_rounds()
+        )
+
     def forget_round(self, round_id: int) -> None:
         self._assigned_round_ids.discard(round_id)
         if isinstance(self._round_messages.get(round_id), messages.Assignment):

@@ -55,6 +55,8 @@ class _RecordingConnection:
         self._connection = connection
         self._recorder = recorder
         self._is_used = False
+        self.is_urgent = connection.is_urgent
+        connection.is_urgent = lambda: self.is_urgent()  # The agent replaces the attribute.
 
     def send(self, message: AgentMessage) -> None:
         if not self._is_used:

@@ -100,6 +100,7 @@ class SimulatedConnection:
     """Implements `Connection`. Its latency is constant, so only message faults reorder it."""
 
     def __init__(self, network: Network, client: Process, server: Server) -> None:
+        self.is_urgent: Callable[[], bool] = lambda: True
         self.client = client
         self.server = server.process
         self._network = network
