@@ -16,8 +16,6 @@ CONNECTION_SECONDS = 0.2  # A healthy agent connects within this time.
 TERMINATION_GRACE_SECONDS = 30.0
 MAX_WRITE_INTERVAL_SECONDS = 120.0
 MIN_WRITE_INTERVAL_SECONDS = 0.1
-# A read-back may be off by 2% of the range, which is up to 0.1 of the distance from neutral to `low`.
-MIN_DETECTABLE_POSITION = 0.15
 
 
 class TunerFaults:
@@ -67,9 +65,8 @@ class TunerFaults:
             self._history.undetectable_faults.append(FaultRow(start, end, fault.kind, host.id))
 
     async def _run_second_writer(self, fault: Fault, host: LoopHost) -> None:
-        """A controller resets the parameters periodically: to a negative `severity`, else to neutral."""
-        event_loop = self._deployment.event_loop
-        position = fault.severity if fault.severity < -MIN_DETECTABLE_POSITION else 0.0
+        """A controller resets the parameters periodically: to neutral if `severity` is positive."""
+        event_loop, position = self._deployment.event_loop, min(fault.severity, 0.0)
         values = {
             name: compute_value(parameter, position) for name, parameter in host.loop.parameters.items()
         }
