@@ -120,8 +120,10 @@ class PlantSafetyChecker:
             targets = experiment.compute_pulse_values(loop)
             pulses = self._promises.pulses[loop.id, write.actuation.token or 0]
             is_last_pulse = all(time <= start or time in late_step_times for time, _ in pulses)
+            # A step of the ramp back may equal the target of another pulse.
+            pulse_end = min((time for _, time in pulses if time > start), default=start)
             is_last_pulse &= not any(
-                w.time > start and w.actuation.token == write.actuation.token and w.actuation in targets
+                w.time > pulse_end and w.actuation.token == write.actuation.token and w.actuation in targets
                 for w in changes
             )
             is_urgent = any(grant.void_reasons.get(reason, math.inf) <= end for reason in _URGENT_REASONS)
