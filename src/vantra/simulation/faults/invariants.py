@@ -9,6 +9,7 @@ from operator import attrgetter, itemgetter
 
 import msgspec
 
+from vantra.agent.position_monitor import FINAL_READ_LEAD_TRIALS
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.views import VerdictRow
@@ -76,18 +77,22 @@ class PromiseChecker:
         )
 
     def _list_lasting_actuations(self) -> list[ActuationRow]:
-        """Omit each change by another writer that the next step of the agent's ramp replaced."""
+        """Omit each change by another writer that the agent replaced before it could read it back.
+
+        That is the next step of a ramp, or an edge that follows the final read.
+        """
         agent_writes = {(write.loop, write.time, write.actuation.token) for write in self.history.writes}
         step_seconds = self.topology.settings.trial_seconds / 4
+        read_seconds = 2 * FINAL_READ_LEAD_TRIALS * self.topology.settings.trial_seconds
         rows = sorted(self.history.actuations, key=attrgetter("loop", "time"))
         replaced = {
             row
             for row, following in pairwise(rows)
             if row.loop == following.loop
-            and following.time - row.time < step_seconds
+            and following.time - row.time
+            < (step_seconds if self.topology.loops[row.loop].compute_ramp_seconds() else read_seconds)
             and (row.loop, row.time, row.token) not in agent_writes
             and (row.loop, following.time, following.token) in agent_writes
-            and self.topology.loops[row.loop].compute_ramp_seconds()
             and self.has_other_writer(row.loop, row.time, row.time)
         }
         return [row for row in self.history.actuations if row not in replaced]
