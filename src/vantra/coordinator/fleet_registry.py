@@ -4,10 +4,13 @@ import asyncio
 from contextlib import aclosing, suppress
 from weakref import WeakValueDictionary
 
+from msgspec.structs import replace
+
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
+from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
@@ -21,9 +24,9 @@ ACTIVATION_TIMEOUT_SECONDS = 5.0
 class FleetVersion:
     def __init__(self, version: int, record: FleetRecord) -> None:
         self.version = version
-        self.record = record
-        self.topology = Topology(record.fleet)
-        self.owners = frozenset(loop.owner for loop in record.fleet.loops)
+        self.record = replace(record, fleet=share_equal_values(record.fleet))
+        self.topology = Topology(self.record.fleet)
+        self.owners = frozenset(loop.owner for loop in self.record.fleet.loops)
 
 
 class FleetRegistry(Observable[[]]):

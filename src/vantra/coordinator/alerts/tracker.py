@@ -116,7 +116,7 @@ class AlertTracker:
             for pair in pending[start : start + PAIRS_PER_BATCH]:
                 verdict, harms, alerts = None, [], self.alerts.get(pair, ())
                 if is_candidate_pair(topology, *pair):
-                    verdict = rows.get(pair[1], {}).get(pair[0])
+                    verdict = rows[pair[1]].get(pair[0]) if pair[1] in rows else None
                     harms = drifts.get(pair, [])
                     if verdict is None and any(x.reference and x.resolved_at is None for x in alerts):
                         verdict = await _load_verdict(snapshot, *pair)

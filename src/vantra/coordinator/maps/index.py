@@ -2,10 +2,12 @@
 
 import asyncio
 import heapq
+import sys
 from collections import OrderedDict, deque
-from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass
 
+import msgspec
 from sortedcontainers import SortedList
 
 from vantra.coordinator.maps.effects import RankKey
@@ -20,8 +22,36 @@ MAX_CACHED_KEYS_PER_COUPLING = 6
 # A ranking that is further behind is built again outside the event loop.
 MAX_UPDATED_ROWS = 500
 
-Row = dict[str, Verdict]  # A receiver's couplings by sender. A row is never modified.
 RankFunction = Callable[[Verdict], RankKey | None]  # None omits the coupling.
+
+_decode_verdict = msgspec.msgpack.Decoder(Verdict).decode
+
+
+class Row(Mapping[str, Verdict]):
+    """A receiver's couplings by sender. They stay encoded, because every worker holds all rows."""
+
+    __slots__ = ("_senders", "_values")
+
+    def __init__(self, couplings: Sequence[Verdict] = ()) -> None:
+        self._senders = tuple([sys.intern(verdict.sender) for verdict in couplings])
+        self._values = tuple(map(msgspec.msgpack.encode, couplings))
+
+    def __getitem__(self, sender: str) -> Verdict:
+        if sender not in self._senders:
+            raise KeyError(sender)
+        return _decode_verdict(self._values[self._senders.index(sender)])
+
+    def __contains__(self, sender: object) -> bool:
+        return sender in self._senders
+
+    def __iter__(self) -> Iterator[str]:
+        return iter(self._senders)
+
+    def __len__(self) -> int:
+        return len(self._senders)
+
+
+_EMPTY_ROW = Row()
 
 
 def iterate_keys(rank_verdict: RankFunction, rows: Iterable[Row]) -> Iterator[RankKey]:
@@ -39,17 +69,18 @@ class CouplingIndex:
     def __init__(self, couplings: Sequence[Verdict], revision: int) -> None:
         """`couplings` were last changed at `revision`."""
         self.revision = self._oldest_revision = revision
-        self.rows: dict[str, Row] = {}  # By receiver.
+        groups: dict[str, list[Verdict]] = {}
         for verdict in couplings:
-            self.rows.setdefault(verdict.receiver, {})[verdict.sender] = verdict
+            groups.setdefault(verdict.receiver, []).append(verdict)
+        self.rows = {sys.intern(receiver): Row(group) for receiver, group in groups.items()}
         self._undo_log: deque[tuple[int, str, Row]] = deque()
         self._rankings: OrderedDict[Hashable, Ranking] = OrderedDict()
         self._build_lock = asyncio.Lock()
 
     def replace_row(self, receiver: str, couplings: Sequence[Verdict], revision: int) -> None:
-        self._undo_log.append((revision, receiver, self.rows.pop(receiver, {})))
+        self._undo_log.append((revision, receiver, self.rows.pop(receiver, _EMPTY_ROW)))
         if couplings:
-            self.rows[receiver] = {verdict.sender: verdict for verdict in couplings}
+            self.rows[receiver] = Row(couplings)
         self.revision = revision
         if len(self._undo_log) > MAX_UNDO_ENTRIES:
             self._oldest_revision = self._undo_log.popleft()[0]
@@ -81,7 +112,7 @@ class CouplingIndex:
         for receiver, old_row in self.find_replaced_rows(ranking.revision).items():
             for key in iterate_keys(ranking.rank_verdict, [old_row]):
                 ranking.keys.remove(key)
-            ranking.keys.update(iterate_keys(ranking.rank_verdict, [self.rows.get(receiver, {})]))
+            ranking.keys.update(iterate_keys(ranking.rank_verdict, [self.rows.get(receiver, _EMPTY_ROW)]))
         ranking.revision = self.revision
         return ranking
 
@@ -107,20 +138,22 @@ class CouplingView:
         """Return the receiver's couplings by sender."""
         if receiver in self._replaced_rows:
             return self._replaced_rows[receiver]
-        return self._index.rows.get(receiver, {})
+        return self._index.rows.get(receiver, _EMPTY_ROW)
 
     def copy_rows(self) -> dict[str, Row]:
         """Return the couplings by receiver and sender, in a form that stays valid."""
         return self._index.rows | self._replaced_rows
 
     def list_outgoing(self, sender: str, receivers: Iterable[str]) -> list[Verdict]:
-        return [verdict for receiver in receivers if (verdict := self.get_row(receiver).get(sender))]
+        return [row[sender] for row in map(self.get_row, receivers) if sender in row]
 
     def iterate_ranking(self, ranking: Ranking, after: RankKey | None) -> tuple[Iterator[RankKey], int]:
         """Return the keys after `after`, and the count of all keys. `ranking` is of the current index."""
         replaced_rows, rank_verdict = self._replaced_rows, ranking.rank_verdict
         old_keys = sorted(iterate_keys(rank_verdict, replaced_rows.values()))
-        new_keys = list(iterate_keys(rank_verdict, [self._index.rows.get(x, {}) for x in replaced_rows]))
+        new_keys = list(
+            iterate_keys(rank_verdict, [self._index.rows.get(x, _EMPTY_ROW) for x in replaced_rows])
+        )
         keys = heapq.merge(
             (
                 key
