@@ -94,6 +94,7 @@ class Verdict(msgspec.Struct, frozen=True, gc=False):
     tokens: tuple[int, ...]
     version: int
     decided_at: float  # Service time.
+    sweep_id: int = 0
 
     @property
     def pair(self) -> Pair:

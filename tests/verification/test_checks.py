@@ -395,6 +395,12 @@ def report_uncoupled_pair(history):
     history.scenario.coupled_pairs.clear()
 
 
+@expect_failures("P6 false alarms")
+def report_uncoupled_pair_after_diagnoses_and_retests_of_other_pairs(history):
+    history.scenario.coupled_pairs.clear()
+    history.recording.sweep["id"] = 20
+
+
 @expect_failures("P7 hold caps")
 def exceed_hold_cap(history):
     history.add_hold("a", 3000, 4801)

@@ -177,10 +177,11 @@ def check_verdict_fields(history: History) -> Iterator[str]:
 
 
 def check_false_alarms(history: History) -> Iterator[str]:
-    """Counts a pair that was reported as coupled at any time, against the budget of all sweeps."""
-    scenario = history.scenario
-    false_count = len({x.pair for x in history.verdicts if x.coupled} - scenario.coupled_pairs)
-    pair_count = len(scenario.candidate_pairs - scenario.coupled_pairs)
-    rate = min(1, scenario.settings.false_alarm_rate * (history.recording.sweep or {}).get("id", 1))
+    """Each pair is one trial for each sweep or retest that gave it a verdict, and at least one."""
+    scenario, rate = history.scenario, history.scenario.settings.false_alarm_rate
+    verdicts = [verdict for verdict in history.verdicts if verdict.pair not in scenario.coupled_pairs]
+    false_count = len({(x.pair, x.sweep_id) for x in verdicts if x.coupled})
+    repetition_count = len({(x.pair, x.sweep_id) for x in verdicts}) - len({x.pair for x in verdicts})
+    pair_count = len(scenario.candidate_pairs - scenario.coupled_pairs) + repetition_count
     if bdtrc(false_count - 1, pair_count, rate) < SIGNIFICANCE:
         yield f"{false_count} of {pair_count} uncoupled pairs were reported as coupled; the rate is {rate}"
