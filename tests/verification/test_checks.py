@@ -252,6 +252,24 @@ def clear_pair_after_its_last_observation(history):
     history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1700)
 
 
+def add_later_observation(history):
+    history.add_message(3000, "c", "SubmitObservation", observation=Observation(2, 2500, 3000, [], {}))
+    history.add_message(3010, "c", "ObservationProcessed", round_id=2)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def omit_cleared_pair_after_a_later_observation(history):
+    history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1700)
+    add_later_observation(history)
+    history.add_request(3020, "GET /v1/pair", {"sender": "b", "receiver": "c"}, revision=5)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def clear_pair_before_the_observation_of_its_evidence(history):
+    history.add_message(500, "c", "SubmitObservation", observation=Observation(0, 100, 500, [], {}))
+    history.final_verdicts[1] = replace(UNCOUPLED, decided_at=700)
+
+
 @expect_failures("P3 acknowledged verdicts")
 def clear_pair_before_any_observation(history):
     history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1)

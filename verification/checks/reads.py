@@ -90,6 +90,7 @@ def check_durable_writes(history: History) -> Iterator[str]:
 def check_acknowledged_verdicts(history: History) -> Iterator[str]:
     """Once an observation is acknowledged, every read has the verdicts that it decided.
 
+    A lag policy may clear a pair between two observations, from earlier ones. The next one acknowledges that.
     A later version that only completes a coupling's effects keeps the `decided_at` of its confirmation.
     """
     reads = _collect_reads(history)
@@ -100,15 +101,30 @@ def check_acknowledged_verdicts(history: History) -> Iterator[str]:
         )
     for verdict in first_versions.values():
         submissions = history.agents.submissions[verdict.receiver].values()
-        submission = next((x for x in submissions if x.service_end == verdict.decided_at), None)
-        if submission is None:
-            # A lag that other receivers' couplings bound can clear a pair from earlier evidence.
-            if verdict.coupled or all(x.service_end > verdict.decided_at for x in submissions):
-                yield f"no observation ends at decided_at of {verdict}"
-            continue
+        time = verdict.decided_at
+        if not any(x.service_end == time for x in submissions) and (
+            verdict.coupled or not _has_observed_tokens(history, verdict, time)
+        ):
+            yield f"no observation ends at decided_at of {verdict}"
+        acknowledged_at = min(
+            (x.acknowledged_at for x in submissions if x.service_end >= time), default=math.inf
+        )
         for read in reads[verdict.pair]:
-            if read.value < verdict.version and read.start > submission.acknowledged_at + history.clock_error:
-                yield f"{read} lacks {verdict}, acknowledged at {submission.acknowledged_at}"
+            if read.value < verdict.version and read.start > acknowledged_at + history.clock_error:
+                yield f"{read} lacks {verdict}, acknowledged at {acknowledged_at}"
+
+
+def _has_observed_tokens(history: History, verdict: Verdict, time: float) -> bool:
+    """Return whether each cited experiment lies in an observation of the receiver that ended before `time`."""
+    submissions = history.agents.submissions[verdict.receiver].values()
+    leases = (history.agents.leases_by_token.get((verdict.sender, token)) for token in verdict.tokens)
+    return all(
+        lease
+        and lease.release
+        and lease.release.pulses
+        and any(x.service_start <= lease.release.pulses[0][0] <= x.service_end < time for x in submissions)
+        for lease in leases
+    )
 
 
 def check_read_order(history: History) -> Iterator[str]:
