@@ -95,6 +95,7 @@ class Verdict(msgspec.Struct, frozen=True, gc=False):
     version: int
     decided_at: float  # Service time.
     sweep_id: int = 0
+    revised_at: float | None = None  # When a later hold or lag policy completed a coupling's effects.
 
     @property
     def pair(self) -> Pair:

@@ -257,6 +257,29 @@ def add_later_observation(history):
     history.add_message(3010, "c", "ObservationProcessed", round_id=2)
 
 
+def revise_coupling(history):
+    add_later_observation(history)
+    history.change_coupled_verdict(effect=3, version=3, revised_at=3000)
+
+
+@expect_failures()
+def read_confirmation_before_its_revision(history):
+    revise_coupling(history)
+    history.add_pair_read(2990, COUPLED)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def acknowledge_before_saving_a_revision(history):
+    revise_coupling(history)
+    history.add_pair_read(3020, COUPLED)
+
+
+@expect_failures("P3 acknowledged verdicts")
+def acknowledge_before_saving_a_confirmation_that_no_reader_sees(history):
+    revise_coupling(history)
+    history.add_pair_read(1620, None)
+
+
 @expect_failures("P3 acknowledged verdicts")
 def omit_cleared_pair_after_a_later_observation(history):
     history.final_verdicts[1] = replace(UNCOUPLED, decided_at=1700)

@@ -91,31 +91,44 @@ def check_acknowledged_verdicts(history: History) -> Iterator[str]:
     """Once an observation is acknowledged, every read has the verdicts that it decided.
 
     A lag policy may clear a pair between two observations, from earlier ones. The next one acknowledges that.
-    A later version that only completes a coupling's effects keeps the `decided_at` of its confirmation.
+    A version that completes a coupling's effects is attributed by `revised_at`, which older releases lack.
     """
-    reads = _collect_reads(history)
-    first_versions: dict[tuple[Pair, bool, tuple[int, ...], float], Verdict] = {}
+    reads, versions = _collect_reads(history), _group_versions(history)
+    first_versions: dict[tuple[Pair, bool, tuple[int, ...], float, float | None], Verdict] = {}
     for verdict in sorted(history.verdicts, key=lambda x: x.version):
         first_versions.setdefault(
-            (verdict.pair, verdict.coupled, verdict.tokens, verdict.decided_at), verdict
+            (verdict.pair, verdict.coupled, verdict.tokens, verdict.decided_at, verdict.revised_at), verdict
         )
     for verdict in first_versions.values():
         submissions = history.agents.submissions[verdict.receiver].values()
-        time = verdict.decided_at
-        if not any(x.service_end == time for x in submissions) and (
-            verdict.coupled or not _has_observed_tokens(history, verdict, time)
+        if not any(x.service_end == verdict.decided_at for x in submissions) and (
+            verdict.coupled or not _has_observed_tokens(history, verdict, verdict.decided_at)
         ):
             yield f"no observation ends at decided_at of {verdict}"
-        acknowledged_at = min(
-            (x.acknowledged_at for x in submissions if x.service_end >= time), default=math.inf
-        )
-        for read in reads[verdict.pair]:
-            if read.value < verdict.version and read.start > acknowledged_at + history.clock_error:
-                yield f"{read} lacks {verdict}, acknowledged at {acknowledged_at}"
+        time = verdict.revised_at or verdict.decided_at
+        yield from _find_missing_reads(history, reads[verdict.pair], verdict, time, verdict.version)
+        # The confirming version may have been replaced unseen. It exceeded those of earlier decisions.
+        if time != verdict.decided_at:
+            earlier = (x.version for x in versions[verdict.pair] if x.decided_at < verdict.decided_at)
+            min_version = max((v for v in earlier if v < verdict.version), default=NO_VERDICT) + 1
+            yield from _find_missing_reads(
+                history, reads[verdict.pair], verdict, verdict.decided_at, min_version
+            )
+
+
+def _find_missing_reads(
+    history: History, reads: list[Read], verdict: Verdict, time: float, min_version: int
+) -> Iterator[str]:
+    """Describe reads below `min_version` after the acknowledgment of an observation up to `time`."""
+    submissions = history.agents.submissions[verdict.receiver].values()
+    acknowledged_at = min((x.acknowledged_at for x in submissions if x.service_end >= time), default=math.inf)
+    for read in reads:
+        if read.value < min_version and read.start > acknowledged_at + history.clock_error:
+            yield f"{read} lacks {verdict}, acknowledged at {acknowledged_at}"
 
 
 def _has_observed_tokens(history: History, verdict: Verdict, time: float) -> bool:
-    """Return whether each cited experiment lies in an observation of the receiver that ended before `time`."""
+    """Return whether the receiver observed each cited experiment in a hold that ended before `time`."""
     submissions = history.agents.submissions[verdict.receiver].values()
     leases = (history.agents.leases_by_token.get((verdict.sender, token)) for token in verdict.tokens)
     return all(
