@@ -87,6 +87,18 @@ def test_expired_lease_of_an_earlier_round_contaminates_until_its_proof(hold, is
     hold.check_void(VoidReason.CONTAMINATED, leases=[*hold.context.leases, lease])
 
 
+def test_push_of_unknown_edges_just_before_an_experiment_contaminates_it(hold):
+    """The neutral phase before the first pulse needs a reading that the other push does not reach."""
+    others = [
+        Lease(
+            f"0-{x.token}", "other", LeaseState.VOIDED, locks=("shared",), granted_at=end - 1, closed_at=end
+        )
+        for x in hold.leases
+        for end in [hold.context.round_index.experiments[x.experiment_id].lease_start - 1]
+    ]
+    hold.check_void(VoidReason.CONTAMINATED, leases=[*hold.context.leases, *others])
+
+
 def test_expired_lease_on_another_resource_changes_nothing(hold):
     lease = Lease("0-0", "other", LeaseState.QUARANTINED, locks=("elsewhere",))
     context = replace(hold.context, leases=[*hold.context.leases, lease])
