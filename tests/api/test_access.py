@@ -38,7 +38,12 @@ PUBLIC_PATHS = {"/healthz", "/readyz", "/v1/openapi.json"}
 
 
 def list_expected_roles(route):
-    special = {AGENT_PATH: [Role.LOOP], "/v1/stops/forward": [Role.NODE], "/v1/identity": list(Role)}
+    special = {
+        AGENT_PATH: [Role.LOOP],
+        "/v1/stops/forward": [Role.NODE],
+        "/v1/peer": [Role.NODE],
+        "/v1/identity": list(Role),
+    }
     return special.get(route.path, [Role.OPERATOR, Role.READER] if route.method == "GET" else [Role.OPERATOR])
 
 

@@ -12,9 +12,10 @@ from vantra.api.credentials import Role, issue_credential
 from vantra.api.errors import ApiError
 from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
+from vantra.cluster.store_format import RESTORING, read_format
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
 
@@ -65,7 +66,7 @@ async def test_restore_replaces_only_an_interrupted_restore(backup_path):
     await store.commit([], [Put(FORMAT_KEY, RESTORING)])
     await load_backup(store, backup_path, UNIX_TIME)
     assert await store.get("existing") is None
-    assert await read_format(store) == FORMAT_VERSION
+    assert await read_format(store) == FIRST_FORMAT_VALUE
 
 
 async def test_damaged_backup_is_refused(backup_path):

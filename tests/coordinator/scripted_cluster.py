@@ -14,6 +14,7 @@ from vantra.protocol.records import AppliedPulse
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 from vantra.simulation.virtual.event_loop import VirtualEventLoop
 from vantra.store.interface import Put, StoreFullError, StoreUnavailableError
+from vantra.store.items import ItemStore
 from vantra.store.leases import LeaseRepository
 from vantra.store.memory import MemoryStore
 from vantra.store.rounds import RoundRepository
@@ -88,6 +89,29 @@ class StoreLink:
             yield changes
 
 
+class PeerLink:
+    """One node's requests to the others. A node that is cut off from the store is cut off from them too."""
+
+    def __init__(self, cluster, index):
+        self.cluster, self.index = cluster, index
+        self.node_name = f"node-{index}"
+        self.peer_names = [f"node-{other}" for other in range(3) if other != index]
+
+    async def send_request(self, node_name, method_name, data):
+        cluster, index = self.cluster, int(node_name.removeprefix("node-"))
+        await asyncio.sleep(0.001)
+        if index not in cluster.nodes or not all(
+            cluster.links[x].connected.is_set() for x in (self.index, index)
+        ):
+            raise StoreUnavailableError("the node is unreachable")
+        node = cluster.nodes[index]
+        task = node.tasks.start_task(node.peers.handle_request(method_name, data))
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise StoreUnavailableError("the node has crashed")
+        return task.result()
+
+
 class CoordinatorWithoutPlanner(Coordinator):
     async def drive_sweeps(self, leadership):
         pass
@@ -147,6 +171,7 @@ class ScriptedCluster:
         self.store = MemoryStore()
         self.nodes, self.links, self.tasks = {}, {}, {}
         self.storages = defaultdict(MemoryStopStorage)
+        self.item_stores = defaultdict(ItemStore)
         self.wall_clock_error = 0.0
         self.rng = random.Random(1)
         self.round_ids = itertools.count(1)
@@ -169,6 +194,8 @@ class ScriptedCluster:
             random.Random(self.rng.random()),
             get_unix_time=lambda: self.get_unix_time() + wall_clock_error,
             stop_storage=self.storages[index],
+            peer_transport=PeerLink(self, index),
+            item_store=self.item_stores[index],
             **options,
         )
         self.tasks[index] = asyncio.create_task(self.nodes[index].run())

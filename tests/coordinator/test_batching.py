@@ -14,7 +14,8 @@ from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.store.batching import BatchingStore
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.memory import MemoryStore
-from vantra.store.receivers import ReceiverRepository, StoredReceiver, prepare_write
+from vantra.store.receiver_states import encode_state
+from vantra.store.receivers import prepare_write
 
 
 @pytest.fixture
@@ -59,12 +60,6 @@ async def test_batch_over_the_size_limit_is_split(store):
     assert all(await create_keys(store, "abcd", bytes(600_000)))
 
 
-async def compress_state(state):
-    receivers = ReceiverRepository(MemoryStore())
-    await receivers.save_receiver(StoredReceiver(state.receiver, None, 0), state, None)
-    return (await receivers.load_compressed_state(state.receiver)).value
-
-
 def encode_trial_logs(context, topology):
     logs = {x: encode_trial_log(log, topology.loops[x], 0.0) for x, log in context.trial_logs.items()}
     return replace(context, trial_logs=EncodedTrialLogs({x: log for x, log in logs.items() if log}))
@@ -78,7 +73,7 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
             results = [
                 (x, encode_trial_logs(context, sweep.topology)) for x, context in sweep.execute_round(plan)
             ]
-            batch = [(await compress_state(sweep.states[x.loop]), x, context) for x, context in results]
+            batch = [(encode_state(sweep.states[x.loop]), x, context) for x, context in results]
             if plan.id == 2:
                 analyzer.child.process.kill()
                 assert await analyzer.analyze_holds(batch) == [None] * len(batch)
@@ -87,7 +82,7 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
                 state = sweep.states[observation.loop]
                 expected = analyze_hold(state, observation, context)
                 assert analysis.write == prepare_write(
-                    state, expected.state, expected.demand, expected.traces
+                    state, expected.state, expected.demand, expected.traces, encode_state(state).bundle
                 )
                 assert analysis.voids == expected.voids
                 assert analysis.new_verdict_count == len(expected.new_verdicts)

@@ -14,12 +14,11 @@ from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.protocol.messages import HoldProgress, ObservationProcessed, SubmitObservation
 from vantra.protocol.records import LeaseState, Observation, VoidReason
 from vantra.store.leases import LOCK_PREFIX
-from vantra.store.receivers import ReceiverRepository
 
 
 async def start_receiver(cluster):
     await cluster.start_fleet()
-    receivers, topology = ReceiverRepository(cluster.store), cluster.nodes[0].fleets.topology
+    receivers, topology = cluster.nodes[0].receivers, cluster.nodes[0].fleets.topology
     state = open_pairs(topology, "b", None, 1)
     await receivers.save_receiver(
         await receivers.load_receiver("b"), state, summarize_demand(topology, state)
@@ -28,7 +27,7 @@ async def start_receiver(cluster):
 
 
 async def load_state(cluster):
-    return (await ReceiverRepository(cluster.store).load_receiver("b")).state
+    return (await cluster.nodes[0].receivers.load_receiver("b")).state
 
 
 def build_observation(plan, loop_id="b"):

@@ -8,29 +8,37 @@ from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_observations import build_observation, start_receiver
-from vantra.coordinator.analysis import observations
+from vantra.coordinator.analysis import analyzer
 from vantra.coordinator.analysis.trial_logs import MAX_LOG_VALUE_COUNT, TRIAL_LOG_PREFIX
 from vantra.protocol.messages import Assignment, ObservationProcessed, ReportTrials, SubmitObservation
 from vantra.protocol.records import TrialLog
 from vantra.store.interface import Delete
-from vantra.store.rounds import get_header_key
+from vantra.store.rounds import get_header_key, get_plan_key
 
 
 @pytest.fixture
 def analyzed_logs(monkeypatch):
-    logs, analyze = {}, observations.analyze_stored_hold
+    logs, analyze = {}, analyzer.analyze_stored_hold
 
     def record_logs(state, observation, context):
         logs.update(context.trial_logs)
         return analyze(state, observation, context)
 
-    monkeypatch.setattr(observations, "analyze_stored_hold", record_logs)
+    monkeypatch.setattr(analyzer, "analyze_stored_hold", record_logs)
     return logs
 
 
 def build_log(plan):
     times = [plan.start - 5000, plan.start - 700, plan.start + 15]
     return TrialLog("a", plan.end, times, {"setpoint": [1.0, -0.25, math.nan]})
+
+
+def count_log_copies(cluster):
+    return sum(
+        x.key.startswith(TRIAL_LOG_PREFIX)
+        for items in cluster.item_stores.values()
+        for x in items.list_records()
+    )
 
 
 async def submit_observation(cluster, receiver):
@@ -53,10 +61,12 @@ async def test_log_reaches_an_analysis_on_another_node_and_is_deleted_with_its_r
     assert (log.loop, log.end) == ("a", plan.end)
     assert log.times == pytest.approx([plan.start - 600, plan.start + 15], abs=0.001, rel=0)
     assert log.positions["setpoint"] == pytest.approx([-0.25, math.nan], nan_ok=True)
-    assert (await cluster.store.get_range(TRIAL_LOG_PREFIX)).entries
-    await cluster.store.commit([], [Delete(get_header_key(plan.id))])
-    await asyncio.sleep(1400)
     assert not (await cluster.store.get_range(TRIAL_LOG_PREFIX)).entries
+    await asyncio.sleep(100)
+    assert count_log_copies(cluster) == 2
+    await cluster.store.commit([], [Delete(get_header_key(plan.id)), Delete(get_plan_key(plan.id))])
+    await asyncio.sleep(100)
+    assert count_log_copies(cluster) == 0
 
 
 @pytest.mark.parametrize(("reports_trials", "timeout_seconds"), [(False, 1), (True, 70)])

@@ -1,7 +1,6 @@
 """P3 and P4 at the stored map."""
 
 import random
-import zlib
 
 import pytest
 from msgspec.structs import replace
@@ -9,7 +8,7 @@ from msgspec.structs import replace
 from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Delete, Put, StoreUnavailableError
+from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.pair_codes import compute_pair_codes
 from vantra.store.receivers import ReceiverRepository, VerdictOrderError
@@ -74,7 +73,9 @@ async def test_state_and_traces_beyond_the_transaction_limits_are_saved_and_late
     verdicts = [build_verdict(f"s{index}", "b") for index in range(300)]
     readings = [rng.random() for _ in range(1500)]
     traces = [EvidenceTrace(x.sender, "b", "draw", x.token, readings, readings, []) for x in verdicts]
-    state = replace(build_state("b", verdicts), evidence=rng.randbytes(2 * MAX_REQUEST_BYTES))
+    state = replace(
+        build_state("b", verdicts), undecided_bounds={rng.randbytes(2 * MAX_REQUEST_BYTES).hex(): ()}
+    )
     assert await save_state(repository, state, traces=traces)
     assert (await repository.load_receiver("b")).state == state
     assert [await repository.load_trace(verdict) for verdict in verdicts] == traces
@@ -83,6 +84,7 @@ async def test_state_and_traces_beyond_the_transaction_limits_are_saved_and_late
     await save_state(repository, build_state("b", [replace(x, coupled=False, version=2) for x in verdicts]))
     assert [x.key for x in (await store.get_range("")).entries] == [
         "coupling/~head",
+        "evidence-root/b",
         "receiver/b",
         "status/b",
     ]
@@ -102,28 +104,9 @@ def test_stored_codes_of_reasons_are_stable():
     assert compute_pair_codes(build_state("b", undecided=reasons)) == {"a": 8, "c": 56, "d": 72}
 
 
-async def test_hold_evidence_is_written_once_and_is_not_read_with_the_verdicts():
-    store = MemoryStore()
-    repository, state = ReceiverRepository(store), build_state("b", [build_verdict("a", "b")])
-    first, second, third = (random.Random(seed).randbytes(20_000) for seed in range(3))
-    for items, new_count in (((first,), 1), ((first, second), 1), ((second, third, second), 1), ((), 0)):
-        revision = await save_state(repository, replace(state, hold_evidence=items))
-        assert (await repository.load_receiver("b")).state == replace(state, hold_evidence=items)
-        large_entries = [entry for entry in (await store.get_range("")).entries if len(entry.value) > 1000]
-        assert sorted(zlib.decompress(entry.value) for entry in large_entries) == sorted(set(items))
-        assert sum(entry.revision == revision for entry in large_entries) == new_count
-
-    await save_state(repository, replace(state, hold_evidence=(first,)))
-    await store.commit([], [Delete("evidence/", is_prefix=True)])
-    assert await repository.load_map_states(["a", "b"]) == [state]
-
-
-@pytest.mark.parametrize("sizes", [[3 * MAX_REQUEST_BYTES], [100_000] * 40, [0, *[10] * 300]])
-async def test_evidence_and_trace_of_any_size_do_not_prevent_a_save(sizes):
+async def test_trace_of_any_size_does_not_prevent_a_save():
     repository, rng = ReceiverRepository(MemoryStore()), random.Random(0)
     state = build_state("b", [build_verdict("a", "b")])
     trace = EvidenceTrace("a", "b", "c", 1, [], [rng.random() for _ in range(MAX_REQUEST_BYTES // 5)], [])
-    for _ in range(2):
-        state = replace(state, hold_evidence=tuple(map(rng.randbytes, sizes)))
-        assert await save_state(repository, state, traces=[trace])
-        assert (await repository.load_receiver("b")).state == state
+    assert await save_state(repository, state, traces=[trace])
+    assert (await repository.load_receiver("b")).state == state

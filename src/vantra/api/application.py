@@ -13,7 +13,8 @@ from vantra.api import agent_socket
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
-from vantra.api.routes import credentials, diagnoses, export, fleet, maps, monitoring, safety, sweeps
+from vantra.api.peer_client import PEER_PATH
+from vantra.api.routes import credentials, diagnoses, export, fleet, maps, monitoring, peers, safety, sweeps
 from vantra.api.routing import PUBLIC, RequestContext, Route, RouteTable, Services, decode_arguments
 from vantra.api.static_files import add_static_routes
 from vantra.protocol.sweeps import ConflictError
@@ -34,7 +35,18 @@ _ANONYMOUS = Principal(Role.READER, "", "", 0)
 
 routes = RouteTable(
     route
-    for module in (maps, export, sweeps, diagnoses, fleet, safety, credentials, monitoring, agent_socket)
+    for module in (
+        maps,
+        export,
+        sweeps,
+        diagnoses,
+        fleet,
+        safety,
+        credentials,
+        monitoring,
+        peers,
+        agent_socket,
+    )
     for route in module.routes
 )
 
@@ -100,7 +112,7 @@ async def _handle_request(services: Services, route: Route, request: web.Request
         response = _build_error_response(_convert_error(error))
     seconds = time.perf_counter() - start
     services.metrics.record_request(route.method, route.path, response.status, seconds)
-    if route.method != "GET" and principal is not _ANONYMOUS:
+    if route.method != "GET" and principal is not _ANONYMOUS and route.path != PEER_PATH:
         fields = {"actor": principal.subject, "status": response.status, "seconds": round(seconds, 4)}
         logger.info("%s %s", route.method, route.path, extra=fields)
     return response

@@ -24,7 +24,7 @@ class Role(StrEnum):
     READER = "reader"  # Reads the map, status and metrics.
     OPERATOR = "operator"  # Also changes the fleet, sweeps, stops and credentials.
     LOOP = "loop"  # Opens an agent connection for the loop named by the subject, and nothing else.
-    NODE = "node"  # Forwards emergency stops to another node, and nothing else.
+    NODE = "node"  # Sends emergency stops and evidence to another node, and nothing else.
 
 
 class Principal(msgspec.Struct, frozen=True, array_like=True):

@@ -36,6 +36,7 @@ from vantra.api.listener import accept_connections, open_listeners
 from vantra.api.logs import configure_logging
 from vantra.api.memory import GC_THRESHOLDS, MemoryReclaimer
 from vantra.api.metrics import WorkerMetrics
+from vantra.api.peer_client import PeerClient
 from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings, TlsFiles
 from vantra.api.stop_forwarder import StopForwarder
@@ -51,12 +52,14 @@ from vantra.detection.analysis import compile_detector
 from vantra.planning.rounds.planner import compile_planner
 from vantra.store.etcd import EtcdStore
 from vantra.store.interface import Store
+from vantra.store.items import ItemStore
 
 logger = logging.getLogger("vantra.api.server")
 
 SHUTDOWN_TIMEOUT_SECONDS = 1.5
 # Bounds how long a planning or parsing thread delays each turn of the event loop.
 THREAD_SWITCH_SECONDS = 0.0005
+ITEM_STORE_FILE = "evidence/items.sqlite"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -65,7 +68,12 @@ async def open_worker(
     settings: ServerSettings, store: Store, probe_member: MemberProbe | None = None
 ) -> AsyncIterator[Services]:
     """Serve `store` on the settings' address until the block exits. It does not wait for a quorum."""
-    services = _create_services(settings, store, probe_member)
+    node_credential = issue_credential(settings.signing_key, Role.NODE, settings.node_name)
+    peer_urls = dict(zip(settings.peer_names, settings.peer_urls, strict=False))
+    peer_client = PeerClient(settings.node_name, peer_urls, node_credential, settings.ca_file)
+    # A second copy replaces a flush, which would compete with etcd's for the disk.
+    item_store = ItemStore(Path(settings.state_directory, ITEM_STORE_FILE), synchronizes=not peer_urls)
+    services = _create_services(settings, store, probe_member, node_credential, peer_client, item_store)
     runner = web.AppRunner(
         create_application(services),
         access_log=None,
@@ -74,6 +82,8 @@ async def open_worker(
         shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
     )
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
+        cleanup.callback(item_store.close)
+        cleanup.push_async_callback(peer_client.close)
         for service in (services.coordinator, services.access):
             cleanup.callback(group.create_task(service.run()).cancel)
         is_serving = settings.role is not CoordinatorRole.PLANNER
@@ -111,7 +121,14 @@ def _create_server_context(tls: TlsFiles) -> ssl.SSLContext:
     return context
 
 
-def _create_services(settings: ServerSettings, store: Store, probe_member: MemberProbe | None) -> Services:
+def _create_services(
+    settings: ServerSettings,
+    store: Store,
+    probe_member: MemberProbe | None,
+    node_credential: str,
+    peer_client: PeerClient,
+    item_store: ItemStore,
+) -> Services:
     state_directory = Path(settings.state_directory)
     coordinator = Coordinator(
         settings.worker_id,
@@ -125,15 +142,16 @@ def _create_services(settings: ServerSettings, store: Store, probe_member: Membe
         clock_domain=_read_clock_domain(settings),
         role=settings.role,
         wall_clock_vote=WallClockVote(settings.node_name, has_peers=bool(settings.peer_urls)),
+        peer_transport=peer_client,
+        item_store=item_store,
     )
-    node_credential = issue_credential(settings.signing_key, Role.NODE, settings.node_name)
     return Services(
         settings.worker_id,
         store,
         coordinator,
         AccessControl(store, settings.signing_key, state_directory / "revocations"),
         WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
-        StopForwarder(settings.peer_urls, node_credential, settings.tls.ca_file if settings.tls else None),
+        StopForwarder(settings.peer_urls, node_credential, settings.ca_file),
         KeepaliveSender(),
         probe_member,
     )

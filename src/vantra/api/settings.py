@@ -54,8 +54,9 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     etcd_progress_seconds: float = 600.0  # etcd's interval between progress notifications.
     # Required unless `host` is a loopback address. Its CA verifies `peer_urls`.
     tls: TlsFiles | None = None
-    # The API addresses of the other nodes, to which emergency stops are forwarded.
+    # The API addresses of the other nodes, to which emergency stops and evidence are sent.
     peer_urls: tuple[str, ...] = ()
+    peer_names: tuple[str, ...] = ()  # In the order of `peer_urls`.
     cluster_id: str = ""
     alertmanager: AlertmanagerSettings | None = None
     speed: float = 1.0
@@ -64,6 +65,10 @@ class ServerSettings(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_f
     def __post_init__(self) -> None:
         if self.tls is None and not is_loopback_host(self.host):
             raise ValueError(f"host={self.host!r} is not a loopback address, so tls is required")
+
+    @property
+    def ca_file(self) -> str | None:
+        return self.tls.ca_file if self.tls else None
 
     @property
     def worker_id(self) -> str:

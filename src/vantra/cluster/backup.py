@@ -13,9 +13,10 @@ import msgspec
 
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
-from vantra.cluster.store_format import FORMAT_KEY, FORMAT_VERSION, RESTORING, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, RESTORING, read_format
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -27,7 +28,7 @@ from vantra.store.interface import (
     StoreUnavailableError,
 )
 
-_HEADER = b"vantra backup " + FORMAT_VERSION + b"\n"
+_HEADERS = {value: b"vantra backup " + value + b"\n" for value in READABLE_FORMATS}
 _LENGTH_BYTES = 4
 _TARGET_PAGE_BYTES = 16 * 1024**2
 _MIN_PAGE_SIZE, _MAX_PAGE_SIZE = 16, 4096
@@ -44,12 +45,12 @@ async def write_backup(store: Store, path: Path) -> int:
         raise ClusterError(f"backup file {path} already exists")
     if not path.parent.is_dir():
         raise ClusterError(f"directory {path.parent} of the backup file does not exist")
-    if await read_format(store) == RESTORING:
+    if (stored_format := await read_format(store) or FIRST_FORMAT_VALUE) == RESTORING:
         raise ClusterError("the store holds an incomplete restore")
     key_count = 0
     # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
     with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
-        stream.write(_HEADER)
+        stream.write(_HEADERS[stored_format])
         async for entries in _iterate_snapshot(store):
             pairs = [(entry.key, entry.value) for entry in entries if entry.key != FORMAT_KEY]
             frame = msgspec.msgpack.encode(pairs)
@@ -84,7 +85,9 @@ async def load_backup(
         await start_new_epoch(store, unix_time)
     except ValueError as error:
         raise ClusterError(f"cannot start a new token epoch: {error}") from error
-    await _commit_fenced(store, fence, [Put(FORMAT_KEY, FORMAT_VERSION)])
+    with gzip.open(path) as stream:
+        stored_format = _read_header(stream, path)
+    await _commit_fenced(store, fence, [Put(FORMAT_KEY, stored_format)])
 
 
 async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | Delete]) -> int:
@@ -114,13 +117,23 @@ async def _iterate_snapshot(store: Store) -> AsyncIterator[list[Entry]]:
         page_size = max(page_size, _MIN_PAGE_SIZE)
 
 
+def _read_header(stream: gzip.GzipFile, path: Path) -> bytes:
+    """Return the format of the backup's keys."""
+    header = stream.read(len(_HEADERS[FIRST_FORMAT_VALUE]))
+    for stored_format, expected in _HEADERS.items():
+        if header == expected:
+            return stored_format
+    raise ClusterError(
+        f"backup file {path} has the header {header!r}; expected one of {[*_HEADERS.values()]}"
+    )
+
+
 def _iterate_batches(path: Path) -> Iterator[list[Put | Delete]]:
     batch: list[Put | Delete] = []
     byte_count = 0
     try:
         with gzip.open(path) as stream:
-            if (header := stream.read(len(_HEADER))) != _HEADER:
-                raise ClusterError(f"backup file {path} has the header {header!r}; expected {_HEADER!r}")
+            _read_header(stream, path)
             while length := int.from_bytes(stream.read(_LENGTH_BYTES)):
                 for key, value in msgspec.msgpack.decode(stream.read(length), type=list[tuple[str, bytes]]):
                     size = len(key.encode()) + len(value)

@@ -103,6 +103,7 @@ def create_worker_process(
         etcd_progress_seconds=DEFAULT_PROGRESS_SECONDS if config.cluster.external_etcd else PROGRESS_SECONDS,
         tls=config.tls if config.cluster.has_api_tls else None,
         peer_urls=tuple(map(config.cluster.format_api_url, config.peers)),
+        peer_names=tuple(peer.name for peer in config.peers),
         cluster_id=config.cluster.id,
         alertmanager=config.alertmanager,
         speed=config.cluster.speed,

@@ -25,7 +25,7 @@ from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import check_signing_key
 from vantra.cluster.process import ManagedProcess
-from vantra.cluster.store_format import FORMAT_VERSION, initialize_format, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
 from vantra.store.interface import Store, StoreError
@@ -125,7 +125,7 @@ async def _prepare_store(
                     await _load_staged_backup(config, store)
                     exchange.local.has_pending_restore = False
                 stored_format = await read_format(store)
-                if stored_format == FORMAT_VERSION:
+                if stored_format in READABLE_FORMATS:
                     await check_signing_key(store, config)
                     break
                 if stored_format and (exchange is None or is_initialized.is_set()):

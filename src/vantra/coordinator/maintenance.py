@@ -14,6 +14,7 @@ from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
+from vantra.store.format import FORMAT_1_EVIDENCE_PREFIX, has_current_format
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.leases import (
     INCIDENT_PREFIX,
@@ -84,6 +85,8 @@ class Maintenance:
             for prefix, round_id in finished:
                 if prefix != LEASE_PREFIX or round_id not in open_ids:
                     await self._delete_prefix(f"{prefix}{round_id}-")
+        if await has_current_format(self._store):
+            await self._delete_prefix(FORMAT_1_EVIDENCE_PREFIX)
 
     async def _delete_prefix(self, prefix: str) -> None:
         """Delete in small transactions.

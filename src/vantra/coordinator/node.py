@@ -3,9 +3,11 @@
 import asyncio
 import random
 from collections.abc import Callable, Mapping
+from functools import partial
 from urllib.parse import quote
 
 from vantra.clock import Clock
+from vantra.coordinator.analysis.analyzer import Analyzer
 from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
@@ -23,6 +25,10 @@ from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.plans import Plans
+from vantra.coordinator.replication.members import Members
+from vantra.coordinator.replication.peers import Peers, PeerTransport, SingleNodeTransport
+from vantra.coordinator.replication.reconciliation import Reconciler
+from vantra.coordinator.replication.replicas import Replicas
 from vantra.coordinator.retention import prune_periodically
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.safety.amplitudes import Amplitudes, ReducedAmplitude
@@ -39,11 +45,12 @@ from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.sweeps.opening import share_sweep_opening
 from vantra.coordinator.sweeps.operations import SweepService
-from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline
+from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
+from vantra.store.items import ItemStore
 from vantra.store.receivers import ReceiverRepository
 
 # A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
@@ -66,6 +73,8 @@ class Coordinator:
         analysis_process: AnalysisProcess | None = None,
         role: CoordinatorRole = CoordinatorRole.COMBINED,
         wall_clock_vote: WallClockVote | None = None,
+        peer_transport: PeerTransport | None = None,
+        item_store: ItemStore | None = None,
     ) -> None:
         """Create a coordinator, which does nothing until `run` is called.
 
@@ -83,11 +92,19 @@ class Coordinator:
             clock, get_unix_time, timing.max_clock_rate_error, clock_domain
         )
         incarnation = f"{quote(node_id, safe='')}@{rng.getrandbits(48):012x}"
+        self.peers = peers = Peers(peer_transport or SingleNodeTransport(node_id), timing)
+        wall_clock_vote = wall_clock_vote or WallClockVote(peers.node_name)
         self.election = Election(incarnation, store, service_clock, rng, timing, role, wall_clock_vote)
         self.audit = AuditLog(store, service_clock, rng)
         self.fleets = FleetRegistry(store, self.audit, run_blocking)
         self.rounds = RoundFeed(store, self.fleets, run_blocking)
-        self.receivers = ReceiverRepository(store)
+        self._members = Members(store, self.election, peers, timing)
+        item_store = item_store or ItemStore()
+        self._replicas = Replicas(peers, item_store, run_blocking, self.statistics, timing)
+        self.reconciler = Reconciler(
+            store, self.fleets, peers, self._replicas, item_store, run_blocking, timing
+        )
+        self.receivers = ReceiverRepository(store, self._replicas)
         self.history = HistoryRepository(store)
         self.amplitudes = Amplitudes(store, self.audit, service_clock)
         self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, self.audit, run_blocking)
@@ -135,12 +152,25 @@ class Coordinator:
             self.quarantines,
             service_clock,
             self.statistics,
-            run_blocking,
             timing,
-            analysis_process,
+            self._members,
+            self._replicas,
+            Analyzer(
+                store,
+                self._replicas,
+                peers,
+                self.rounds,
+                self.election,
+                self.faults,
+                self.statistics,
+                run_blocking,
+                timing,
+                analysis_process,
+            ),
         )
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)
         self._rng = rng
+        self._role = role
         self._is_loaded = False
         self._ready = asyncio.Event()
 
@@ -210,7 +240,6 @@ class Coordinator:
                 for service in (
                     self.fleets,
                     self.rounds,
-                    self.snapshots,
                     self.snapshots.heads,
                     self.presence,
                     self.stops,
@@ -220,11 +249,20 @@ class Coordinator:
                     self._guardrails,
                     self.leases,
                     self._observations,
-                    self._recommendations,
+                    self._members,
+                    self._replicas,
                 ):
                     group.create_task(service.run())
-                group.create_task(share_sweep_opening(self.store, self.fleets))
+                for job in (
+                    self.snapshots.run,
+                    self._recommendations.run,
+                    partial(share_sweep_opening, self.receivers, self.fleets),
+                ):
+                    group.create_task(supervise_job(job))
+                if self._role is not CoordinatorRole.SERVER:  # Every node has a worker with another role.
+                    group.create_task(supervise_job(self.reconciler.run))
                 for source in (
+                    self._members,
                     self.fleets,
                     self.rounds,
                     self.presence,
@@ -251,10 +289,14 @@ class Coordinator:
     async def _lead_cluster(self, leadership: Leadership) -> None:
         await self.wait_until_ready()
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._maintenance.run(leadership))
-            group.create_task(prune_periodically(self.store, self.fleets))
-            group.create_task(self.diagnoses.follow_sweeps())
-            group.create_task(self.drive_sweeps(leadership))
+            for job in (
+                partial(self._members.publish_members, leadership),
+                partial(self._maintenance.run, leadership),
+                partial(prune_periodically, self.store, self.fleets),
+                self.diagnoses.follow_sweeps,
+                partial(self.drive_sweeps, leadership),
+            ):
+                group.create_task(supervise_job(job))
 
     def _apply_fleet(self) -> None:
         topology = self.fleets.topology

@@ -4,14 +4,12 @@ Every save compares the revision that its caller loaded. Of two saves from one r
 commits, also if the first timed out and lands late. So a caller reloads after any failure, finds the
 round in `ReceiverState.last_round_id` if its save did commit, and never counts evidence twice.
 
-Each item of `ReceiverState.hold_evidence` has its own key and is written once. The stored state has the
-items' digests in their place, so a save is small, and reading verdicts transfers none of them.
+The evidence is a bundle of items outside etcd. It is written before the compare-and-swap that names it.
 """
 
-import hashlib
+import asyncio
 import zlib
 from collections.abc import Sequence
-from urllib.parse import quote
 
 import msgspec
 from msgspec.structs import replace
@@ -34,9 +32,16 @@ from vantra.store.interface import (
     Entry,
     Put,
     Store,
-    StoreUnavailableError,
 )
+from vantra.store.items import Bundle, BundleName, BundleStore, BundleWrite
 from vantra.store.pair_codes import compute_pair_codes
+from vantra.store.receiver_states import (
+    EncodedState,
+    decode_map_state,
+    decode_state,
+    encode_state,
+    get_root_key,
+)
 
 RECEIVER_PREFIX = "receiver/"
 DEMAND_PREFIX = "demand/"
@@ -48,18 +53,10 @@ DEMAND_CODEC = Codec(ReceiverDemand)
 
 _STATUS_PREFIX = "status/"
 _TRACE_PREFIX = "trace/"
-_EVIDENCE_PREFIX = "evidence/"
-_ITEMS_CODEC = Codec(tuple[bytes, ...])
-_PARTS_CODEC = Codec(list[list[bytes]])
-_STATE_CODEC = Codec(ReceiverState)
 _COUPLINGS_CODEC = Codec(list[Verdict])
 _CODES_CODEC = Codec(dict[str, int])
 _TRACE_CODEC = Codec(EvidenceTrace)
 _MANIFEST_OPERATION_COUNT = 3
-# Of each kind in one transaction. Further obsolete parts stay until the evidence is empty.
-_MAX_EVIDENCE_OPERATIONS = 32
-_EVIDENCE_PART_BYTES = 128 * 1024
-_DIGEST_BYTES = 8
 _KEY_BYTES = 300  # Upper bound for one operation.
 
 
@@ -67,21 +64,34 @@ class VerdictOrderError(Exception):
     """A save would replace a pair's verdict with an older one."""
 
 
+class SaveBase(msgspec.Struct, frozen=True):
+    """What a save must know about the evidence that it replaces."""
+
+    root_revision: int = 0
+    root: bytes = b""
+    bundle: Bundle | None = None
+
+
 class StoredReceiver(msgspec.Struct, frozen=True):
     receiver: str
     state: ReceiverState | None
     revision: int  # 0 if `state` is None.
+    base: SaveBase = SaveBase()
+
+
+class EncodedReceiver(msgspec.Struct, frozen=True):
+    state: EncodedState
+    revision: int
+    base: SaveBase
 
 
 class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
     """The encoded values of one save, by key. None deletes the key."""
 
     receiver: str
-    compressed_state: bytes
+    state: EncodedState  # Its bundle omits the items of the bundle that it replaces.
     records: dict[str, bytes | None]
     traces: dict[str, bytes | None]
-    new_evidence: dict[str, bytes]
-    deletes_evidence: bool
 
 
 def decode_couplings(value: bytes) -> list[Verdict]:
@@ -89,16 +99,8 @@ def decode_couplings(value: bytes) -> list[Verdict]:
 
 
 def decode_inline_state(manifest: bytes) -> ReceiverState:
-    """Return the state without its `hold_evidence`."""
-    return replace(_STATE_CODEC.decode(decode_inline(manifest)), hold_evidence=())
-
-
-def decompress_state(data: bytes) -> ReceiverState:
-    """Decode a compressed state that is followed by the parts of its `hold_evidence`, if it has any."""
-    decompressor = zlib.decompressobj()
-    state = _STATE_CODEC.decode(decompressor.decompress(data))
-    items = _PARTS_CODEC.decode(decompressor.unused_data) if state.hold_evidence else ()
-    return replace(state, hold_evidence=tuple(b"".join(map(zlib.decompress, parts)) for parts in items))
+    """Return the state without its evidence."""
+    return decode_map_state(decode_inline(manifest))
 
 
 def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
@@ -118,6 +120,7 @@ def prepare_write(
     state: ReceiverState,
     demand: ReceiverDemand | None,
     traces: Sequence[EvidenceTrace] = (),
+    old_bundle: Bundle | None = None,
 ) -> ReceiverWrite:
     """Encode `state`, and those records derived from it that differ from `old_state`."""
     receiver, old_verdicts = state.receiver, old_state.verdicts if old_state else ()
@@ -141,77 +144,76 @@ def prepare_write(
         or (old_state.open_senders, old_state.undecided) != (state.open_senders, state.undecided)
     ):
         records[_STATUS_PREFIX + receiver] = compress_value(_CODES_CODEC.encode(compute_pair_codes(state)))
-    _, old_parts = _split_evidence(old_state.hold_evidence if old_state else ())
-    digests, parts = _split_evidence(state.hold_evidence)
-    if digests:
-        records[_get_evidence_key(receiver)] = _ITEMS_CODEC.encode(digests)
-        for digest in [x for x in old_parts if x not in parts][:_MAX_EVIDENCE_OPERATIONS]:
-            records[_get_evidence_key(receiver, digest)] = None
+    encoded = encode_state(state)
+    records[get_root_key(receiver)] = encoded.bundle.root if encoded.bundle else b""
+    if encoded.bundle and old_bundle:
+        items = {digest: x for digest, x in encoded.bundle.items.items() if digest not in old_bundle.items}
+        encoded = replace(encoded, bundle=replace(encoded.bundle, items=items))
     return ReceiverWrite(
         receiver,
-        compress_value(_STATE_CODEC.encode(replace(state, hold_evidence=digests))),
+        encoded,
         records,
         # A trace that fits no transaction is left out.
         {
             key: x if x and len(x) + _KEY_BYTES * 2 <= MAX_REQUEST_BYTES else None
             for key, x in trace_records.items()
         },
-        {
-            _get_evidence_key(receiver, digest): compress_value(part)
-            for digest, part in parts.items()
-            if digest not in old_parts
-        },
-        bool(old_parts and not parts),
     )
 
 
 class ReceiverRepository:
-    def __init__(self, store: Store) -> None:
-        self._store = store
+    def __init__(self, store: Store, bundles: BundleStore | None = None) -> None:
+        """Without `bundles`, only the durable part of the evidence is loaded and saved."""
+        self.store = store
+        self._bundles = bundles
 
-    async def load_receiver(self, receiver_id: str, *, revision: int = 0) -> StoredReceiver:
-        return (await self.load_receivers([receiver_id], revision=revision))[0]
+    async def load_receiver(self, receiver_id: str) -> StoredReceiver:
+        return (await self.load_receivers([receiver_id]))[0]
 
-    async def load_receivers(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[StoredReceiver]:
-        entries = await self._load_compressed_states(receiver_ids, revision)
+    async def load_receivers(self, receiver_ids: Sequence[str]) -> list[StoredReceiver]:
         return [
-            StoredReceiver(name, decompress_state(x.value), x.revision)
+            StoredReceiver(name, decode_state(x.state), x.revision, x.base)
             if x
             else StoredReceiver(name, None, 0)
-            for name, x in zip(receiver_ids, entries, strict=True)
+            for name, x in zip(receiver_ids, await self.load_encoded_receivers(receiver_ids), strict=True)
         ]
 
-    async def load_compressed_state(self, receiver_id: str) -> Entry | None:
-        """Return the receiver's entry, with the value that `decompress_state` takes."""
-        return (await self._load_compressed_states([receiver_id], 0))[0]
+    async def load_encoded_receivers(self, receiver_ids: Sequence[str]) -> list[EncodedReceiver | None]:
+        """A concurrent save may delete the evidence first. A save from the result then fails its compare."""
+        keys = [key for name in receiver_ids for key in (RECEIVER_PREFIX + name, get_root_key(name))]
+        entries = await self.store.get_many(keys)
+        bases = await asyncio.gather(*map(self._load_base, entries[1::2]))
+        return [
+            await self._resolve_receiver(entry, base) if entry else None
+            for entry, base in zip(entries[::2], bases, strict=True)
+        ]
 
     async def load_map_states(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[ReceiverState]:
-        """Return the states that exist, without their `hold_evidence`."""
-        entries = await self._store.get_many([RECEIVER_PREFIX + x for x in receiver_ids], revision=revision)
+        """Return the states that exist, without their evidence."""
+        entries = await self.store.get_many([RECEIVER_PREFIX + x for x in receiver_ids], revision=revision)
         return [await self.resolve_state(entry, revision or entry.revision) for entry in entries if entry]
 
     async def resolve_state(self, entry: Entry, revision: int) -> ReceiverState:
-        """Decode an entry below `RECEIVER_PREFIX` that was read at `revision`, without `hold_evidence`."""
-        data = await resolve_chunked(self._store, entry.key, entry.value, revision)
-        return replace(_STATE_CODEC.decode(data), hold_evidence=())
+        """Decode an entry below `RECEIVER_PREFIX` that was read at `revision`, without its evidence."""
+        return decode_map_state(await resolve_chunked(self.store, entry.key, entry.value, revision))
 
     async def load_pair_codes(
         self, receiver_ids: Sequence[str], *, revision: int = 0
     ) -> list[dict[str, int]]:
         """Return, for each receiver, the codes of `vantra.store.pair_codes` by sender."""
         keys = [_STATUS_PREFIX + receiver for receiver in receiver_ids]
-        entries = await self._store.get_many(keys, revision=revision)
+        entries = await self.store.get_many(keys, revision=revision)
         return [_CODES_CODEC.decode(zlib.decompress(entry.value)) if entry else {} for entry in entries]
 
     async def load_trace(self, verdict: Verdict, *, revision: int = 0) -> EvidenceTrace | None:
-        entry = await self._store.get(_get_trace_key(verdict.receiver, verdict.sender), revision=revision)
+        entry = await self.store.get(_get_trace_key(verdict.receiver, verdict.sender), revision=revision)
         trace = _TRACE_CODEC.decode(zlib.decompress(entry.value)) if entry else None
         return trace if trace and trace.token in verdict.tokens else None
 
     async def write_demand_barrier(self, fence: Compare) -> int | None:
         """Return a revision at which a mirror of `DEMAND_PREFIX` has every earlier save."""
         empty_demand = DEMAND_CODEC.encode(ReceiverDemand("", 0, 0, 0, 0, 0, 0, b""))
-        return await self._store.commit([fence], [Put(f"{DEMAND_PREFIX}~barrier", empty_demand)])
+        return await self.store.commit([fence], [Put(f"{DEMAND_PREFIX}~barrier", empty_demand)])
 
     async def save_receiver(
         self,
@@ -226,8 +228,14 @@ class ReceiverRepository:
 
         `demand` is None for a loop that has left the fleet.
         """
-        write = prepare_write(stored.state, state, demand, traces)
+        write = prepare_write(stored.state, state, demand, traces, stored.base.bundle)
+        await self.save_evidence(write, stored.base)
         return await self.commit_write(write, stored.revision, compares, operations)
+
+    async def save_evidence(self, write: ReceiverWrite, base: SaveBase) -> None:
+        if self._bundles and (bundle := write.state.bundle):
+            guard = Compare(bundle.key, base.root_revision)
+            await self._bundles.save_bundle(BundleWrite(bundle, guard, base.root), base.bundle)
 
     async def commit_write(
         self,
@@ -236,50 +244,31 @@ class ReceiverRepository:
         compares: Sequence[Compare],
         operations: Sequence[Put | Delete],
     ) -> int | None:
-        """Like `save_receiver`, for a `write` that was prepared from the state at `loaded_revision`."""
+        """Publish `write`, which was prepared from the state at `loaded_revision`, after `save_evidence`."""
         key = RECEIVER_PREFIX + write.receiver
         compares = [*compares, Compare(key, loaded_revision)]
-        parts = [Put(*item) for item in write.new_evidence.items()]
-        # Parts that do not fit are staged. Nothing refers to them until the state is saved.
-        while len(parts) > _MAX_EVIDENCE_OPERATIONS or sum(map(_count_bytes, parts)) > _EVIDENCE_PART_BYTES:
-            if await self._store.commit(compares, [parts.pop()]) is None:
-                return None
-        operations = [*operations, *parts]
-        if write.deletes_evidence:
-            operations = [*operations, Delete(_get_evidence_key(write.receiver), is_prefix=True)]
         first_batch, *trace_batches = _split_writes(
             [*operations, *_list_operations(write.records)], _list_operations(write.traces)
         )
-        revision = await save_compressed(self._store, key, write.compressed_state, compares, first_batch)
+        revision = await save_compressed(
+            self.store, key, write.state.compressed_record, compares, first_batch
+        )
         if revision is not None:
             # Traces beyond one transaction's limits. Losing them loses plots, and no verdict.
             for batch in trace_batches:
-                await self._store.commit([Compare(key, revision)], batch)
+                await self.store.commit([Compare(key, revision)], batch)
         return revision
 
-    async def _load_compressed_states(self, receiver_ids: Sequence[str], revision: int) -> list[Entry | None]:
-        keys = [key for name in receiver_ids for key in (RECEIVER_PREFIX + name, _get_evidence_key(name))]
-        entries = await self._store.get_many(keys, revision=revision)
-        return [
-            entry and await self._append_evidence(name, entry, digest_list, revision)
-            for name, entry, digest_list in zip(receiver_ids, entries[::2], entries[1::2], strict=True)
-        ]
+    async def _resolve_receiver(self, entry: Entry, base: SaveBase) -> EncodedReceiver:
+        record = await resolve_compressed(self.store, entry.key, entry.value, entry.revision)
+        return EncodedReceiver(EncodedState(record, base.bundle), entry.revision, base)
 
-    async def _append_evidence(
-        self, receiver_id: str, entry: Entry, digest_list: Entry | None, revision: int
-    ) -> Entry:
-        data = await resolve_compressed(self._store, entry.key, entry.value, revision or entry.revision)
-        if digest_list:
-            items = [_split_bytes(x, _DIGEST_BYTES) for x in _ITEMS_CODEC.decode(digest_list.value)]
-            digests = [digest for item in items for digest in item]
-            # Parts are immutable, so the current ones are valid unless a concurrent save has deleted one.
-            keys = [_get_evidence_key(receiver_id, digest) for digest in digests]
-            entries = await self._store.get_many(keys, revision=revision)
-            if not all(entries):
-                raise StoreUnavailableError(f"the evidence of receiver {receiver_id!r} changed during a read")
-            parts = {digest: x.value for digest, x in zip(digests, entries, strict=True) if x}
-            data += _PARTS_CODEC.encode([[parts[digest] for digest in item] for item in items])
-        return Entry(entry.key, data, entry.revision)
+    async def _load_base(self, root: Entry | None) -> SaveBase:
+        if root is None:
+            return SaveBase()
+        name = BundleName(root.key, root.value)
+        bundle = await self._bundles.load_bundle(name) if self._bundles and root.value else None
+        return SaveBase(root.revision, root.value, bundle)
 
 
 def _split_writes(required: list[Put | Delete], optional: list[Put | Delete]) -> list[list[Put | Delete]]:
@@ -302,26 +291,6 @@ def _count_bytes(write: Put | Delete) -> int:
 
 def _list_operations(records: dict[str, bytes | None]) -> list[Put | Delete]:
     return [Delete(key) if value is None else Put(key, value) for key, value in records.items()]
-
-
-def _split_bytes(data: bytes, size: int) -> list[bytes]:
-    return [data[start : start + size] for start in range(0, len(data), size)]
-
-
-def _split_evidence(items: Sequence[bytes]) -> tuple[tuple[bytes, ...], dict[bytes, bytes]]:
-    """Return the concatenated digests of each item's parts, and the parts by digest."""
-    digests, parts = [], dict[bytes, bytes]()
-    for item in items:
-        item_parts = _split_bytes(item, _EVIDENCE_PART_BYTES)
-        part_digests = [hashlib.blake2b(part, digest_size=_DIGEST_BYTES).digest() for part in item_parts]
-        parts.update(zip(part_digests, item_parts, strict=True))
-        digests.append(b"".join(part_digests))
-    return tuple(digests), parts
-
-
-def _get_evidence_key(receiver: str, digest: bytes = b"") -> str:
-    """Without `digest`, return the receiver's prefix, which is also the key of its list of digests."""
-    return f"{_EVIDENCE_PREFIX}{quote(receiver, safe='')}/{digest.hex()}"
 
 
 def _get_trace_key(receiver: str, sender: str) -> str:

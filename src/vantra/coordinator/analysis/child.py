@@ -3,6 +3,7 @@
 The child receives each fleet and round once. It has no other state.
 """
 
+import asyncio
 import gc
 import itertools
 import multiprocessing
@@ -25,11 +26,29 @@ from vantra.fleet.model import Fleet
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import Lease, Observation, VoidReason
 from vantra.protocol.rounds import RoundPlan
-from vantra.store.receivers import ReceiverWrite, decompress_state, prepare_write
+from vantra.store.receiver_states import EncodedState, decode_state
+from vantra.store.receivers import ReceiverWrite, prepare_write
 
 NICENESS = 10
 
-AnalysisArguments = tuple[bytes, Observation, HoldContext]
+AnalysisArguments = tuple[EncodedState, Observation, HoldContext]
+
+
+class HoldInputs(msgspec.Struct, frozen=True, array_like=True):
+    """An observation and its `HoldContext`, for a process that has the round."""
+
+    observation: Observation
+    leases: list[Lease]
+    reported_holds: dict[str, tuple[float, float]]
+    trial_logs: dict[str, bytes]
+
+    def build_context(self, index: RoundIndex) -> HoldContext:
+        return HoldContext(index, self.leases, self.reported_holds, EncodedTrialLogs(self.trial_logs))
+
+
+def build_inputs(observation: Observation, context: HoldContext) -> HoldInputs:
+    logs = context.trial_logs.encoded_logs if isinstance(context.trial_logs, EncodedTrialLogs) else {}
+    return HoldInputs(observation, list(context.leases), dict(context.reported_holds), logs)
 
 
 class EncodedAnalysis(msgspec.Struct, frozen=True, array_like=True):
@@ -39,14 +58,14 @@ class EncodedAnalysis(msgspec.Struct, frozen=True, array_like=True):
 
 
 def analyze_stored_hold(
-    compressed_state: bytes, observation: Observation, context: HoldContext
+    encoded: EncodedState, observation: Observation, context: HoldContext
 ) -> EncodedAnalysis:
     """Like `analyze_hold`, from and to the stored form, so that the event loop handles only bytes."""
-    state = decompress_state(compressed_state)
+    state = decode_state(encoded)
     analysis = analyze_hold(state, observation, context)
     if analysis.state == state:
         return EncodedAnalysis(None, {}, 0)
-    write = prepare_write(state, analysis.state, analysis.demand, analysis.traces)
+    write = prepare_write(state, analysis.state, analysis.demand, analysis.traces, encoded.bundle)
     return EncodedAnalysis(write, analysis.voids, len(analysis.new_verdicts))
 
 
@@ -58,28 +77,26 @@ class Priority(StrEnum):
 
 class _Job(msgspec.Struct, array_like=True):
     round_key: int
-    compressed_state: bytes
-    observation: Observation
-    leases: list[Lease]
-    reported_holds: dict[str, tuple[float, float]]
-    trial_logs: dict[str, bytes]
+    state: EncodedState
+    inputs: HoldInputs
 
 
 class _Request(msgspec.Struct, array_like=True):
-    new_fleets: dict[int, Fleet] = {}
-    new_rounds: dict[int, tuple[int, RoundPlan]] = {}  # With the key of the round's fleet.
+    new_fleets: dict[int, bytes] = {}
+    new_rounds: dict[int, tuple[int, bytes]] = {}  # With the key of the round's fleet.
     retained_keys: set[int] = set()
     jobs: list[_Job] = []
 
 
 class AnalysisChild:
-    """Calls block, and raise `OSError` or `EOFError` if the child has exited."""
+    """Calls raise `OSError` or `EOFError` if the child has exited."""
 
     def __init__(self, priority: Priority | None, *, may_fork: bool = False) -> None:
         """A server must not set `may_fork`, because the child would keep its sockets open."""
         process_type = multiprocessing.Process if may_fork else multiprocessing.get_context("spawn").Process
         self._connection, child_connection = multiprocessing.Pipe()
         self._keys: WeakKeyDictionary[Topology | RoundIndex, int] = WeakKeyDictionary()
+        self._send_lock, self._receive_lock = asyncio.Lock(), asyncio.Lock()
         self._key_counter = itertools.count()
         self.process = process_type(target=_serve_requests, args=(child_connection, priority), daemon=True)
         with child_connection:
@@ -92,9 +109,12 @@ class AnalysisChild:
         """Return the results of `analyze_stored_hold`, with None for each call that raised an error."""
         return msgspec.msgpack.decode(self._connection.recv_bytes(), type=list[EncodedAnalysis | None])
 
-    def analyze_batch(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
-        self.send_batch(batch)
-        return self.receive_results()
+    async def analyze_batch(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
+        """Send and receive in threads. Concurrent calls queue their batches, so the child is never idle."""
+        async with self._send_lock:
+            await asyncio.to_thread(self.send_batch, batch)
+        async with self._receive_lock:
+            return await asyncio.to_thread(self.receive_results)
 
     def close(self) -> None:
         self.process.kill()
@@ -106,18 +126,24 @@ class AnalysisChild:
             index, topology = context.round_index, context.round_index.topology
             if topology not in keys:
                 keys[topology] = next(self._key_counter)
-                request.new_fleets[keys[topology]] = topology.fleet
+                request.new_fleets[keys[topology]] = _encode_by_element(topology.fleet)
             if index not in keys:
                 keys[index] = next(self._key_counter)
-                request.new_rounds[keys[index]] = (keys[topology], index.plan)
-            logs = context.trial_logs.encoded_logs if isinstance(context.trial_logs, EncodedTrialLogs) else {}
-            request.jobs.append(
-                _Job(
-                    keys[index], state, observation, list(context.leases), dict(context.reported_holds), logs
-                )
-            )
+                request.new_rounds[keys[index]] = (keys[topology], _encode_by_element(index.plan))
+            request.jobs.append(_Job(keys[index], state, build_inputs(observation, context)))
         request.retained_keys.update(keys.values())
         return msgspec.msgpack.encode(request)
+
+
+def _encode_by_element(record: Fleet | RoundPlan) -> bytes:
+    """One call of the encoder for all of `record` would hold the interpreter lock, and delay leases."""
+    encode = msgspec.msgpack.encode
+    return encode(
+        {
+            name: [msgspec.Raw(encode(x)) for x in value] if isinstance(value, tuple) else value
+            for name, value in msgspec.structs.asdict(record).items()
+        }
+    )
 
 
 def _set_priority(priority: Priority | None) -> None:
@@ -135,9 +161,8 @@ def _receive_requests(connection: Connection) -> Iterator[bytes]:
 
 
 def _run_job(job: _Job, index: RoundIndex) -> EncodedAnalysis | None:
-    context = HoldContext(index, job.leases, job.reported_holds, EncodedTrialLogs(job.trial_logs))
     try:
-        return analyze_stored_hold(job.compressed_state, job.observation, context)
+        return analyze_stored_hold(job.state, job.inputs.observation, job.inputs.build_context(index))
     except Exception:  # The parent repeats this job, and reports the error.
         return None
 
@@ -155,8 +180,9 @@ def _serve_requests(connection: Connection, priority: Priority | None) -> None:
         request = msgspec.msgpack.decode(data, type=_Request)
         topologies = {key: value for key, value in topologies.items() if key in request.retained_keys}
         rounds = {key: value for key, value in rounds.items() if key in request.retained_keys}
-        topologies.update((key, Topology(fleet)) for key, fleet in request.new_fleets.items())
+        for key, fleet in request.new_fleets.items():
+            topologies[key] = Topology(msgspec.msgpack.decode(fleet, type=Fleet))
         for key, (fleet_key, plan) in request.new_rounds.items():
-            rounds[key] = RoundIndex(topologies[fleet_key], plan)
+            rounds[key] = RoundIndex(topologies[fleet_key], msgspec.msgpack.decode(plan, type=RoundPlan))
         results = [_run_job(job, rounds[job.round_key]) for job in request.jobs]
         connection.send_bytes(msgspec.msgpack.encode(results))

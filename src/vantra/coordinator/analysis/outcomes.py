@@ -28,7 +28,7 @@ class RoundOutcome(msgspec.Struct, frozen=True):
     hold_aborts: dict[str, VoidReason]  # By loop, for holds that were refused or ended early.
     missing_loops: list[str]  # Loops with a planned hold and no report.
     experiment_voids: dict[str, VoidReason]  # By experiment id; the others were completed.
-    pulse_counts: dict[str, int]  # By sender: the planned pulses of every granted lease.
+    pulse_counts: dict[str, int]  # By sender: the planned pulses and the late writes of every granted lease.
     receiver_voids: dict[VoidReason, int]
 
 
@@ -56,6 +56,7 @@ class Outcomes:
                 experiment_voids[lease.experiment_id] = lease.void_reason or VoidReason.LEASE_EXPIRED
             if lease.state is not LeaseState.CANCELLED:
                 pulse_counts[lease.sender] += len(round_index.experiments[lease.experiment_id].pulses)
+                pulse_counts[lease.sender] += lease.late_write_count
         receiver_voids: Counter[VoidReason] = Counter()
         for report in reports.values():
             if report.void_counts:

@@ -26,12 +26,13 @@ BATCH_TIMEOUT_SECONDS = 120.0
 
 
 class AnalysisProcess:
-    """The child starts with the first batch. One batch may be in progress at a time."""
+    """The child starts with the first batch. Up to `pipeline_depth` batches may be in progress."""
 
     # In a smaller fleet, bursts are too short to amortize the memory and start-up of the child.
     min_loop_count = LARGE_LOOP_COUNT
     # A batch is saved in one transaction, and reads wait while that is replicated.
     batch_size = 6
+    pipeline_depth = 2
 
     def __init__(self, priority: Priority = Priority.NICE) -> None:
         self.priority = priority
@@ -39,13 +40,15 @@ class AnalysisProcess:
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
         """Return the results of `analyze_stored_hold`, with None for each that the child failed to give."""
+        child = self.child
         try:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
-                self.child = self.child or AnalysisChild(self.priority)
-                return await self._analyze_batch(self.child, batch)
+                child = self.child = child or AnalysisChild(self.priority)
+                return await self._analyze_batch(child, batch)
         except (OSError, EOFError) as error:
-            logger.warning("The analysis process failed: %r", error)
-            await self.close()
+            if child is self.child:  # Otherwise a concurrent batch has already failed.
+                logger.warning("The analysis process failed: %r", error)
+                await self.close()
             return [None] * len(batch)
 
     async def close(self) -> None:
@@ -58,7 +61,7 @@ class AnalysisProcess:
     ) -> list[EncodedAnalysis | None]:
         """Raise `TimeoutError` if the child is starved. Later children then have `Priority.NICE`."""
         cpu_seconds = _read_cpu_seconds(child)
-        results = asyncio.create_task(asyncio.to_thread(child.analyze_batch, batch))
+        results = asyncio.create_task(child.analyze_batch(batch))
         try:
             while self.priority is Priority.IDLE:
                 started_at = time.monotonic()

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 import numpy as np
@@ -10,12 +10,14 @@ import numpy as np
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.replication.replicas import Replicas
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.tasks import wait_for_event
 from vantra.fleet.model import Loop
 from vantra.protocol.records import Observation, TrialLog
 from vantra.store.codec import Codec
-from vantra.store.interface import Put, Store
+from vantra.store.interface import Compare, Put, Store
+from vantra.store.items import BundleWrite, build_bundle
 
 TRIAL_LOG_PREFIX = "trials/"
 MAX_LOG_VALUE_COUNT = 65_536  # Times and positions together.
@@ -79,13 +81,39 @@ class EncodedTrialLogs(Mapping[str, TrialLog]):
         return len(self.encoded_logs)
 
 
+class ItemLogStorage:
+    """Stores each log once per replica, until its round has finished."""
+
+    def __init__(self, replicas: Replicas) -> None:
+        self._replicas = replicas
+
+    async def save_log(self, key: str, data: bytes, round_guard: Compare) -> None:
+        await self._replicas.save_bundle(BundleWrite(build_bundle(key, [data]), round_guard))
+
+    async def load_logs(self, keys: Sequence[str]) -> dict[str, bytes]:
+        return {key: x.list_items()[0] for key, x in (await self._replicas.find_bundles(keys)).items()}
+
+
+class EtcdLogStorage:
+    """For the rounds of format 1, in which nodes of the previous release take part."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    async def save_log(self, key: str, data: bytes, round_guard: Compare) -> None:
+        await self._store.commit([round_guard], [Put(key, data)])
+
+    async def load_logs(self, keys: Sequence[str]) -> dict[str, bytes]:
+        return {entry.key: entry.value for entry in await self._store.get_many(keys) if entry}
+
+
 class RoundTrialLogs:
     """Serves one round. A node reads each log once."""
 
     def __init__(
         self,
         active_round: ActiveRound,
-        store: Store,
+        storage: ItemLogStorage | EtcdLogStorage,
         presence: Presence,
         clock: ServiceClock,
         timeout_seconds: float,
@@ -93,7 +121,7 @@ class RoundTrialLogs:
         self._round = active_round
         self._windows = active_round.index.report_windows
         self._prefix = f"{TRIAL_LOG_PREFIX}{active_round.index.plan.id}-"
-        self._store = store
+        self._storage = storage
         self._presence = presence
         self._clock = clock
         self._timeout_seconds = timeout_seconds
@@ -135,7 +163,7 @@ class RoundTrialLogs:
         return EncodedTrialLogs({loop_id: data for loop_id in loop_ids if (data := self._logs.get(loop_id))})
 
     async def _save_log(self, loop_id: str, data: bytes) -> None:
-        await self._store.commit([self._round.retained_guard], [Put(self._prefix + loop_id, data)])
+        await self._storage.save_log(self._prefix + loop_id, data, self._round.retained_guard)
         self._logs[loop_id] = data
 
     async def _load_logs(self, loop_ids: list[str], since: float) -> None:
@@ -145,8 +173,6 @@ class RoundTrialLogs:
             loop_ids = [x for x in loop_ids if x not in self._logs and read_times.get(x, -math.inf) < since]
             if loop_ids:
                 now = self._clock.get_time()
-                entries = await self._store.get_many([self._prefix + loop_id for loop_id in loop_ids])
+                logs = await self._storage.load_logs([self._prefix + loop_id for loop_id in loop_ids])
                 read_times.update(dict.fromkeys(loop_ids, now))
-                self._logs.update(
-                    (x, entry.value) for x, entry in zip(loop_ids, entries, strict=True) if entry
-                )
+                self._logs.update((key.removeprefix(self._prefix), data) for key, data in logs.items())

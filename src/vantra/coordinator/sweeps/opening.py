@@ -14,7 +14,7 @@ from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import ReceiverState
-from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
+from vantra.store.interface import Compare, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.receivers import ReceiverRepository, StoredReceiver
 from vantra.store.sweeps import CONTROL_KEY, SweepRepository, require_commit
@@ -32,14 +32,14 @@ Transform = Callable[[str, ReceiverState | None], ReceiverState | None]
 class ReceiverUpdater:
     """Raises `StaleStateError`, in an exception group, once one of `compares` is false."""
 
-    store: Store
+    receivers: ReceiverRepository
     compares: Sequence[Compare]
     concurrency: int = CONCURRENT_BATCHES
 
     async def open_unclaimed_shards(self, topology: Topology, sweep: Sweep) -> None:
         loop_ids, updater = list(topology.loops), replace(self, concurrency=CONCURRENT_SHARD_BATCHES)
         for start in range(0, len(loop_ids), SHARD_SIZE):
-            if await SweepRepository(self.store).claim_shard(start, self.compares):
+            if await SweepRepository(self.receivers.store).claim_shard(start, self.compares):
                 await updater.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep)
 
     async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep: Sweep) -> None:
@@ -62,7 +62,7 @@ class ReceiverUpdater:
                 remaining = list(receiver_ids[start : start + BATCH_SIZE])
                 while remaining:
                     try:
-                        for stored in await ReceiverRepository(self.store).load_receivers(remaining):
+                        for stored in await self.receivers.load_receivers(remaining):
                             if await self._update_receiver(topology, stored, transform):
                                 remaining.remove(stored.receiver)
                     except StoreUnavailableError:
@@ -79,14 +79,15 @@ class ReceiverUpdater:
         if (state := transform(stored.receiver, stored.state)) is None:
             return True
         demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
-        if await ReceiverRepository(self.store).save_receiver(stored, state, demand, compares=self.compares):
+        if await self.receivers.save_receiver(stored, state, demand, compares=self.compares):
             return True
-        require_commit(await self.store.commit(self.compares, []))
+        require_commit(await self.receivers.store.commit(self.compares, []))
         return False
 
 
-async def share_sweep_opening(store: Store, fleets: FleetRegistry) -> None:
+async def share_sweep_opening(receivers: ReceiverRepository, fleets: FleetRegistry) -> None:
     """Open shards of each new full sweep, until cancelled."""
+    store = receivers.store
 
     async def open_shards() -> None:
         try:
@@ -99,7 +100,7 @@ async def share_sweep_opening(store: Store, fleets: FleetRegistry) -> None:
                 head, head_guard = await fleets.repository.load_head()
                 if head.reconciled_version == head.version:
                     topology = (await fleets.resolve_head(head, head_guard)).topology
-                    await ReceiverUpdater(store, [control_guard, head_guard]).open_unclaimed_shards(
+                    await ReceiverUpdater(receivers, [control_guard, head_guard]).open_unclaimed_shards(
                         topology, sweep
                     )
         except* StoreError:

@@ -32,7 +32,7 @@ class SweepReceivers:
         self.has_progress = asyncio.Event()
         self._cluster = cluster
         self._fence = fence
-        self._updater = ReceiverUpdater(cluster.store, [fence])
+        self._updater = ReceiverUpdater(cluster.receivers, [fence])
         self._mirror = Mirror(cluster.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
         self.demands = self._mirror.values
         self._lag_totals: LagTotals = {}
@@ -87,9 +87,9 @@ class SweepReceivers:
         pairs = {}
         for start in range(0, len(returned.receiver_ids), BATCH_SIZE):
             batch = returned.receiver_ids[start : start + BATCH_SIZE]
-            for stored in await self._cluster.receivers.load_receivers(batch):
-                if stored.state and (senders := returned.select_senders(stored.state)):
-                    pairs[stored.receiver] = senders
+            for state in await self._cluster.receivers.load_map_states(batch):
+                if senders := returned.select_senders(state):
+                    pairs[state.receiver] = senders
         return pairs
 
     async def rebuild_demands(self, topology: Topology, receiver_ids: Sequence[str]) -> None:

@@ -33,7 +33,7 @@ WRITE_FAULTS: dict[str, WriteFault] = {
     Kind.WRITE_LATE: "late",
 }
 READ_FAULTS: dict[str, ReadFault] = {Kind.READ_FAIL: "fail", Kind.READ_HANG: "hang", Kind.READ_NAN: "nan"}
-_SHARED_CATEGORIES = {Kind.PAUSE: "crash", Kind.STATE_LOSS: "duplicate"}
+_SHARED_CATEGORIES = {Kind.PAUSE: "crash", Kind.DISK_LOSS: "crash", Kind.STATE_LOSS: "duplicate"}
 _INSTANT_KINDS = (Kind.CONNECTION_RESET, Kind.CLOCK_STEP, Kind.WALL_CLOCK_STEP, Kind.OWNER_ABORT)
 
 
@@ -133,6 +133,10 @@ class ScheduleInjector:
                 undo.callback(host.process.resume)
             case Kind.CRASH:
                 host.kill_process()
+                undo.callback(host.start_process)
+            case Kind.DISK_LOSS if isinstance(host, NodeHost):
+                host.kill_process()
+                host.erase_disk()
                 undo.callback(host.start_process)
             case Kind.MESSAGE_FAULTS:
                 network.message_faults[host.id] = MessageFaults(

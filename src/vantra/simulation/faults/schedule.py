@@ -40,6 +40,7 @@ class Kind(StrEnum):
     DUPLICATE_PROCESS = auto()  # On another machine, with the loop's credential. One of the two survives.
     STATE_LOSS = auto()  # The machine is destroyed with its watchdog, and replaced at the fault's end.
     SECOND_WRITER = auto()  # Only on a loop with read-back, since no other can notice it.
+    DISK_LOSS = auto()  # A coordinator crashes, and returns without its copies of evidence.
 
 
 TUNER_KINDS = (Kind.DUPLICATE_PROCESS, Kind.STATE_LOSS, Kind.SECOND_WRITER)
@@ -78,6 +79,7 @@ _KIND_TABLE = {
     Kind.WALL_CLOCK_STEP: (1, _COORDINATORS),
     Kind.EMERGENCY_STOP: (2, (Target.COORDINATOR,)),
     Kind.RESTORE: (1, (Target.LEADER,)),
+    Kind.DISK_LOSS: (1, _COORDINATORS),
 }
 # Within a guard time, within a lease, beyond a lease, and beyond a hold cap.
 _DURATION_RANGES = ((0.2, 8.0), (8.0, 90.0), (90.0, 300.0), (90.0, 300.0), (300.0, 2400.0))
@@ -110,6 +112,7 @@ def generate_schedule(seed: int) -> FaultSchedule:
     rng, tuner_rng = random.Random(f"{seed}/schedule"), random.Random(f"{seed}/tuners")
     scenario = _generate_small_scenario(seed, rng)
     faults = _generate_faults(scenario.fleet.settings, rng, tuner_rng)
+    faults += _generate_disk_losses(scenario.fleet.settings, random.Random(f"{seed}/disks"))
     watchdog_loops = tuple(loop.id for loop in scenario.fleet.loops if loop.parameters and rng.random() < 0.3)
     node_count = rng.choice((3, 3, 3, 5))
     diagnosis_faults = (
@@ -120,7 +123,7 @@ def generate_schedule(seed: int) -> FaultSchedule:
 
 def _generate_faults(settings: Settings, rng: random.Random, tuner_rng: random.Random) -> tuple[Fault, ...]:
     round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
-    kinds = [kind for kind in Kind if kind not in TUNER_KINDS]
+    kinds = [kind for kind in Kind if kind not in (*TUNER_KINDS, Kind.DISK_LOSS)]
     faults: list[Fault] = []
     for _ in range(rng.randint(2, 8)):  # Faults come in bursts, so that they overlap.
         time = rng.uniform(0, 3 * round_seconds)
@@ -131,6 +134,14 @@ def _generate_faults(settings: Settings, rng: random.Random, tuner_rng: random.R
     if any(fault.kind is Kind.EMERGENCY_STOP for fault in faults):  # A restore would roll the stop back.
         faults = [fault for fault in faults if fault.kind is not Kind.RESTORE]
     return tuple(faults)
+
+
+def _generate_disk_losses(settings: Settings, rng: random.Random) -> tuple[Fault, ...]:
+    round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
+    return tuple(
+        _generate_fault((Kind.DISK_LOSS,), rng.uniform(0.5, 4) * round_seconds, rng)
+        for _ in range(rng.choice((0, 0, 1, 2, 3)))
+    )
 
 
 def _generate_small_scenario(seed: int, rng: random.Random) -> Scenario:

@@ -24,6 +24,7 @@ class VirtualAnalysisProcess(AnalysisProcess):
 
     min_loop_count = 100
     batch_size = BATCH_SIZE
+    pipeline_depth = 1
 
     def __init__(self) -> None:
         super().__init__()

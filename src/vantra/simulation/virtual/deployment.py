@@ -63,6 +63,7 @@ class Deployment:
         self._rng = random.Random(f"{seed}/operator")
         self.nodes = [NodeHost(self.store, i, seed, self._unix_offset, timing) for i in range(node_count)]
         for node in self.nodes:
+            node.cluster_nodes = {x.id: x for x in self.nodes}
             node.has_analysis_process = len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count
         self.loops = {
             loop.id: LoopHost(loop, scenario, self.plant, self.network, self.nodes, seed)
@@ -78,6 +79,8 @@ class Deployment:
         """Start the cluster, apply the fleet, and wait until every agent is connected."""
         if self._previous:
             await restore_snapshot(self._previous, self.store.data)
+            for node, writes in zip(self.nodes, self._previous.node_bundles, strict=False):
+                node.item_store.write_bundles(writes)
         self.event_loop.root.start_service(self.store.run_compaction())
         for host in (*self.store.members, *self.nodes):
             host.start_process()
@@ -183,7 +186,11 @@ class Deployment:
 
     async def take_snapshot(self) -> StoreSnapshot:
         page = await self.store.data.get_range("")
-        return StoreSnapshot(page.entries, page.revision, self._unix_offset + self.event_loop.now)
+        unix_time, bundles = (
+            self._unix_offset + self.event_loop.now,
+            [x.item_store.export_bundles() for x in self.nodes],
+        )
+        return StoreSnapshot(page.entries, page.revision, unix_time, node_bundles=bundles)
 
     async def restore_backup(self, backup: StoreSnapshot) -> None:
         """Restart every coordinator on a new store with the keys of `backup`, in a new token epoch."""

@@ -1,7 +1,7 @@
 """The host of one simulated coordinator."""
 
 import random
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
@@ -10,7 +10,9 @@ from vantra.protocol.messages import CoordinatorMessage
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import ServerSession
+from vantra.simulation.virtual.peer_transport import SimulatedPeerTransport
 from vantra.simulation.virtual.store import StoreClient, StoreCluster
+from vantra.store.items import ItemStore
 
 # A server's heartbeats would dominate the run time, so these are slower and failover takes 100 s.
 SIMULATED_TIMING = CoordinatorTiming(heartbeat_seconds=20.0, quorum_timeout_seconds=30.0, retry_seconds=1.0)
@@ -18,6 +20,7 @@ SIMULATED_TIMING = CoordinatorTiming(heartbeat_seconds=20.0, quorum_timeout_seco
 
 class NodeHost(Host):
     coordinator: Coordinator
+    cluster_nodes: Mapping[str, "NodeHost"]  # By id, with this one.
     has_analysis_process = False
 
     def __init__(
@@ -25,6 +28,8 @@ class NodeHost(Host):
     ) -> None:
         super().__init__(store.network.event_loop, f"coordinator-{index}", seed)
         self.unix_offset = unix_offset  # The wall clock at virtual time 0.
+        self.item_store = ItemStore()
+        self._peer_rng = random.Random(f"{seed}/peers/{index}")
         self._store = store
         self._index = index
         self._timing = timing
@@ -33,6 +38,10 @@ class NodeHost(Host):
     @property
     def is_ready(self) -> bool:
         return self.is_running and self.coordinator.is_ready
+
+    def erase_disk(self) -> None:
+        """Lose every copy of evidence that this node has."""
+        self.item_store.close()
 
     def open_session(
         self, send: Callable[[CoordinatorMessage], None], close: Callable[[], None], loop_id: str
@@ -49,5 +58,9 @@ class NodeHost(Host):
             timing=self._timing,
             stop_storage=self._stop_storage,
             analysis_process=VirtualAnalysisProcess() if self.has_analysis_process else None,
+            peer_transport=SimulatedPeerTransport(
+                self._store.network, self.process, self.cluster_nodes, self._peer_rng
+            ),
+            item_store=self.item_store,
         )
         await self.coordinator.run()

@@ -9,6 +9,7 @@ from typing import Literal
 import msgspec
 
 from vantra.store.interface import Entry, Put
+from vantra.store.items import BundleWrite
 from vantra.store.memory import MemoryStore
 
 SNAPSHOT_FILE = "store.snapshot"
@@ -19,6 +20,7 @@ class StoreSnapshot(msgspec.Struct, frozen=True):
     revision: int
     unix_time: float  # When the simulation ended.
     format_version: Literal[1] = 1
+    node_bundles: list[list[BundleWrite]] = []  # The content of each node's item store.
 
 
 def save_snapshot(snapshot: StoreSnapshot, run_directory: Path) -> None:

@@ -1,0 +1,169 @@
+"""Analyses each observation on the node that has its receiver's evidence, and saves the result.
+
+Any node can take over, because the compare-and-swap of a save counts an observation only once.
+"""
+
+import asyncio
+from collections import Counter
+from contextlib import suppress
+from functools import partial
+
+import msgspec
+from msgspec.structs import replace
+
+from vantra.coordinator.analysis.child import EncodedAnalysis, HoldInputs, analyze_stored_hold
+from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
+from vantra.coordinator.analysis.process import AnalysisProcess
+from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.loop_faults import LoopFaults
+from vantra.coordinator.replication.peers import PeerMethod, Peers
+from vantra.coordinator.round_feed import RoundFeed
+from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
+from vantra.coordinator.tasks import RunBlocking, retry_store_errors
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.detection.analysis import HoldContext
+from vantra.protocol.records import LeaseState, Observation
+from vantra.store.batching import BATCH_SIZE, Batcher, BatchingStore
+from vantra.store.interface import Compare, Store, StoreError
+from vantra.store.items import BundleStore
+from vantra.store.receiver_states import EncodedState, get_root_key
+from vantra.store.receivers import ReceiverRepository
+
+# One batch is loaded while a second is analysed and a third is saved.
+MAX_CONCURRENT_SAVES = 3 * BATCH_SIZE
+
+
+class _AnalysisRequest(msgspec.Struct, frozen=True, array_like=True):
+    inputs: HoldInputs
+    report: HoldReport
+
+
+# The response is False if the detector has failed.
+_ANALYZE = PeerMethod("analyze_hold", _AnalysisRequest, bool, timeout_factor=20)
+
+
+class Analyzer:
+    def __init__(
+        self,
+        store: Store,
+        bundles: BundleStore,
+        peers: Peers,
+        feed: RoundFeed,
+        election: Election,
+        faults: LoopFaults,
+        statistics: Statistics,
+        run_blocking: RunBlocking,
+        timing: CoordinatorTiming,
+        process: AnalysisProcess | None,
+    ) -> None:
+        self._store = BatchingStore(store)
+        self._receivers = ReceiverRepository(self._store, bundles)
+        self._peers = peers
+        self._feed = feed
+        self._election = election
+        self._faults = faults
+        self._statistics = statistics
+        self._run_blocking = run_blocking
+        self._retry = partial(retry_store_errors, retry_seconds=timing.retry_seconds)
+        self._timing = timing
+        self._process = process
+        self._analyses = Batcher(process.analyze_holds, process.batch_size) if process else None
+        self._analysis_lock = asyncio.Lock()
+        self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
+        # Each request takes the next free connection, so a node's workers get as much as they complete.
+        self._request_limits = {name: asyncio.Semaphore(BATCH_SIZE) for name in peers.node_names}
+        peers.register_handler(_ANALYZE, self._handle_request)
+
+    async def run(self) -> None:
+        try:
+            async with asyncio.TaskGroup() as group:
+                group.create_task(self._store.run())
+                if self._process and self._analyses:
+                    for _ in range(self._process.pipeline_depth):
+                        group.create_task(self._analyses.run())
+        finally:
+            if self._process:
+                await self._process.close()
+
+    async def analyze_hold(self, inputs: HoldInputs, report: HoldReport) -> None:
+        """Return once the result and `report` are saved, or the round has finished."""
+        peers, request = self._peers, _AnalysisRequest(inputs, report)
+        for node in peers.rank_nodes(get_root_key(inputs.observation.loop)):
+            if node == peers.node_name:
+                break
+            async with self._request_limits[node]:
+                with suppress(StoreError):
+                    if peers.is_available(node) and await peers.call_method(node, _ANALYZE, request):
+                        return
+            while self._election.is_store_full:  # That node keeps its result, and repeats only the save.
+                await asyncio.sleep(self._timing.heartbeat_seconds)
+        await self._analyze_locally(request)
+
+    async def _handle_request(self, request: _AnalysisRequest) -> bool:
+        try:
+            await self._analyze_locally(request)
+        except Exception:  # The caller finally runs the detector itself, and reports the error.
+            return False
+        return True
+
+    async def _analyze_locally(self, request: _AnalysisRequest) -> None:
+        observation = request.inputs.observation
+        async with self._save_limit:
+            active_round = await self._retry(lambda: self._feed.load_round(observation.round_id))
+            while active_round and not active_round.is_finished:
+                context = request.inputs.build_context(active_round.index)
+                if await self._save_analysis(
+                    observation, context, request.report, active_round.retained_guard
+                ):
+                    return
+                if await self._retry(partial(self._store.get, active_round.open_guard.key)) is None:
+                    break
+        self._statistics.counters["observations_discarded"] += 1
+
+    async def _save_analysis(
+        self, observation: Observation, context: HoldContext, report: HoldReport, round_guard: Compare
+    ) -> bool:
+        """Return False if the state has changed or the round has finished. No retry repeats the analysis."""
+        receivers, event_loop = self._receivers, asyncio.get_running_loop()
+        (stored,) = await self._retry(lambda: receivers.load_encoded_receivers([observation.loop]))
+        analysis = await self._run_detector(stored.state, observation, context) if stored else None
+        if not (stored and analysis and analysis.write):
+            put = build_report_put(observation.round_id, observation.loop, report)
+            await self._retry(lambda: self._store.commit([round_guard, Compare(put.key, 0)], [put]))
+            return True
+        completed_ids = {x.experiment_id for x in context.leases if x.state is LeaseState.COMPLETED}
+        void_counts = Counter(reason for name, reason in analysis.voids.items() if name in completed_ids)
+        put = build_report_put(
+            observation.round_id, observation.loop, replace(report, void_counts=void_counts)
+        )
+        write, started_at = analysis.write, event_loop.time()
+        await self._retry(lambda: receivers.save_evidence(write, stored.base))
+        if not await self._retry(
+            lambda: receivers.commit_write(write, stored.revision, [round_guard], [put])
+        ):
+            return False
+        self._statistics.record_latency(VERDICT_SAVE, event_loop.time() - started_at)
+        self._statistics.counters["observations_analyzed"] += 1
+        self._statistics.counters["verdicts_saved"] += analysis.new_verdict_count
+        return True
+
+    async def _run_detector(
+        self, state: EncodedState, observation: Observation, context: HoldContext
+    ) -> EncodedAnalysis:
+        process, loop_count = self._process, len(context.round_index.topology.loops)
+        is_large = process and observation.times and loop_count >= process.min_loop_count
+        if (
+            is_large
+            and self._analyses
+            and (analysis := await self._analyses.submit_item((state, observation, context)))
+        ):
+            return analysis
+        async with self._analysis_lock:
+            try:
+                return await self._run_blocking(analyze_stored_hold, state, observation, context)
+            except Exception as error:
+                description = (
+                    f"the service's detector failed with {type(error).__name__} (see the node's log)"
+                )
+                self._faults.record_fault(observation.loop, description, is_analysis_error=True)
+                raise

@@ -1,0 +1,1 @@
+"""Requests between nodes, and the copies of bulk data that they keep."""

@@ -1,0 +1,65 @@
+"""The live nodes and the stored format, which the leader derives from the heartbeats."""
+
+import asyncio
+import logging
+from contextlib import suppress
+
+from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
+from vantra.coordinator.replication.peers import Peers
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.store.codec import Codec
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, FORMAT_VERSION
+from vantra.store.interface import Compare, Put, Store, StoreError
+from vantra.store.mirror import Mirror
+
+logger = logging.getLogger(__name__)
+
+MEMBERS_KEY = "cluster/members"
+
+_NAMES_CODEC = Codec(list[str])
+
+
+class Members:
+    def __init__(self, store: Store, election: Election, peers: Peers, timing: CoordinatorTiming) -> None:
+        self._store = store
+        self._election = election
+        self._peers = peers
+        self._timing = timing
+        self._names = Mirror(store, MEMBERS_KEY, _NAMES_CODEC.decode, self._apply_names)
+        self._format = Mirror(store, FORMAT_KEY, bytes)
+
+    @property
+    def format_revision(self) -> int | None:
+        """The revision from which the store has the current format; None while old nodes may run."""
+        return self._format.revisions[""] if self._format.values.get("") == FORMAT_VALUE else None
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._names.run())
+            group.create_task(self._format.run())
+
+    async def wait_until_loaded(self) -> None:
+        await self._names.wait_until_loaded()
+        await self._format.wait_until_loaded()
+
+    async def publish_members(self, leadership: Leadership) -> None:
+        while True:
+            with suppress(StoreError):
+                await self._publish_changes(leadership.fence)
+            await asyncio.sleep(self._timing.heartbeat_seconds)
+
+    async def _publish_changes(self, fence: Compare) -> None:
+        heartbeats = self._election.heartbeats.values()
+        current = [x for x in heartbeats if x.format_version >= FORMAT_VERSION]
+        names = sorted({x.node_name for x in current if x.role is not CoordinatorRole.PLANNER})
+        # A configured node without a heartbeat may return with its old release.
+        is_upgraded = len(current) == len(heartbeats) and set(self._peers.node_names) <= set(names)
+        if names != self._names.values.get(""):
+            await self._store.commit([fence], [Put(MEMBERS_KEY, _NAMES_CODEC.encode(names))])
+        if is_upgraded and self._format.values.get("") in (None, FIRST_FORMAT_VALUE):
+            guard = Compare(FORMAT_KEY, self._format.revisions.get("", 0))
+            if await self._store.commit([fence, guard], [Put(FORMAT_KEY, FORMAT_VALUE)]):
+                logger.info("Every node is upgraded, so the store now has format %d", FORMAT_VERSION)
+
+    def _apply_names(self, _: str, _old_names: list[str] | None, names: list[str] | None) -> None:
+        self._peers.set_live_names(self._peers.node_names if names is None else names)

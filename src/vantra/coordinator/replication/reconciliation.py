@@ -1,0 +1,111 @@
+"""Deletes a node's bundles that nothing refers to, and fetches those that it should have."""
+
+import asyncio
+from contextlib import suppress
+
+from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.replication.peers import Peers
+from vantra.coordinator.replication.replicas import REPLICA_COUNT, Replicas
+from vantra.coordinator.tasks import RunBlocking
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.store.batching import BATCH_SIZE
+from vantra.store.interface import Compare, Entry, Store, StoreError
+from vantra.store.items import BundleName, BundleRecord, BundleWrite, ItemStore
+from vantra.store.mirror import load_prefix
+from vantra.store.receiver_states import ROOT_PREFIX
+
+# A pass reads one key per loop, so its interval grows with the fleet.
+MIN_INTERVAL_HEARTBEATS = 60
+LOOPS_PER_HEARTBEAT = 200
+# A transaction blocks the node's other writers, so each is small, and a pause follows it.
+DELETES_PER_TRANSACTION = 128
+PAGES_PER_TRANSACTION = 1024
+PAUSE_SECONDS = 0.05  # Event-loop time.
+
+
+class Reconciler:
+    def __init__(
+        self,
+        store: Store,
+        fleets: FleetRegistry,
+        peers: Peers,
+        replicas: Replicas,
+        items: ItemStore,
+        run_blocking: RunBlocking,
+        timing: CoordinatorTiming,
+    ) -> None:
+        self._store = store
+        self._fleets = fleets
+        self._peers = peers
+        self._replicas = replicas
+        self._items = items
+        self._run_blocking = run_blocking
+        self._timing = timing
+        self._lost_names: set[BundleName] = set()
+        self._previous_live_names: set[str] = set()
+
+    async def run(self) -> None:
+        while True:
+            count = max(MIN_INTERVAL_HEARTBEATS, len(self._fleets.topology.loops) / LOOPS_PER_HEARTBEAT)
+            await asyncio.sleep(count * self._timing.heartbeat_seconds)
+            with suppress(StoreError):
+                await self.reconcile_bundles()
+
+    async def reconcile_bundles(self) -> None:
+        # In this order, a record's guard was true no later than the read, so a false one is false for good.
+        records = await self._run_blocking(self._items.list_records)
+        roots = {entry.key: entry for entry in (await load_prefix(self._store, ROOT_PREFIX)).entries}
+        await self._delete_garbage(records, roots)
+        await self._fetch_missing_bundles(records, roots)
+
+    async def _delete_garbage(self, records: list[BundleRecord], roots: dict[str, Entry]) -> None:
+        other_keys = sorted({x.guard_key for x in records if not x.guard_key.startswith(ROOT_PREFIX)})
+        guards = await self._store.get_many(other_keys) if other_keys else []
+        revisions = {entry.key: entry.revision for entry in (*roots.values(), *guards) if entry}
+        garbage = [
+            record
+            for record in records
+            if revisions.get(record.guard_key, 0) != record.guard_revision
+            and not ((entry := roots.get(record.key)) and entry.value == record.root)
+        ]
+        for start in range(0, len(garbage), DELETES_PER_TRANSACTION):
+            batch = garbage[start : start + DELETES_PER_TRANSACTION]
+            await self._run_blocking(self._items.delete_bundles, batch)
+            await asyncio.sleep(PAUSE_SECONDS)
+        # While evidence changes, later writes use the free pages.
+        while not garbage and await self._run_blocking(self._items.release_free_pages, PAGES_PER_TRANSACTION):
+            await asyncio.sleep(PAUSE_SECONDS)
+
+    async def _fetch_missing_bundles(self, records: list[BundleRecord], roots: dict[str, Entry]) -> None:
+        """Another node's bundles are taken over only if it had already failed at the previous pass."""
+        peers, present = self._peers, {BundleName(record.key, record.root) for record in records}
+        if peers.live_names != self._previous_live_names:
+            self._lost_names.clear()
+        members, self._previous_live_names = peers.live_names | self._previous_live_names, peers.live_names
+
+        def list_missing_roots() -> list[Entry]:
+            return [
+                entry
+                for entry in roots.values()
+                if entry.value
+                and BundleName(entry.key, entry.value) not in present
+                and peers.node_name
+                in [x for x in peers.rank_nodes(entry.key) if x in members][:REPLICA_COUNT]
+            ]
+
+        missing = await self._run_blocking(list_missing_roots)
+        self._lost_names &= {BundleName(entry.key, entry.value) for entry in missing}
+        missing = [entry for entry in missing if BundleName(entry.key, entry.value) not in self._lost_names]
+        for start in range(0, len(missing), BATCH_SIZE):
+            writes = await asyncio.gather(*map(self._fetch_bundle, missing[start : start + BATCH_SIZE]))
+            await self._run_blocking(self._items.write_bundles, [write for write in writes if write])
+            await asyncio.sleep(PAUSE_SECONDS)
+
+    async def _fetch_bundle(self, root: Entry) -> BundleWrite | None:
+        name = BundleName(root.key, root.value)
+        if (bundle := await self._replicas.load_bundle(name)) and bundle.is_intact():
+            # No delayed save has a later guard, so none can delete this copy.
+            return BundleWrite(bundle, Compare(root.key, root.revision - 1), root.value)
+        if all(map(self._peers.is_available, self._peers.live_names)):
+            self._lost_names.add(name)
+        return None

@@ -1,0 +1,114 @@
+"""Bundles on the first `REPLICA_COUNT` available nodes of their key's ranking."""
+
+import asyncio
+import logging
+from collections import defaultdict
+from collections.abc import Sequence
+from contextlib import suppress
+from functools import partial
+
+from msgspec.structs import replace
+
+from vantra.coordinator.replication.peers import PeerMethod, Peers
+from vantra.coordinator.statistics import Statistics
+from vantra.coordinator.tasks import RunBlocking
+from vantra.coordinator.timing import CoordinatorTiming
+from vantra.store.batching import Batcher
+from vantra.store.interface import StoreError, StoreUnavailableError
+from vantra.store.items import Bundle, BundleName, BundleWrite, ItemStore
+
+logger = logging.getLogger(__name__)
+
+REPLICA_COUNT = 2
+# A bundle counts as lost once the live nodes that may have it have failed this many reads.
+MAX_READ_ATTEMPTS = 3
+
+_WRITE = PeerMethod("write_bundles", list[BundleWrite], list[bool], timeout_factor=2)
+_READ = PeerMethod("read_bundles", list[BundleName], list[Bundle | None], timeout_factor=2)
+
+
+class Replicas:
+    """Implements `BundleStore` while `run` runs."""
+
+    def __init__(
+        self,
+        peers: Peers,
+        items: ItemStore,
+        run_blocking: RunBlocking,
+        statistics: Statistics,
+        timing: CoordinatorTiming,
+    ) -> None:
+        self._peers = peers
+        self._statistics = statistics
+        self._timing = timing
+        self._writes = {name: Batcher(partial(self._write_batch, name)) for name in peers.node_names}
+        self._reads = {name: Batcher(partial(self._read_batch, name)) for name in peers.node_names}
+        peers.register_handler(_WRITE, lambda writes: run_blocking(items.write_bundles, writes))
+        peers.register_handler(_READ, lambda names: run_blocking(items.read_bundles, names))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for name in self._peers.node_names:
+                group.create_task(self._writes[name].run())
+                group.create_task(self._reads[name].run())
+
+    async def save_bundle(self, write: BundleWrite, base: Bundle | None = None) -> None:
+        candidates, missing_count = self._peers.rank_available_nodes(write.bundle.key), REPLICA_COUNT
+        while missing_count and candidates:
+            targets, candidates = candidates[:missing_count], candidates[missing_count:]
+            missing_count -= sum(await asyncio.gather(*(self._save_copy(x, write, base) for x in targets)))
+        if missing_count == REPLICA_COUNT:
+            raise StoreUnavailableError(f"no node can save the bundle with key={write.bundle.key!r}")
+
+    async def load_bundle(self, name: BundleName) -> Bundle | None:
+        peers = self._peers
+        for _ in range(MAX_READ_ATTEMPTS):
+            is_conclusive = True
+            ranking = peers.rank_nodes(name.key)
+            for node in sorted(ranking, key=lambda x: (x != peers.node_name, not peers.is_available(x))):
+                try:
+                    if bundle := await self._reads[node].submit_item(name):
+                        return bundle
+                except StoreError:
+                    is_conclusive &= node not in peers.live_names
+            if is_conclusive:
+                break
+            await asyncio.sleep(self._timing.heartbeat_seconds)
+        self._statistics.counters["evidence_not_found"] += 1
+        return None
+
+    async def find_bundles(self, keys: Sequence[str]) -> dict[str, Bundle]:
+        """Return one intact bundle for each of `keys` that a responsible node has now."""
+        bundles: dict[str, Bundle] = {}
+
+        async def read_bundles(node: str, names: list[BundleName]) -> None:
+            with suppress(StoreError):
+                bundles.update((x.key, x) for x in await self._read_batch(node, names) if x and x.is_intact())
+
+        rankings = {key: self._peers.rank_available_nodes(key)[:REPLICA_COUNT] for key in keys}
+        for index in range(REPLICA_COUNT):
+            requests = defaultdict(list)
+            for key, nodes in rankings.items():
+                if key not in bundles and index < len(nodes):
+                    requests[nodes[index]].append(BundleName(key))
+            await asyncio.gather(*map(read_bundles, requests, requests.values()))
+        return bundles
+
+    async def _save_copy(self, node: str, write: BundleWrite, base: Bundle | None) -> bool:
+        try:
+            if await self._writes[node].submit_item(write):
+                return True
+            items = (base.items if base else {}) | write.bundle.items
+            return await self._writes[node].submit_item(
+                replace(write, bundle=replace(write.bundle, items=items))
+            )
+        except StoreError:
+            return False
+
+    async def _write_batch(self, node: str, writes: list[BundleWrite]) -> list[bool]:
+        if not self._peers.is_available(node):  # It failed while these writes were queued.
+            raise StoreUnavailableError(f"node {node!r} has failed")
+        return await self._peers.call_method(node, _WRITE, writes)
+
+    async def _read_batch(self, node: str, names: list[BundleName]) -> list[Bundle | None]:
+        return await self._peers.call_method(node, _READ, names)

@@ -1,0 +1,20 @@
+"""The version of the stored format.
+
+Format 2 keeps trial logs out of etcd. It starts once every node is of a release that reads it, and from
+then on a release of format 1 refuses to start. Both formats use the record encoding of `codec`.
+"""
+
+from vantra.store.interface import Store
+
+FORMAT_KEY = "format"
+FORMAT_VERSION = 2
+FORMAT_VALUE = b"%d" % FORMAT_VERSION
+FIRST_FORMAT_VALUE = b"1"
+# Nodes of format 1 save readings below this prefix.
+FORMAT_1_EVIDENCE_PREFIX = "evidence/"
+
+
+async def has_current_format(store: Store) -> bool:
+    """Return False while a node of an earlier release may read what is written."""
+    entry = await store.get(FORMAT_KEY)
+    return entry is not None and entry.value == FORMAT_VALUE

@@ -1,0 +1,66 @@
+"""The stored form of a `ReceiverState`: a record in etcd, and its evidence as a bundle of items.
+
+The record has the verdicts, the durable part of the evidence and the root of the bundle. A node of format 1
+reads it as a state with budgets and no channel, and drops the root when it saves.
+"""
+
+import zlib
+
+import msgspec
+from msgspec.structs import asdict, replace
+
+from vantra.detection.durable import DurableEvidence, extract_durable_evidence, recover_evidence
+from vantra.protocol.verdicts import ReceiverState
+from vantra.store.chunks import compress_value
+from vantra.store.codec import Codec
+from vantra.store.items import Bundle, build_bundle
+
+# By receiver, the root of its bundle. Garbage collection reads these keys instead of the states.
+ROOT_PREFIX = "evidence-root/"
+
+
+class _StateRecord(ReceiverState, frozen=True):
+    evidence_root: bytes = b""  # If set, `evidence` is `DurableEvidence.budgets`.
+    durable_channels: bytes = b""
+
+
+class EncodedState(msgspec.Struct, frozen=True, array_like=True):
+    compressed_record: bytes
+    bundle: Bundle | None  # None if the state has no evidence, or if that is lost.
+
+
+_RECORD_CODEC = Codec(_StateRecord)
+_STATE_CODEC = Codec(ReceiverState)
+
+
+def get_root_key(receiver_id: str) -> str:
+    return ROOT_PREFIX + receiver_id
+
+
+def encode_state(state: ReceiverState) -> EncodedState:
+    if not state.evidence:
+        return EncodedState(compress_value(_STATE_CODEC.encode(state)), None)
+    bundle = build_bundle(get_root_key(state.receiver), [state.evidence, *state.hold_evidence])
+    durable = extract_durable_evidence(state)
+    fields = asdict(replace(state, evidence=durable.budgets, hold_evidence=()))
+    record = _StateRecord(**fields, evidence_root=bundle.root, durable_channels=durable.channels)
+    return EncodedState(compress_value(_RECORD_CODEC.encode(record)), bundle)
+
+
+def decode_state(encoded: EncodedState) -> ReceiverState:
+    """Without the intact bundle that the record names, return a state whose open tests start again."""
+    record, bundle = _RECORD_CODEC.decode(zlib.decompress(encoded.compressed_record)), encoded.bundle
+    state = ReceiverState(**{name: getattr(record, name) for name in ReceiverState.__struct_fields__})
+    if bundle and bundle.root == record.evidence_root and bundle.is_intact():
+        evidence, *hold_evidence = bundle.list_items()
+        return replace(state, evidence=evidence, hold_evidence=tuple(hold_evidence))
+    if record.evidence_root:
+        return recover_evidence(state, DurableEvidence(record.evidence, record.durable_channels))
+    if record.hold_evidence:  # The digests of readings that a node of format 1 has saved in etcd.
+        return recover_evidence(state, extract_durable_evidence(state))
+    return state
+
+
+def decode_map_state(data: bytes) -> ReceiverState:
+    """Return the state in the uncompressed record `data`, without its evidence."""
+    return replace(_STATE_CODEC.decode(data), evidence=b"", hold_evidence=())

@@ -1,0 +1,115 @@
+"""Evidence has two copies outside etcd, and its loss costs measurements but no budget."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.detection.evidence import decode_evidence
+from vantra.store.items import BundleName
+from vantra.store.receiver_states import ROOT_PREFIX, get_root_key
+
+LOOP_IDS = "abcdef"
+
+
+@pytest.fixture
+def harness():
+    # With short holds, each receiver needs the readings of several.
+    return SweepHarness([build_loop(x) for x in LOOP_IDS], node_count=3, max_hold_seconds=600)
+
+
+async def load_states(harness):
+    return {x.receiver: x.state for x in await harness.call_service("receivers.load_receivers", LOOP_IDS)}
+
+
+async def pause_with_readings(harness):
+    """Start a sweep, and pause it while receivers have readings."""
+    sweep = await harness.start_sweep()
+    while not any(x and x.hold_evidence for x in (await load_states(harness)).values()):
+        await asyncio.sleep(30)
+    await harness.call_service("sweeps.pause_sweep")
+    await asyncio.sleep(600)
+    assert any(x.hold_evidence for x in (await load_states(harness)).values())
+    return sweep
+
+
+async def list_holders(harness):
+    """Return, by receiver, the ids of the nodes that have its current evidence."""
+    return {
+        x.key.removeprefix(ROOT_PREFIX): {
+            node.id for node in harness.nodes if node.item_store.read_bundles([BundleName(x.key, x.value)])[0]
+        }
+        for x in (await harness.store.data.get_range(ROOT_PREFIX)).entries
+    }
+
+
+async def finish_paused_sweep(harness):
+    await harness.finish_sweep(await harness.call_service("sweeps.resume_sweep"))
+    await harness.assert_complete_map()
+
+
+def test_receiver_is_analyzed_on_the_first_of_its_two_nodes_and_garbage_is_deleted(harness):
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        rankings = {x: harness.nodes[0].coordinator.peers.rank_nodes(get_root_key(x)) for x in LOOP_IDS}
+        assert await list_holders(harness) == {x: set(nodes[:2]) for x, nodes in rankings.items()}
+        states = await load_states(harness)
+        expected = Counter(rankings[x][0] for x, state in states.items() if state.last_round_id > 0)
+        counts = {x.id: x.coordinator.statistics.counters["observations_analyzed"] for x in harness.nodes}
+        assert Counter(counts) == expected
+        await finish_paused_sweep(harness)
+        await asyncio.sleep(HOUR)
+        writes = [x for node in harness.nodes for x in node.item_store.export_bundles()]
+        assert Counter(x.bundle.key for x in writes) == {get_root_key(x): 2 for x in LOOP_IDS}
+        assert {len(x.bundle.items) for x in writes} == {1}
+
+
+def test_nodes_that_lose_their_disks_in_turn_cost_no_evidence(harness):
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        states, holders = await load_states(harness), await list_holders(harness)
+        for node in harness.nodes:
+            await harness.start_fault("crash", "coordinator", node.id)
+            node.erase_disk()
+            assert await load_states(harness) == states
+            await harness.end_fault("crash", "coordinator", node.id)
+            await asyncio.sleep(HOUR)
+            assert await list_holders(harness) == holders
+        await finish_paused_sweep(harness)
+
+
+def test_other_nodes_take_over_the_evidence_and_analyses_of_a_failed_node(harness):
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        await harness.start_fault("crash", "coordinator", harness.nodes[0].id)
+        harness.nodes[0].erase_disk()
+        await asyncio.sleep(HOUR)
+        assert await list_holders(harness) == {x: {node.id for node in harness.nodes[1:]} for x in LOOP_IDS}
+        await finish_paused_sweep(harness)
+
+
+@pytest.mark.parametrize("round_count", [1, 2, 3])
+def test_loss_of_every_copy_refunds_no_budget_and_the_sweep_completes(harness, round_count):
+    def describe_state(state):
+        evidence = decode_evidence(state)
+        budgets = [pair.false_alarm_budget for pair in evidence.pairs], evidence.false_alarm_pool
+        return budgets, state.verdicts, state.open_senders
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        feed = harness.nodes[0].coordinator.rounds
+        await harness.wait_until(lambda: max(feed.rounds, default=0) > round_count, "the round", DAY)
+        before = await load_states(harness)
+        for node in harness.nodes:
+            node.erase_disk()
+        after = await load_states(harness)
+        assert any(x.hold_evidence for x in before.values())
+        assert not any(x.hold_evidence for x in after.values())
+        assert list(map(describe_state, after.values())) == list(map(describe_state, before.values()))
+        await harness.finish_sweep(sweep)
+        await harness.assert_complete_map()
