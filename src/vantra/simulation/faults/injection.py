@@ -45,6 +45,7 @@ class ScheduleInjector:
         self._event_loop = deployment.event_loop
         self._rng = random.Random(f"{seed}/injection")
         self._waiters: dict[str, list[asyncio.Future[str]]] = {}  # By trigger.
+        self._restore_unix_time = 0.0
         self._active_faults: set[tuple[str, str]] = set()  # Host id and category.
         deployment.network.message_listeners.append(
             lambda loop_id, message: self._fire_trigger(type(message).__name__, loop_id)
@@ -192,7 +193,15 @@ class ScheduleInjector:
         await asyncio.sleep(fault.duration_seconds)
         while not all(node.is_running for node in deployment.nodes):
             await asyncio.sleep(POLL_SECONDS)
-        await deployment.restore_backup(backup)
+        unix_time = max(node.unix_offset for node in deployment.nodes) + self._event_loop.now
+        try:
+            await deployment.restore_backup(backup)
+        except ValueError as error:
+            # The refusal is right only if the wall clocks have stepped behind that of an earlier restore.
+            if "correct the system clock" in str(error) and unix_time <= self._restore_unix_time + 1:
+                return
+            raise
+        self._restore_unix_time = max(self._restore_unix_time, unix_time)
         self._history.restore_indexes.add(len(self._history.map_reads))
 
     async def _run_emergency_stop(self, fault: Fault, node: NodeHost) -> None:
