@@ -56,11 +56,13 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
     scenario = create_scenario(loops, couplings, model, min_effect=5)
     faults = [Fault(Kind.PAUSE, Target.LOOP, "LeaseGranted", 600, earliest_time=600 * k) for k in range(12)]
 
+    seeds = range(15)  # Without the check, about 30% of the plans yield the wrong verdict.
+
     def collect_outcomes():
-        results = [run_faults(*faults, scenario=scenario, seed=seed) for seed in SEEDS]
+        results = [run_faults(*faults, scenario=scenario, seed=seed) for seed in seeds]
         return [(get_final_map(result)["chiller", "rack"], list_failed_checks(result)) for result in results]
 
-    assert collect_outcomes() == [(True, [])] * len(SEEDS)
+    assert collect_outcomes() == [(True, [])] * len(seeds)
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):
         leases, hold = [], (-math.inf, math.inf)
