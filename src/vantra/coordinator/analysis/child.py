@@ -23,6 +23,7 @@ from vantra.coordinator.child_process import bind_to_parent
 from vantra.detection.analysis import HoldContext, analyze_hold, compile_detector
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
+from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import Lease, Observation, VoidReason
 from vantra.protocol.rounds import RoundPlan
@@ -181,7 +182,7 @@ def _serve_requests(connection: Connection, priority: Priority | None) -> None:
         topologies = {key: value for key, value in topologies.items() if key in request.retained_keys}
         rounds = {key: value for key, value in rounds.items() if key in request.retained_keys}
         for key, fleet in request.new_fleets.items():
-            topologies[key] = Topology(msgspec.msgpack.decode(fleet, type=Fleet))
+            topologies[key] = Topology(share_equal_values(msgspec.msgpack.decode(fleet, type=Fleet)))
         for key, (fleet_key, plan) in request.new_rounds.items():
             rounds[key] = RoundIndex(topologies[fleet_key], msgspec.msgpack.decode(plan, type=RoundPlan))
         results = [_run_job(job, rounds[job.round_key]) for job in request.jobs]
