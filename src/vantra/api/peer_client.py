@@ -10,7 +10,7 @@ from vantra.store.interface import StoreUnavailableError
 
 PEER_PATH = "/v1/peer"
 PEER_MEDIA_TYPE = "application/msgpack"
-KEEPALIVE_SECONDS = 60.0  # Below the server's, so that no request is sent on a connection that it closes.
+KEEPALIVE_SECONDS = 240.0  # Below the idle timeouts of the server and of common firewalls.
 
 
 class PeerClient:

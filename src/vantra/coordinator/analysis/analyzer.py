@@ -56,7 +56,7 @@ class Analyzer:
         timing: CoordinatorTiming,
         process: AnalysisProcess | None,
     ) -> None:
-        self._store = BatchingStore(store)
+        self._store = BatchingStore(store, concurrency=2)
         self._receivers = ReceiverRepository(self._store, bundles)
         self._peers = peers
         self._feed = feed

@@ -23,8 +23,8 @@ REPLICA_COUNT = 2
 # A bundle counts as lost once the live nodes that may have it have failed this many reads.
 MAX_READ_ATTEMPTS = 3
 
-_WRITE = PeerMethod("write_bundles", list[BundleWrite], list[bool], timeout_factor=2)
-_READ = PeerMethod("read_bundles", list[BundleName], list[Bundle | None], timeout_factor=2)
+_WRITE = PeerMethod("write_bundles", list[BundleWrite], list[bool], timeout_factor=4)
+_READ = PeerMethod("read_bundles", list[BundleName], list[Bundle | None], timeout_factor=4)
 
 
 class Replicas:
