@@ -1,13 +1,18 @@
-"""A write that takes effect after the tuner has resumed is replaced by the tuner's parameters."""
+"""Writes that fail, and then take effect after later ones."""
 
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.agent.harness import (
+    HIGH,
     HOLD_END,
     HOLD_START,
+    LOOP,
     NEUTRAL,
+    PULSE_END,
+    PULSE_START,
     TUNED,
     Plant,
     get_time,
@@ -16,6 +21,7 @@ from tests.agent.harness import (
     use_virtual_time,
 )
 from vantra import Actuation
+from vantra.protocol.messages import ReleaseLease
 
 
 class DelayingPlant(Plant):
@@ -59,3 +65,20 @@ async def test_newer_parameters_that_the_tuner_has_not_recorded_stay_in_force():
         plant.apply(Actuation({"setpoint": 20.0}))
     await sleep_until(HOLD_START + 3200)
     assert plant.list_values(since=HOLD_END + 500) == [NEUTRAL, 20.0]
+
+
+@use_virtual_time
+async def test_push_that_may_return_after_neutral_counts_twice_against_the_daily_limit():
+    def apply_push_twice(actuation):
+        plant.apply(actuation)
+        if actuation.token == 1:
+            asyncio.get_running_loop().call_later(20, plant.apply, actuation)
+            raise TimeoutError
+
+    plant, loop = Plant(), replace(LOOP, max_pushes_per_day=2, max_apply_seconds=30)
+    harness = await start_harness(loop, plant=plant, apply=apply_push_twice)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    harness.service.assign_round([(3100, 3200)], round_id=2, hold=(3000, 3300))
+    await sleep_until(4000)
+    assert plant.list_values().count(HIGH) == 2
+    assert [x.late_write_count for x in harness.service.list_messages(ReleaseLease)] == [1, 0]
