@@ -222,8 +222,8 @@ async def test_child_processes_export_the_same_bytes_as_the_worker(nodes, export
     receivers, repository = [f"r{index}" for index in range(400)], nodes[0].receivers
     await replace_fleet(nodes[0], build_fleet(list(map(build_loop, receivers))))
     for receiver in receivers:
-        evidence = random.Random(1).randbytes(2 * CHUNK_BYTES if receiver == "r200" else 10)
-        state = replace(build_state(receiver, [build_verdict("a", receiver, 0.0)]), evidence=evidence)
+        bounds = {random.Random(1).randbytes(2 * CHUNK_BYTES if receiver == "r200" else 10).hex(): ()}
+        state = replace(build_state(receiver, [build_verdict("a", receiver, 0.0)]), undecided_bounds=bounds)
         await repository.save_receiver(await repository.load_receiver(receiver), state, None)
     pooled, inline = [
         b"".join(
