@@ -63,6 +63,7 @@ class Quarantines(Observable[[str]]):
             self._apply_change,
         )
         self.restore_count = 0  # Senders that have not proven neutral since a restore.
+        self._unprovable_loops: set[str] = set()  # Those with a logged warning.
         self._store = store
         self._repository = LeaseRepository(store)
         self._get_topology = get_topology
@@ -156,6 +157,13 @@ class Quarantines(Observable[[str]]):
                 break
         if self._is_proof_sufficient(record.lease, highest_token, incarnations):
             await self._close_lease(record)
+        elif loop not in self._unprovable_loops:
+            self._unprovable_loops.add(loop)
+            logger.warning(
+                "The backup does not know the state directory of loop=%r; "
+                "release its quarantine once no older process of the loop is left",
+                loop,
+            )
 
     def _is_proof_sufficient(self, lease: Lease, highest_token: int, incarnations: Iterable[str]) -> bool:
         """A paused process with another marker may hold a lease that the backup lacks (lease invariant 7).
