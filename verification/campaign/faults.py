@@ -16,6 +16,7 @@ from verification.campaign.network import CLIENT
 from verification.report import FAILOVER_SECONDS
 
 LONG_PARTITION_SECONDS = 30  # Linux retransmits after about 26 s, and next after 53 s.
+EVIDENCE_PATTERN = "state/evidence/*"
 
 
 async def kill_node(injector: Injector, node: int) -> None:
@@ -40,6 +41,21 @@ async def _replace_nodes(injector: Injector, nodes: list[int]) -> None:
     async with injector.record_fault(partial(deployment.signal_nodes, nodes, signal.SIGKILL), nodes):
         deployment.erase_disks(nodes)
         deployment.start_nodes(nodes)
+
+
+async def erase_evidence(injector: Injector, node: int) -> None:
+    """Delete every copy of the readings under the running nodes, and leave etcd's data."""
+    deployment = injector.deployment
+
+    def delete_files() -> None:
+        for local_node in deployment.local_nodes:
+            for path in sorted(
+                deployment.get_data_directory(local_node).glob(EVIDENCE_PATTERN), reverse=True
+            ):
+                path.unlink(missing_ok=True)
+
+    async with injector.record_fault(delete_files):
+        pass
 
 
 async def pause_node(injector: Injector, node: int) -> None:
@@ -175,6 +191,7 @@ CLUSTER_FAULTS: dict[str, Fault] = {
     **NODE_FAULTS,
     "partition-successive": partition_successive_nodes,
     "replace-minority": replace_minority,
+    "erase-evidence": erase_evidence,
     "kill-all": kill_cluster,
     "kill-all-rollback": partial(roll_back_disk, kills_all=True),
     "full-disk-all": partial(fill_disks, fills_all=True),
