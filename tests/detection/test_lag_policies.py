@@ -61,6 +61,17 @@ def test_long_delay_reaches_the_other_components_with_resources_of_its_kind():
     assert changes == {"b": {"water": LagPolicy(True, True)}}
 
 
+def test_long_delays_are_screened_only_while_a_coupling_has_one():
+    totals, policy = {}, LagPolicy(True, True)
+    other_component = [build_demand("b", policy=policy)]
+    assert not update_policies(other_component, False, totals)  # Before all components have reported.
+    assert not update_policies([build_demand("a", policy=policy, delayed_count=1)], False, totals)
+    assert not update_policies(other_component, False, totals)
+    expected = {"water": LagPolicy(True, False)}
+    assert update_policies([build_demand("a", policy=policy)], False, totals) == {"a": expected}
+    assert update_policies(other_component, False, totals) == {"b": expected}
+
+
 def run_ideal_sweep(scenario):
     return IdealSweep(scenario, 0).run_rounds()
 

@@ -14,7 +14,8 @@ MAX_SLOWER_SHARE = 0.1
 LagTotals = dict[str, dict[str, LagReport]]
 
 
-def _decide_policy(reports: list[LagReport], is_final: bool) -> LagPolicy:
+def _decide_policy(reports: list[LagReport], is_final: bool, is_complete: bool) -> LagPolicy:
+    """Unless `is_complete`, the `reports` of other components may be missing."""
     slower, not_slower = sum(x.slower_count for x in reports), sum(x.not_slower_count for x in reports)
     suspected = sum(x.suspected_slower_count for x in reports)
     current = {x.policy.are_neighbors_slower for x in reports if x.lagged_count}
@@ -27,7 +28,9 @@ def _decide_policy(reports: list[LagReport], is_final: bool) -> LagPolicy:
         is_likely = suspected + slower <= 2 + sum(x.suspected_not_slower_count for x in reports) + not_slower
         has_enough_channels = sum(x.lagged_count for x in reports) >= 3 / MAX_SLOWER_SHARE
         answer = None if is_likely and has_enough_channels and any(x.pending_count for x in reports) else True
-    return LagPolicy(answer, any(x.delayed_count or x.policy.has_long_delays for x in reports))
+    # Long delays are screened for as long as a coupling has one, so a fit that is corrected costs little.
+    had_long_delays = not is_complete and any(x.policy.has_long_delays for x in reports)
+    return LagPolicy(answer, had_long_delays or any(x.delayed_count for x in reports))
 
 
 def _sum_couplings(reports: Collection[LagReport]) -> LagReport:
@@ -55,9 +58,13 @@ def update_policies(
     changes: dict[str, dict[str, LagPolicy]] = defaultdict(dict)
     for kind, by_receiver in reports.items():
         components = totals.setdefault(kind, {})
-        for receiver in by_receiver.keys() & list(components):
+        # All components report when a leader starts, so they have done so by the second call for any of them.
+        known_receivers = by_receiver.keys() & list(components)
+        for receiver in known_receivers:
             del components[receiver]
-        policy = _decide_policy([*by_receiver.values(), *list(components.values())], is_final)
+        policy = _decide_policy(
+            [*by_receiver.values(), *list(components.values())], is_final, bool(known_receivers)
+        )
         components[min(by_receiver)] = _sum_couplings(by_receiver.values())
         for receiver, report in by_receiver.items():
             is_relevant = report.lagged_count or policy.has_long_delays != report.policy.has_long_delays
