@@ -36,6 +36,7 @@ from vantra.protocol.sweeps import (
     SweepStatus,
 )
 from vantra.protocol.views import HeldLoop
+from vantra.store.format import has_current_format
 from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
@@ -147,7 +148,7 @@ class SweepService:
                 _validate_deadline(fleet.topology, deadline_seconds)
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
             now = self._clock.get_time()
-            validate_measurement_hours(control.policy, measurement_hours, now)
+            await self._check_measurement_hours(control.policy, measurement_hours)
             control = build_started_control(
                 control, fleet, now, actor, None, bool(plan), deadline_seconds, measurement_hours
             )
@@ -220,7 +221,7 @@ class SweepService:
             control, guard = await self.repository.load_control()
             if (sweep := control.active_sweep) is None:
                 now = self._clock.get_time()
-                validate_measurement_hours(control.policy, measurement_hours, now)
+                await self._check_measurement_hours(control.policy, measurement_hours)
                 control = build_started_control(
                     control, fleet, now, actor, scope, False, deadline_seconds, measurement_hours
                 )
@@ -274,6 +275,7 @@ class SweepService:
                 validate_measurement_hours(policy, control.active_sweep.measurement_hours, now)
             if policy.measurement_hours == ():
                 policy = replace(policy, measurement_hours=msgspec.UNSET)
+            await self._check_measurement_hours(policy, policy.measurement_hours or ())
             if policy.deadline_seconds is not msgspec.UNSET:
                 _validate_deadline(topology, policy.deadline_seconds)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
@@ -340,6 +342,11 @@ class SweepService:
             if hold.start <= now < hold.end
         ]
         return sorted(held_loops, key=lambda held_loop: held_loop.loop)
+
+    async def _check_measurement_hours(self, policy: SweepPolicy, hours: tuple[DailyInterval, ...]) -> None:
+        validate_measurement_hours(policy, hours, self._clock.get_time())
+        if hours and not await has_current_format(self._store):
+            raise ConflictError("measurement_hours can be set only once every node has been upgraded")
 
     def _count_held_loops(self, active_round: ActiveRound, now: float) -> int:
         if active_round.is_cancelled:

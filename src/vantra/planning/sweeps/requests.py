@@ -15,7 +15,6 @@ def validate_policy(topology: Topology, policy: SweepPolicy, previous: SweepPoli
     """Raise `ValueError`. A loop that `previous` names may have left the fleet since."""
     if SweepCalendar(policy).find_window(now) is None:
         raise ValueError("blackouts cover the whole week: pause the sweep or remove the schedule instead")
-    validate_measurement_hours(policy, policy.measurement_hours or (), now)
     known_loops = {*topology.loops, *previous.excluded_loops, *previous.loop_hold_budget_seconds}
     for field in ("excluded_loops", "loop_hold_budget_seconds"):
         for loop_id in getattr(policy, field):
