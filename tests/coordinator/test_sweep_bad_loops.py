@@ -11,6 +11,7 @@ from vantra.fleet.model import Channel
 from vantra.protocol.messages import Availability, ReleaseLease, SubmitObservation
 from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.simulation.virtual.deployment import FIRST_UNIX_TIME
 
 MONITOR = build_loop("b", channels=(Channel("draw", max=200.0, max_lag_seconds=0.0),), parameters={})
 
@@ -73,6 +74,24 @@ def test_sender_whose_every_push_is_void_is_retried_rarely(monkeypatch):
         assert blocking_loop.detail == "its experiments failed with late_push in 7 consecutive rounds"
         await harness.finish_sweep(sweep)
         assert (await harness.read_reasons()).keys() == {"ca", "cb"}
+
+
+def test_retries_of_a_failing_sender_hold_one_neighbor_at_a_time(monkeypatch):
+    def void_release(message):
+        is_release = isinstance(message, ReleaseLease)
+        return replace(message, pulses=(), void_reason=VoidReason.LATE_GRANT) if is_release else message
+
+    harness = SweepHarness([*map(build_loop, "abcde")])
+    corrupt_messages(monkeypatch, "c", void_release)
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        assert (await harness.read_reasons()).keys() == {"ca", "cb", "cd", "ce"}
+        last_verdict = max(x.decided_at for x in (await harness.read_verdicts()).values()) - FIRST_UNIX_TIME
+        pushes = [start for start, _ in harness.list_intervals("c", ("push",)) if start > last_verdict]
+        holds = [interval for loop_id in "abde" for interval in harness.list_intervals(loop_id)]
+        assert {sum(start < time < end for start, end in holds) for time in pushes} == {1}
 
 
 def test_verdict_that_names_a_faulty_agent_is_measured_again_after_its_recovery(monkeypatch):

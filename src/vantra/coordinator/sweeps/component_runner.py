@@ -39,7 +39,11 @@ from vantra.planning.sweeps.projections import (
 )
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
-from vantra.planning.sweeps.selection import prioritize_carried_pairs, select_due_demands
+from vantra.planning.sweeps.selection import (
+    limit_failing_senders,
+    prioritize_carried_pairs,
+    select_due_demands,
+)
 from vantra.planning.sweeps.workload import Workload
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
@@ -108,7 +112,7 @@ class ComponentRunner:
                 await self._save_reasons(reasons)
             elif self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
-            elif plan := await self._plan_carried_pairs_first(due.demands, constraints, window):
+            elif plan := await self._plan_selected_requests(due.demands, constraints, window):
                 await self._run_round(plan)
             else:
                 await self._handle_stall(demands, constraints, has_full_window, due.next_start)
@@ -255,16 +259,24 @@ class ComponentRunner:
             analysis_errors=self.cluster.faults.list_analysis_errors(),
         )
 
-    async def _plan_carried_pairs_first(
+    async def _plan_selected_requests(
         self,
         demands: Mapping[str, ReceiverDemand],
         constraints: RoundConstraints,
         window: tuple[float, float],
     ) -> RoundPlan | None:
-        topology, fraction = self.component.topology, self._timing.compute_remaining_fraction()
-        first_demands = await self.cluster.run_blocking(prioritize_carried_pairs, topology, demands, fraction)
-        plan = await self._plan_round(first_demands, constraints, window) if first_demands else None
-        return plan or await self._plan_round(demands, constraints, window)
+        """Plan the narrowest selection of the requests for which a round is feasible."""
+        topology, run_blocking, selections = self.component.topology, self.cluster.run_blocking, [demands]
+        if (counts := constraints.failure_counts) and not self.publisher.sweep.diagnosis:
+            available = {x: demand for x, demand in demands.items() if constraints.loops[x].is_available}
+            selections.append(await run_blocking(limit_failing_senders, topology, available, counts))
+        fraction = self._timing.compute_remaining_fraction()
+        if carried := await run_blocking(prioritize_carried_pairs, topology, selections[-1], fraction):
+            selections.append(carried)
+        for selection in reversed(selections):
+            if plan := await self._plan_round(selection, constraints, window):
+                return plan
+        return None
 
     async def _plan_round(
         self,

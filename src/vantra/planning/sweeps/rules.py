@@ -57,6 +57,7 @@ class RoundConstraints(msgspec.Struct, frozen=True):
     blocked_resources: frozenset[str]
     conditions: dict[str, list[BlockingCondition]]  # By loop id, the most decisive first.
     blocking_loops: list[BlockingLoop]
+    failure_counts: dict[str, int]  # Of the senders that may push although their last rounds failed.
 
 
 def select_valid_limits(topology: Topology, limits: Mapping[str, LoopLimit]) -> dict[str, LoopLimit]:
@@ -86,7 +87,7 @@ class SweepRules:
         """Return what is allowed in a round that starts at `now` or later."""
         resource_conditions = _list_resource_conditions(topology, status)
         alarmed_resources = frozenset[str]().union(*status.alarms.values())
-        result = RoundConstraints({}, frozenset(resource_conditions), {}, [])
+        result = RoundConstraints({}, frozenset(resource_conditions), {}, [], {})
         rest_seconds, new_account = topology.settings.min_rest_seconds, SweepAccount()
         awaited_until = now + rest_seconds + GRACE_TRIALS * topology.settings.trial_seconds
         for loop in topology.loops.values():
@@ -115,6 +116,8 @@ class SweepRules:
                 available_at = max(available_at, hold_end + rest_seconds)
                 if hold_end > now:
                     conditions.append(BlockingCondition(UndecidedReason.LOOP_OFFLINE, has_timeout=False))
+            if can_send and account.send_failures.count >= MIN_REPORTED_FAILURE_COUNT:
+                result.failure_counts[loop.id] = account.send_failures.count
             hold_cap = loop.get_max_hold_seconds(topology.settings)
             result.loops[loop.id] = LoopConstraint(
                 available_at,

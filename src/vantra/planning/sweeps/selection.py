@@ -47,7 +47,7 @@ def select_due_demands(
                 is_due[index], next_start = False, min(next_start, start)
                 if start == math.inf:
                     unreachable_senders.setdefault(demand.receiver, []).append(sender)
-        due_demands[demand.receiver] = _select_requests(demand, is_due)
+        due_demands[demand.receiver] = _select_senders(demand, is_due)
     return DueDemands(due_demands, next_start, unreachable_senders)
 
 
@@ -61,8 +61,7 @@ def prioritize_carried_pairs(
     for demand in demands.values():
         if demand.carried_senders:
             senders = topology.list_senders(demand.receiver)
-            requests = np.frombuffer(decode_payload(demand.payload).requests, REQUEST_DTYPE)
-            for index in np.intersect1d(requests["sender"], demand.carried_senders).tolist():
+            for index in np.intersect1d(_decode_requests(demand)["sender"], demand.carried_senders).tolist():
                 busy_resources.update(topology.loops[senders[index]].resources)
     if not busy_resources:
         return None
@@ -80,8 +79,30 @@ def prioritize_carried_pairs(
         is_selected = np.fromiter(map(free_loops.__contains__, senders), bool, len(senders))
         is_selected[list(demand.carried_senders)] = True
         if is_selected.any():
-            selected_demands[receiver] = _select_requests(demand, is_selected)
+            selected_demands[receiver] = _select_senders(demand, is_selected)
     return selected_demands
+
+
+def limit_failing_senders(
+    topology: Topology, demands: Mapping[str, ReceiverDemand], failure_counts: Mapping[str, int]
+) -> Mapping[str, ReceiverDemand]:
+    """Keep one request of each sender in `failure_counts`, so that its retry holds a single receiver.
+
+    The receivers take turns. One completed experiment resets the count, and so restores the other requests.
+    """
+    limited_demands = dict(demands)
+    for sender, failure_count in failure_counts.items():
+        marks = {
+            x: _decode_requests(limited_demands[x])["sender"] == topology.list_senders(x).index(sender)
+            for x in topology.list_receivers(sender)
+            if x in demands
+        }
+        receivers = [receiver for receiver, is_own in marks.items() if is_own.any()]
+        for turn, receiver in enumerate(receivers):
+            is_selected = ~marks[receiver]
+            is_selected[marks[receiver].argmax()] = turn == failure_count % len(receivers)
+            limited_demands[receiver] = _select_requests(limited_demands[receiver], is_selected)
+    return limited_demands
 
 
 def _find_start(windows: Sequence[TimeSpan], intervals: Sequence[Interval]) -> float:
@@ -95,11 +116,18 @@ def _find_start(windows: Sequence[TimeSpan], intervals: Sequence[Interval]) -> f
     return math.inf
 
 
-def _select_requests(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
+def _decode_requests(demand: ReceiverDemand) -> NDArray[np.void]:
+    return np.frombuffer(decode_payload(demand.payload).requests, REQUEST_DTYPE)
+
+
+def _select_senders(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
     """Keep the requests of the senders that `is_selected` marks by index."""
     if is_selected.all():
         return demand
+    return _select_requests(demand, is_selected[_decode_requests(demand)["sender"]])
+
+
+def _select_requests(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
     payload = decode_payload(demand.payload)
-    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)
-    payload = replace(payload, requests=requests[is_selected[requests["sender"]]].tobytes())
-    return replace(demand, payload=msgspec.msgpack.encode(payload))
+    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)[is_selected]
+    return replace(demand, payload=msgspec.msgpack.encode(replace(payload, requests=requests.tobytes())))
