@@ -42,7 +42,7 @@ class Resolution:
     def get_step(self, name: str) -> float | None:
         if name in self._declared_steps:
             return self._declared_steps[name]
-        is_integer = self._has_only_int_values(name) and (
+        is_integer = self.has_only_int_values(name) and (
             self._failure_counts[name] >= MIN_FRACTION_FAILURE_COUNT
         )
         return 1 if is_integer else None
@@ -67,10 +67,10 @@ class Resolution:
         values = self.round_values(loop, actuation, {})
         for name, value in values.items():
             step = self.get_step(name)
-            is_int = step % 1 == 0 if step else self._has_only_int_values(name)
+            is_int = step % 1 == 0 if step else self.has_only_int_values(name)
             if is_int and value % 1 == 0:
                 values[name] = int(value)
         return Actuation(values, actuation.token, actuation.deadline_seconds, actuation.revoked_token)
 
-    def _has_only_int_values(self, name: str) -> bool:
+    def has_only_int_values(self, name: str) -> bool:
         return name in self._int_names and name not in self._fractional_names
