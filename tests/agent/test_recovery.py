@@ -221,6 +221,16 @@ async def test_push_that_only_the_service_knows_is_ended_once_after_the_dwell_ti
 
 
 @use_virtual_time
+async def test_replacement_that_has_not_run_a_trial_prolongs_no_foreign_hold_by_dwell_times():
+    harness = Harness(replace(LOOP, min_dwell_seconds=60))
+    await harness.start_agent()
+    await sleep_until(1000)
+    harness.service.send_message(FOREIGN_REVOCATION)
+    await asyncio.sleep(1)
+    assert harness.plant.list_values() == [NEUTRAL] and not harness.agent.is_held
+
+
+@use_virtual_time
 async def test_dwell_time_separates_the_end_of_a_foreign_push_from_the_trials_around_it():
     harness = Harness(replace(LOOP, min_dwell_seconds=60))
     await harness.start_agent()

@@ -107,6 +107,7 @@ class AgentMachine:
 
     def start(self, marker: Marker | None) -> None:
         self.has_changed = True
+        self.recovery.process_started_at = self.context.now
         if marker is None:
             self.controller.needs_resume = self.context.has_controller  # A marker may have been lost (P7).
             return

@@ -22,6 +22,7 @@ class Recovery:
         self.is_state_unknown = True
         self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
         self._late_writes = LateWriteMonitor(context, actuator, tuner)
+        self.process_started_at = -math.inf
         self._has_foreign_push = False
         self._targets: list[Values] = []
         self._started_at = math.inf
@@ -70,6 +71,9 @@ class Recovery:
             if not self.hold_marker:
                 configuration = context.configuration
                 self._cap_time = context.now + configuration.max_hold_seconds - configuration.trial_seconds
+                if self._tuner.trial_started_at == -math.inf:
+                    # The other process's hold may be at its cap. The dwell time counts from this one's start.
+                    self._cap_time, self._actuator.changed_at = context.now, self.process_started_at
 
     def advance(self, has_emergency_stop: bool) -> None:
         """Call only while the loop is configured and no hold controls the actuator."""
