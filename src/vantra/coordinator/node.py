@@ -16,6 +16,7 @@ from vantra.coordinator.diagnosis.recommendations import Recommendations
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.work import DiagnosisWork
 from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.full_store import free_space_periodically
 from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.maps.reader import MapReader
 from vantra.coordinator.maps.snapshots import MapSnapshots
@@ -171,6 +172,7 @@ class Coordinator:
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)
         self._rng = rng
         self._role = role
+        self._heartbeat_seconds = timing.heartbeat_seconds
         self._is_loaded = False
         self._ready = asyncio.Event()
 
@@ -260,7 +262,11 @@ class Coordinator:
                 ):
                     group.create_task(supervise_job(job))
                 if self._role is not CoordinatorRole.SERVER:  # Every node has a worker with another role.
-                    group.create_task(supervise_job(self.reconciler.run))
+                    for job in (
+                        self.reconciler.run,
+                        partial(free_space_periodically, self.store, self.election, self._heartbeat_seconds),
+                    ):
+                        group.create_task(supervise_job(job))
                 for source in (
                     self._members,
                     self.fleets,

@@ -33,6 +33,7 @@ class Status(SweepStatus, frozen=True):
     quarantine_count: int
     stop_count: int
     misbehaving_loops: dict[str, str]  # By loop id: what its agent has recently done wrong.
+    is_store_full: bool  # No experiment starts, and no result is saved.
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -51,6 +52,7 @@ async def get_status(context: RequestContext) -> Status:
         quarantine_count=len(coordinator.quarantines.list_alerts()),
         stop_count=len(coordinator.stops.list_stops()),
         misbehaving_loops=dict(itertools.islice(coordinator.faults.list_faults().items(), MAX_LISTED_FAULTS)),
+        is_store_full=coordinator.election.is_store_full,
     )
 
 
