@@ -7,7 +7,7 @@ a simulation. It serves statistical tests of the detector.
 import itertools
 import math
 import random
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from functools import partial
 
 from vantra.detection.analysis import HoldContext, analyze_hold
@@ -15,11 +15,12 @@ from vantra.detection.receiver import apply_lag_policies, open_pairs, summarize_
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
-from vantra.planning.rounds.policies import update_policies
+from vantra.planning.rounds.policies import LagTotals, update_policies
+from vantra.planning.sweeps.selection import select_due_demands
 from vantra.protocol.records import AppliedPulse, Lease, LeaseState, Observation, TrialLog
 from vantra.protocol.rounds import Experiment, Hold, Pulse, RoundPlan
 from vantra.protocol.sweeps import DEFAULT_DEADLINE_SECONDS
-from vantra.protocol.verdicts import ReceiverState, Verdict
+from vantra.protocol.verdicts import DAY_SECONDS, ReceiverDemand, ReceiverState, Verdict
 from vantra.simulation.plant import Plant, compute_position
 from vantra.simulation.scenario import Scenario
 
@@ -39,6 +40,7 @@ class IdealSweep:
             *scenario.plant.non_reporting_loops,
         }
         self._hold_ends: dict[str, float] = {}
+        self._lag_totals: LagTotals = {}
         self.held_seconds = 0.0
         self._planner = RoundPlanner(self.topology)
         self._rng = random.Random(seed)
@@ -50,7 +52,10 @@ class IdealSweep:
     def start_sweep(self) -> None:
         self._sweep_id, self._sweep_start = self._sweep_id + 1, self.time
         topology = self.topology
-        self.states = {x: open_pairs(topology, x, self.states.get(x), self._sweep_id) for x in topology.loops}
+        self.states = {
+            x: open_pairs(topology, x, self.states.get(x), self._sweep_id, started_at=self.time)
+            for x in topology.loops
+        }
         self._demands = {x: summarize_demand(topology, state) for x, state in self.states.items()}
 
     def run_rounds(self, max_round_count: int = 500) -> dict[tuple[str, str], Verdict]:
@@ -69,20 +74,29 @@ class IdealSweep:
         )
 
     def _apply_lag_policies(self, is_final: bool) -> bool:
-        changes = update_policies(list(self._demands.values()), is_final, {})
+        changes = update_policies(list(self._demands.values()), is_final, self._lag_totals)
         for x, policies in changes.items():
             self.states[x] = apply_lag_policies(self.topology, self.states[x], policies, is_final, self.time)
             self._demands[x] = summarize_demand(self.topology, self.states[x])
         return bool(changes)
 
     def _plan_demands(self) -> RoundPlan | None:
+        """Plan the next round. If all requests need another time of day, `time` advances to the first."""
+        while True:
+            start = self.time + self.topology.settings.trial_seconds
+            due = select_due_demands(self.topology, self._demands, [(start, start + 2 * DAY_SECONDS)])
+            if (plan := self._plan_requests(due.demands, start)) or due.next_start == math.inf:
+                return plan
+            self.time = due.next_start
+
+    def _plan_requests(self, demands: Mapping[str, ReceiverDemand], start: float) -> RoundPlan | None:
         rest_seconds = self.topology.settings.min_rest_seconds
         rests = {x: LoopConstraint(available_at=end + rest_seconds) for x, end in self._hold_ends.items()}
         request = RoundRequest(
             round_id=self._round_id,
             sweep_id=self._sweep_id,
-            earliest_start=self.time + self.topology.settings.trial_seconds,
-            demands=self._demands,
+            earliest_start=start,
+            demands=demands,
             constraints=rests | self.constraints,
             remaining_fraction=1 - (self.time - self._sweep_start) / DEFAULT_DEADLINE_SECONDS,
             seed=self._rng.getrandbits(63),
