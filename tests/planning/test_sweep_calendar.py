@@ -5,7 +5,7 @@ from zoneinfo import ZoneInfo
 import pytest
 
 from vantra.planning.sweep_calendar import SweepCalendar
-from vantra.protocol.sweeps import Blackout, SweepPolicy, WeeklySchedule
+from vantra.protocol.sweeps import Blackout, DailyInterval, SweepPolicy, WeeklySchedule
 
 
 def parse_time(text):
@@ -70,3 +70,18 @@ def test_invalid_policy_names_the_field_and_value(fields, text):
     with pytest.raises(ValueError) as error:
         SweepCalendar(SweepPolicy(**fields))
     assert text in str(error.value)
+
+
+@pytest.mark.parametrize(
+    ("blackouts", "hours", "expected"),
+    [
+        ((), (), [0, 12, 6, 18, 0]),
+        ((Blackout("06:00", "22:00"),), (), [0, 5, 2, 22, 0]),
+        ((), (DailyInterval("23:00", "03:00"), DailyInterval("02:00", "07:00")), [0, 6, 3, 1, 23]),
+    ],
+)
+def test_start_is_far_from_the_last_three_times_of_day_as_far_as_allowed(blackouts, hours, expected):
+    calendar, starts = SweepCalendar(SweepPolicy(blackouts=blackouts), 0.0, hours), []
+    for week in range(5):
+        starts.append(calendar.vary_start(parse_time("01-05T00:00") + week * 7 * 86400, starts[-3:]))
+    assert [start % 86400 / 3600 for start in starts] == expected
