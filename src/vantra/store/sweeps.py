@@ -1,5 +1,10 @@
-"""The control record of sweeps, with the policy and the active sweep's limits, progress and effort."""
+"""The control record of sweeps, with the policy and the active sweep's limits, progress and effort.
 
+A full store accepts only deletions. So each save also writes a copy of the record and a marker, and the first
+of the three keys that exists determines the state: a deletion pauses the sweep, and a second cancels it.
+"""
+
+import zlib
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
@@ -7,10 +12,19 @@ import msgspec
 
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.rules import LoopLimit
-from vantra.protocol.sweeps import MeasuredSweep, PairScope, Sweep, SweepCost, SweepPolicy, SweepProgress
-from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
+from vantra.protocol.sweeps import (
+    MeasuredSweep,
+    PairScope,
+    Sweep,
+    SweepCost,
+    SweepPolicy,
+    SweepProgress,
+    SweepState,
+)
+from vantra.store.chunks import compress_value, list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.fleets import FleetRepository
+from vantra.store.format import has_current_format
 from vantra.store.interface import (
     MAX_TRANSACTION_OPERATIONS,
     CompactedError,
@@ -20,11 +34,16 @@ from vantra.store.interface import (
     Put,
     Store,
     StoreError,
+    StoreFullError,
 )
 from vantra.store.mirror import load_prefix
 
 CONTROL_KEY = "sweep/control"
 
+_PAUSE_MARKER_KEY = "sweep/fallback/pause"
+_CONTROL_COPY_KEY = "sweep/fallback/copy"
+_CONTROL_KEYS = (CONTROL_KEY, _PAUSE_MARKER_KEY, _CONTROL_COPY_KEY)
+_MAX_COPY_BYTES = 200_000  # It fits a transaction beside the largest record and a chunk.
 _PROGRESS_KEY = "sweep/progress"
 _LIMITS_KEY = "sweep/limits"
 _COST_KEY = "sweep/cost"
@@ -92,11 +111,11 @@ class SweepRepository:
 
     async def load_control(self) -> tuple[SweepControl, Compare]:
         """Return the record, and a compare that is true until it changes."""
-        return _decode_control(await self._store.get(CONTROL_KEY))
+        return _decode_control(await self._store.get_many(_CONTROL_KEYS))
 
     async def load_control_with_progress(self) -> SweepControl:
-        control_entry, progress_entry = await self._store.get_many([CONTROL_KEY, _PROGRESS_KEY])
-        control, _ = _decode_control(control_entry)
+        *control_entries, progress_entry = await self._store.get_many([*_CONTROL_KEYS, _PROGRESS_KEY])
+        control, _ = _decode_control(control_entries)
         if control.active_sweep is None or progress_entry is None:
             return control
         progress = _PROGRESS_CODEC.decode(progress_entry.value)
@@ -110,7 +129,10 @@ class SweepRepository:
         limits: dict[str, LoopLimit] | None = None,
         operations: Sequence[Put | Delete] = (),
     ) -> int | None:
-        writes: list[Put | Delete] = [Put(CONTROL_KEY, CONTROL_CODEC.encode(control)), *operations]
+        data = CONTROL_CODEC.encode(control)
+        writes: list[Put | Delete] = [Put(CONTROL_KEY, data), Put(_PAUSE_MARKER_KEY, b""), *operations]
+        copy = compress_value(data)
+        writes.append(Put(_CONTROL_COPY_KEY, copy if len(copy) <= _MAX_COPY_BYTES else b""))
         if limits is not None:
             return await save_chunked(
                 self._store, _LIMITS_KEY, _LIMITS_CODEC.encode(limits), compares, writes
@@ -118,6 +140,16 @@ class SweepRepository:
         if control.active_sweep is None:
             writes += (*list_progress_deletes(), *list_chunked_deletes(_LIMITS_KEY))
         return await self._store.commit(compares, writes)
+
+    async def set_state_by_deletion(self, state: SweepState, guard: Compare) -> int | None:
+        """Pause or cancel the active sweep in a full store. Raises `StoreFullError` if that needs a write."""
+        control, _, copy = await self._store.get_many(_CONTROL_KEYS)
+        # A node of format 1 neither reads nor updates the copy.
+        is_usable = copy and copy.value and (not control or control.value == zlib.decompress(copy.value))
+        keys = {SweepState.PAUSED: _CONTROL_KEYS[:1], SweepState.CANCELLING: _CONTROL_KEYS[:2]}.get(state)
+        if not (keys and is_usable and await has_current_format(self._store)):
+            raise StoreFullError(f"the sweep cannot become {state} until there is space")
+        return await self._store.commit([guard], [Delete(key) for key in keys])
 
     async def claim_shard(self, shard_id: int, compares: Sequence[Compare]) -> int | None:
         key = f"{_CLAIM_PREFIX}{shard_id}"
@@ -180,7 +212,14 @@ def list_progress_deletes() -> list[Delete]:
     return [Delete(_PROGRESS_KEY), *(Delete(x, is_prefix=True) for x in (_EFFORT_PREFIX, _CLAIM_PREFIX))]
 
 
-def _decode_control(entry: Entry | None) -> tuple[SweepControl, Compare]:
-    if entry is None:
+def _decode_control(entries: Sequence[Entry | None]) -> tuple[SweepControl, Compare]:
+    """`entries` are those of `_CONTROL_KEYS`."""
+    entry, marker, copy = entries
+    if entry:
+        return CONTROL_CODEC.decode(entry.value), Compare(entry.key, entry.revision)
+    if copy is None:
         return SweepControl(), Compare(CONTROL_KEY, 0)
-    return CONTROL_CODEC.decode(entry.value), Compare(CONTROL_KEY, entry.revision)
+    control = CONTROL_CODEC.decode(zlib.decompress(copy.value))
+    state, entry = (SweepState.PAUSED, marker) if marker else (SweepState.CANCELLING, copy)
+    sweep = control.sweep and msgspec.structs.replace(control.sweep, state=state)
+    return msgspec.structs.replace(control, sweep=sweep), Compare(entry.key, entry.revision)

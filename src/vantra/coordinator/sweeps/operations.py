@@ -38,7 +38,7 @@ from vantra.protocol.sweeps import (
 from vantra.protocol.views import HeldLoop
 from vantra.store.format import has_current_format
 from vantra.store.history import HistoryRepository
-from vantra.store.interface import Compare, Delete, Put, Store, StoreError
+from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.sweeps import (
     CONTROL_CODEC,
@@ -371,9 +371,13 @@ class SweepService:
                 raise ConflictError(f"sweep {sweep.id} is cancelling, so it cannot become {state}")
             control = replace(control, sweep=replace(sweep, state=state))
             audit_put = self._build_audit_put(actor, action, sweep, "")
-            if sweep.state is state or await self.repository.save_control(
-                control, [guard], None, [audit_put]
-            ):
+            try:
+                is_saved = sweep.state is state or await self.repository.save_control(
+                    control, [guard], None, [audit_put]
+                )
+            except StoreFullError:
+                is_saved = await self.repository.set_state_by_deletion(state, guard)
+            if is_saved:
                 return replace(sweep, state=state, progress=(await self.get_sweep(sweep.id)).progress)
 
     def _build_audit_put(self, actor: str, action: str, sweep: Sweep | None, detail: object) -> Put:

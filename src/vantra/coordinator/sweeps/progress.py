@@ -100,6 +100,8 @@ class ProgressPublisher:
         # Pairs of the scope that were never opened are in `undecided_count`.
         is_opened = control.is_opened and not (control.pending_scope and self._scope_size)
         count = progress.open_count + (0 if is_opened else progress.undecided_count)
+        if progress.pair_count < self.sweep.progress.pair_count:  # A full store has lost open demands.
+            count = max(count, self.sweep.progress.open_count)
         self._not_measured_count = self._not_measured_count or count
         await self.save_progress()
 

@@ -154,7 +154,8 @@ class SweepReceivers:
         await self.synchronize_demands()
         await self._update_receivers(
             topology,
-            list(self.select_open_demands(topology)),
+            # A full store loses its open demands; see `full_store`.
+            [x for x in topology.loops if x not in self.demands or self.demands[x].open_count],
             lambda _, state: (
                 state and abandon_pairs(topology, state, dict.fromkeys(state.open_senders, reason))
             ),
