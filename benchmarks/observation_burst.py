@@ -31,6 +31,7 @@ from vantra.protocol import messages
 from vantra.protocol.records import AppliedPulse, LeaseState, Observation
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
+from vantra.store.items import ItemStore
 from vantra.store.leases import LeaseRepository
 
 GRANT_INTERVAL_SECONDS = 0.04
@@ -173,6 +174,7 @@ async def run_benchmark(arguments, directory):
             get_unix_time=time.time,
             run_blocking=asyncio.to_thread,
             analysis_process=None if arguments.thread else AnalysisProcess(),
+            item_store=ItemStore(directory / "items.sqlite"),
         )
         task = asyncio.create_task(node.run())
         await node.wait_until_ready()
@@ -203,7 +205,7 @@ async def run_benchmark(arguments, directory):
                 )
             print(json.dumps(await measure_burst(node, topology, holds, repeat + 2)), flush=True)
             node.connections.close_sessions()
-            node._observations._readers.clear()  # Each repeat starts with an empty cache.
+            node._observations._rounds.clear()  # Each repeat starts with an empty cache.
         task.cancel()
         await asyncio.wait([task])
 

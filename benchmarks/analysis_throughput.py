@@ -1,0 +1,115 @@
+"""Counts the observations that a local cluster analyses per CPU second during the first rounds of a sweep.
+
+Run it as `python -m benchmarks.analysis_throughput`. It uses only the `vantra` command, so PYTHONPATH can
+select another release.
+"""
+
+import argparse
+import json
+import tempfile
+import time
+import urllib.request
+from collections import Counter
+from contextlib import closing, suppress
+from pathlib import Path
+
+from prometheus_client.parser import text_string_to_metric_families
+
+from verification.campaign.deployment import PORTS_PER_NODE, Deployment, Layout, find_free_ports
+
+POLL_SECONDS = 2.0
+
+
+def fetch_text(deployment, node, path):
+    credential = Path(deployment.environment["VANTRA_CREDENTIAL_FILE"]).read_text().strip()
+    url, headers = (
+        f"http://{deployment.layout.addresses[node]}{path}",
+        {"Authorization": f"Bearer {credential}"},
+    )
+    with urllib.request.urlopen(urllib.request.Request(url, headers=headers)) as response:
+        return response.read().decode()
+
+
+def count_analyses(deployment):
+    """Return the analysed observations of each worker."""
+    return [
+        int(sample.value)
+        for node in deployment.nodes
+        for family in text_string_to_metric_families(fetch_text(deployment, node, "/metrics"))
+        for sample in family.samples
+        if sample.labels.get("event") == "observations_analyzed"
+    ]
+
+
+def measure_usage(deployment):
+    """Return the CPU seconds and the written bytes of the nodes' processes, by role."""
+    cpu_seconds, written_bytes = Counter(), Counter()
+    for node in deployment.nodes:
+        root = deployment.get_process(f"node-{node}")
+        for process in (root, *root.children(recursive=True)):
+            is_child = process != root and process.parent() != root
+            role = "etcd" if process.name() == "etcd" else "analysis" if is_child else "worker"
+            cpu_seconds[role] += sum(process.cpu_times()[:2])
+            written_bytes[role] += process.io_counters().write_bytes
+    return cpu_seconds, written_bytes
+
+
+def wait_for_status(deployment, predicate):
+    while True:
+        with suppress(OSError):
+            if predicate(status := json.loads(fetch_text(deployment, 0, "/v1/status"))):
+                return status
+        time.sleep(POLL_SECONDS)
+
+
+def run_benchmark(deployment, scenario_directory, round_count):
+    deployment.initialize_cluster()
+    deployment.start_nodes(deployment.nodes)
+    wait_for_status(deployment, bool)
+    deployment.run_command("fleet", "apply", scenario_directory / "fleet.json")
+    deployment.start_load(scenario_directory)
+    loop_count = wait_for_status(deployment, lambda x: x["online_loop_count"] == x["loop_count"])[
+        "loop_count"
+    ]
+    deployment.run_command("sweep", "start")
+    # The first round also opens the pairs and starts the analysis processes.
+    snapshots = []
+    for target in (0.9 * loop_count, (round_count - 0.5) * loop_count):
+        previous_count = -1
+        while (count := sum(counts := count_analyses(deployment))) < target or count != previous_count:
+            previous_count = count
+            time.sleep(POLL_SECONDS)
+        snapshots.append((count, *measure_usage(deployment)))
+    count, cpu_seconds, written_bytes = (last - first for first, last in zip(*snapshots, strict=True))
+    progress = wait_for_status(deployment, bool)["sweep"]["progress"]
+    return {
+        "observations": count,
+        "observations_per_cpu_second": round(count / cpu_seconds.total(), 1),
+        "cpu_ms_per_observation": {role: round(1000 * x / count, 1) for role, x in cpu_seconds.items()},
+        "written_kb_per_observation": {role: round(x / count / 1000) for role, x in written_bytes.items()},
+        "observations_by_worker": counts,
+        "experiments": progress["experiment_count"],
+        "voids": progress["voids"],
+    }
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path, help="A scenario directory.")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--workers", type=int, default=2)
+    parser.add_argument("--speed", type=float, default=40)
+    parser.add_argument("--rounds", type=int, default=4)
+    arguments = parser.parse_args()
+    port = find_free_ports(1 + PORTS_PER_NODE * arguments.nodes)
+    addresses = [f"127.0.0.1:{port + 1 + PORTS_PER_NODE * node}" for node in range(arguments.nodes)]
+    layout = Layout(addresses, port, arguments.speed, arguments.workers)
+    with (
+        tempfile.TemporaryDirectory() as directory,
+        closing(Deployment(Path(directory), layout)) as deployment,
+    ):
+        print(json.dumps(run_benchmark(deployment, arguments.scenario, arguments.rounds)))
+
+
+if __name__ == "__main__":
+    main()
