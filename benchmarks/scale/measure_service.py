@@ -42,29 +42,36 @@ def summarize_latencies(seconds: list[float]) -> dict[str, float]:
 
 
 async def run_reader(
-    loop_ids: list[str], weights: list[float], pause_seconds: float, index: int, latencies: list[float]
+    loop_ids: list[str],
+    weights: list[float],
+    arguments: argparse.Namespace,
+    index: int,
+    latencies: list[float],
 ) -> None:
-    """A latency includes the client's failover, and repetitions while no node is available."""
+    """A latency includes the client's failover, and repetitions while no node answers."""
     rng, endpoints = random.Random(index), deque(parse_endpoints(()))
     endpoints.rotate(index)
     async with ApiClient(list(endpoints)) as client:
         while True:
-            await asyncio.sleep(rng.uniform(0, 2 * pause_seconds))
+            await asyncio.sleep(rng.uniform(0, 2 * arguments.pause_seconds))
             loop_id = rng.choices(loop_ids, cum_weights=weights)[0]
             started_at = time.monotonic()
             while True:
                 try:
-                    await client.get(READ_PATH, id=loop_id)
+                    await client.get(arguments.path, id=loop_id)
                     break
                 except ApiError as error:
-                    if error.code != "unavailable":
+                    if error.code not in ("unavailable", "too_many_requests"):
                         raise
                     await asyncio.sleep(RETRY_SECONDS)
             latencies.append(time.monotonic() - started_at)
 
 
 def run_reader_process(
-    loop_ids: list[str], pause_seconds: float, indexes: range, queue: "multiprocessing.Queue[list[float]]"
+    loop_ids: list[str],
+    arguments: argparse.Namespace,
+    indexes: range,
+    queue: "multiprocessing.Queue[list[float]]",
 ) -> None:
     """Readers have their own processes, so that they wait neither for each other nor for a scrape."""
     zipf_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(loop_ids) + 1)))
@@ -74,7 +81,7 @@ def run_reader_process(
     async def run_readers() -> None:
         async with asyncio.TaskGroup() as group:
             for index in indexes:
-                group.create_task(run_reader(loop_ids, zipf_weights, pause_seconds, index, latencies))
+                group.create_task(run_reader(loop_ids, zipf_weights, arguments, index, latencies))
             while True:
                 await asyncio.sleep(REPORT_SECONDS)
                 queue.put(latencies.copy())
@@ -136,7 +143,7 @@ async def measure_service(
     readers = [
         context.Process(
             target=run_reader_process,
-            args=(loop_ids, arguments.pause_seconds, range(index, arguments.readers, process_count), queue),
+            args=(loop_ids, arguments, range(index, arguments.readers, process_count), queue),
         )
         for index in range(process_count)
     ]
@@ -172,6 +179,7 @@ async def measure_service(
 async def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--readers", type=int, default=100)
+    parser.add_argument("--path", default=READ_PATH, help="A route that takes a loop's `id`.")
     parser.add_argument("--processes", type=int, default=3, help="The processes that run the readers.")
     parser.add_argument(
         "--pause-seconds", type=float, default=0.1, help="A reader's mean pause between reads."

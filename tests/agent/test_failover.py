@@ -2,15 +2,15 @@
 
 import asyncio
 import itertools
-from contextlib import AsyncExitStack, asynccontextmanager
+from contextlib import AsyncExitStack, asynccontextmanager, nullcontext
 
 import pytest
-from aiohttp import web
+from aiohttp import WSMessage, WSMsgType, web
 from aiohttp.test_utils import RawTestServer
 
 from tests.agent.harness import LOOP, Harness, ScriptedService, use_virtual_time
 from vantra.agent.session import open_passive_session
-from vantra.agent.websocket import WebSocketConnector
+from vantra.agent.websocket import EndpointQueue, WebSocketConnection, WebSocketConnector
 from vantra.protocol.messages import (
     Hello,
     NotReady,
@@ -143,3 +143,39 @@ async def test_rebalanced_agent_passes_a_paused_node():
         first = await connector.connect()
         assert await first.receive() == Rebalance()
         assert (await connector.connect()).endpoint != first.endpoint
+
+
+async def test_rebalanced_agent_returns_to_its_first_node():
+    async with connect_to_silent_nodes(None) as connector:
+        first, second = await connector.connect(), await connector.connect()
+        assert await second.receive() == Rebalance()
+        assert (await connector.connect()).endpoint == first.endpoint
+
+
+class StalledSocket:
+    """Answers a ping with a `Rebalance`, but no earlier than `stall_seconds` after its creation."""
+
+    def __init__(self, stall_seconds):
+        self.recovery_time = asyncio.get_running_loop().time() + stall_seconds
+        self.frames = asyncio.Queue()
+
+    async def ping(self):
+        frame = WSMessage(WSMsgType.BINARY, encode_message(Rebalance()), None)
+        asyncio.get_running_loop().call_at(self.recovery_time, self.frames.put_nowait, frame)
+
+    async def receive(self, timeout_seconds=None):
+        return await asyncio.wait_for(self.frames.get(), timeout_seconds)
+
+
+@use_virtual_time
+async def test_only_an_agent_that_needs_the_service_leaves_a_briefly_stalled_node():
+    for is_urgent, stall_seconds, leaves in (
+        (True, 2.3, False),
+        (True, 2.5, True),
+        (False, 6.3, False),
+        (False, 6.5, True),
+    ):
+        connection = WebSocketConnection(StalledSocket(stall_seconds), "a", EndpointQueue(["a"]), 1.6)
+        connection.is_urgent = lambda result=is_urgent: result
+        with pytest.raises(TimeoutError) if leaves else nullcontext():
+            assert await connection.receive() == Rebalance()

@@ -1,14 +1,17 @@
 """Compaction, the quota and full disks."""
 
+import asyncio
 import json
 import random
 from contextlib import suppress
 
 import pytest
 
+from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster, wait_until
-from vantra.cluster.etcd.compaction import INTERVAL_SECONDS, Compactor
+from vantra.cluster.etcd.compaction import INTERVAL_SECONDS, Compactor, wait_for_last_release
 from vantra.store.interface import CompactedError, Delete, Put, StoreFullError, StoreUnavailableError
+from vantra.store.leases import SENDER_LOCK_PREFIX
 from vantra.store.memory import MemoryStore
 
 QUOTA_BYTES = 4 * 1024**2
@@ -59,3 +62,15 @@ async def test_compactors_keep_retention():
     assert await store.get("a", revision=revisions[-7])
     with pytest.raises(CompactedError):
         await store.get("a", revision=revisions[-13])
+
+
+@use_virtual_time
+async def test_deferred_compaction_waits_for_the_last_lease_of_a_round():
+    store = MemoryStore()
+    waiting = asyncio.create_task(wait_for_last_release(store))
+    lock_key = SENDER_LOCK_PREFIX + "a"
+    for operation in (Put("other", b""), Put(lock_key, b""), Delete(lock_key)):
+        assert not waiting.done()
+        await store.commit([], [operation])
+        await asyncio.sleep(INTERVAL_SECONDS)
+    assert waiting.done()

@@ -9,7 +9,7 @@ from vantra.agent.push import ACQUIRE_LEAD_TRIALS
 from vantra.coordinator.analysis.outcomes import REPORT_PREFIX
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.fleet.model import Resource
-from vantra.protocol.messages import LeaseGranted, RenewLease, Welcome
+from vantra.protocol.messages import LeaseGranted, ReleaseLease, RenewLease, Welcome
 from vantra.protocol.records import LeaseState
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Put
 
@@ -62,3 +62,31 @@ async def test_finished_round_is_deleted_in_small_transactions(cluster):
         if len(revisions) == 300:
             break
     assert max(map(revisions.count, revisions)) <= MAX_TRANSACTION_OPERATIONS
+
+
+@run_on_cluster
+async def test_releases_behind_a_slow_member_take_few_round_trips(cluster):
+    await cluster.start_fleet(LARGE_FLEET)
+    senders = [loop.id for loop in _LOOPS[:64]]
+    agents = [await cluster.connect_agent(0, sender) for sender in senders]
+    experiments = await cluster.save_round(*senders)
+    grants = await asyncio.gather(*(a.acquire_lease(x) for a, x in zip(agents, experiments, strict=True)))
+    # Node 0 does not learn of these releases, so each of its merged transactions fails.
+    for sender, experiment in zip(senders[::8], experiments[::8], strict=True):
+        await (await cluster.connect_agent(1, sender)).release_lease(experiment, None)
+    cluster.links[0].transmit_request = lambda _: asyncio.sleep(0.15)
+    for agent, experiment, grant in zip(agents, experiments, grants, strict=True):
+        agent.send_message(ReleaseLease(experiment.id, grant.token))
+    await asyncio.sleep(2.5 * 0.15)
+    assert not await cluster.nodes[1].leases.list_open_leases()
+
+
+@run_on_cluster
+async def test_release_frees_its_locks_although_its_first_write_is_lost(cluster):
+    await cluster.start_fleet()
+    agent = await cluster.connect_agent(0, "a")
+    (experiment,) = await cluster.save_round("a")
+    grant = await agent.acquire_lease(experiment)
+    cluster.links[0].timed_out_prefix = "lease/"
+    await agent.release_lease(experiment, grant.token)
+    assert cluster.links[0].timed_out_write and not await cluster.nodes[1].leases.list_open_leases()

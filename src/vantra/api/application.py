@@ -103,7 +103,8 @@ async def _handle_request(services: Services, route: Route, request: web.Request
             principal = services.access.authenticate_header(request.headers.get("Authorization", ""))
             await _authorize_request(services, route, principal)
         arguments = await decode_arguments(route, request)
-        result = await route.handler(RequestContext(services, request, principal), *arguments)
+        async with services.admission.admit_request(route.priority):
+            result = await route.handler(RequestContext(services, request, principal), *arguments)
         if isinstance(result, web.StreamResponse):
             response = result
         else:
@@ -164,9 +165,12 @@ def _convert_error(error: Exception) -> ApiError:
 
 
 def _build_error_response(error: ApiError) -> web.Response:
+    retry_headers = {"Retry-After": str(error.retry_seconds)}
     return web.Response(
         status=error.status,
         body=msgspec.json.encode(ErrorBody(error.code, str(error)[:MAX_ERROR_LENGTH])),
         content_type="application/json",
-        headers={401: {"WWW-Authenticate": "Bearer"}, 503: {"Retry-After": "1"}}.get(error.status),
+        headers={401: {"WWW-Authenticate": "Bearer"}, 429: retry_headers, 503: retry_headers}.get(
+            error.status
+        ),
     )

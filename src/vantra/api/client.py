@@ -2,6 +2,7 @@
 
 import asyncio
 import io
+import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
 from typing import Any, Self, TypeVar
@@ -10,7 +11,7 @@ import aiohttp
 import msgspec
 
 from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
-from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
+from vantra.api.errors import API_VERSION_HEADER, RETRY_AFTER_SECONDS, ApiError, ErrorBody
 
 CONNECT_TIMEOUT_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 4.0
@@ -25,7 +26,8 @@ class ApiClient:
     """An asynchronous context manager. Every failure is an `ApiError`.
 
     Omitted arguments come from the same environment variables as an agent's.
-    `timeout_seconds` bounds the silence of a node, not the duration of a response.
+    `timeout_seconds` bounds the silence of a node, not the duration of a response. A request that is
+    refused with status 429 is repeated after `Retry-After`, for as long.
     """
 
     def __init__(
@@ -41,6 +43,7 @@ class ApiClient:
         self._headers = {"Authorization": f"Bearer {load_credential(credential)}"}
         self._ssl_context = create_ssl_context(ca_file)
         self._timeout = aiohttp.ClientTimeout(connect=CONNECT_TIMEOUT_SECONDS, sock_read=timeout_seconds)
+        self._timeout_seconds = timeout_seconds
         self._session: aiohttp.ClientSession | None = None
         self._selected_endpoint: str | None = None
 
@@ -111,6 +114,21 @@ class ApiClient:
     async def _try_endpoints(
         self, method: str, endpoints: Sequence[str], send: Callable[[str], Awaitable[Result]]
     ) -> Result:
+        event_loop = asyncio.get_running_loop()
+        deadline = event_loop.time() + self._timeout_seconds
+        while True:
+            try:
+                return await self._hedge_attempts(method, endpoints, send)
+            except ApiError as error:
+                # The random factor keeps refused clients from returning together.
+                delay_seconds = error.retry_seconds * random.uniform(1, 2)
+                if error.status != 429 or event_loop.time() + delay_seconds > deadline:
+                    raise
+            await asyncio.sleep(delay_seconds)
+
+    async def _hedge_attempts(
+        self, method: str, endpoints: Sequence[str], send: Callable[[str], Awaitable[Result]]
+    ) -> Result:
         """Return the first result of `send`. After `HEDGE_SECONDS`, a read also goes to a second node."""
         candidates = list(endpoints)
         failures: list[ApiError] = []
@@ -126,7 +144,10 @@ class ApiClient:
                 try:
                     return (await send(url),)
                 except (ApiError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
-                    failures.append(self._handle_failure(method, url, error))
+                    if delay_seconds and isinstance(error, ApiError) and error.status == 429:
+                        failures.append(error)  # The first attempt may still succeed.
+                    else:
+                        failures.append(self._handle_failure(method, url, error))
             return None
 
         delays = (0.0, HEDGE_SECONDS) if method == "GET" and len(endpoints) > 1 else (0.0,)
@@ -175,7 +196,9 @@ class ApiClient:
             error = ErrorBody("http_error", f"{url}{path} answered {response.status} {response.reason}")
             with suppress(msgspec.DecodeError):
                 error = msgspec.json.decode(await response.read(), type=ErrorBody)
-        raise ApiError(response.status, error.code, error.message)
+        retry_after = response.headers.get("Retry-After", "")
+        retry_seconds = max(int(retry_after) if retry_after.isdecimal() else 0, RETRY_AFTER_SECONDS)
+        raise ApiError(response.status, error.code, error.message, retry_seconds)
 
     def _handle_failure(self, method: str, url: str, error: Exception) -> ApiError:
         """Return the failure if another node may be tried; otherwise raise it."""
@@ -239,6 +262,8 @@ async def _prevent_resend(
 
 
 def _combine_failures(failures: list[ApiError]) -> ApiError:
+    if refusal := next((failure for failure in failures if failure.status == 429), None):
+        return refusal
     details = "".join(f"\n  {failure}" for failure in failures)
     return ApiError(
         max(failure.status for failure in failures), "unavailable", f"no node is available:{details}"

@@ -11,6 +11,7 @@ import msgspec
 from aiohttp import web
 
 from vantra.api.access import AccessControl
+from vantra.api.admission import Priority, ReadAdmission
 from vantra.api.agent_limits import LoopLimits
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
@@ -42,6 +43,7 @@ class Services:
     keepalives: KeepaliveSender
     probe_member: MemberProbe | None
     loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
+    admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
 
     @property
     def is_readable(self) -> bool:
@@ -83,6 +85,13 @@ class Route:
     # If set, the handler reads the body itself and `input_type` describes the query.
     request_media_types: tuple[str, ...]
     response_media_types: tuple[str, ...]
+
+    @property
+    def priority(self) -> Priority:
+        """A route that answers without a quorum serves stops or monitoring, and reads no map."""
+        if self.method != "GET" or not self.requires_ready or self.path == "/v1/quarantines":
+            return Priority.CONTROL
+        return Priority.EXPORT if self.path == "/v1/export" else Priority.READ
 
     @property
     def has_json_body(self) -> bool:

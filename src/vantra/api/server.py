@@ -88,7 +88,8 @@ async def open_worker(
             cleanup.callback(group.create_task(service.run()).cancel)
         is_serving = settings.role is not CoordinatorRole.PLANNER
         reclaimer = MemoryReclaimer(services.metrics, services.coordinator, is_serving=is_serving)
-        jobs = [services.metrics.run, services.keepalives.run, reclaimer.run]
+        services.coordinator.statistics.add_listener(services.admission.record_latency)
+        jobs = [services.admission.run, services.metrics.run, services.keepalives.run, reclaimer.run]
         if settings.alertmanager:
             jobs.append(AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id).run)
         for job in jobs:

@@ -122,7 +122,9 @@ class EtcdStore:
         self._progress_seconds = progress_seconds
         self._gateway = EtcdGateway(ssl_context)
         self._selector = EndpointSelector(self._gateway, endpoints, self._namespace)
-        self._request_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        # A write never waits behind reads.
+        self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
+        self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
     async def probe_preferred_member(self) -> None:
         """Raise `StoreError` unless `endpoints[0]` is a voter that has caught up with a quorum."""
@@ -223,7 +225,7 @@ class EtcdStore:
         loop = asyncio.get_running_loop()
         deadline = loop.time() + FAILOVER_TIMEOUT_SECONDS
         timeout_seconds = REQUEST_TIMEOUT_SECONDS
-        async with self._request_slots:
+        async with self._read_slots if is_idempotent else self._write_slots:
             while True:
                 endpoint = await self._selector.get_endpoint(deadline)
                 minimum_revision = self._selector.highest_revision

@@ -1,0 +1,123 @@
+"""Admits reads and exports only as far as they delay no stop, lease or save, which are never refused.
+
+The number of concurrent reads follows additive increase and multiplicative decrease, as a TCP window does.
+The signals of congestion are a late event loop and a slow grant.
+"""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+from enum import Enum, auto
+
+from vantra.api.errors import ApiError
+from vantra.coordinator.statistics import LEASE_GRANT
+
+# Enough to overlap the store's round trips, and few enough that a turn of the event loop stays short.
+MIN_READ_COUNT = 4
+MAX_READ_COUNT = 256
+MAX_EXPORT_COUNT = 4
+# Below the delay after which a client also asks another node.
+MAX_WAIT_SECONDS = 0.4
+CONTROL_INTERVAL_SECONDS = 0.05
+INCREASE_COUNT = 2
+DECREASE_FACTOR = 0.7
+# A grant takes about five turns of the event loop, and its target is 50 ms.
+MAX_LAG_SECONDS = 0.01
+MAX_GRANT_SECONDS = 0.05
+
+
+class Priority(Enum):
+    CONTROL = auto()  # Changes, stops, agents, other nodes and monitoring.
+    READ = auto()
+    EXPORT = auto()
+
+
+def _build_refusal(reason: str) -> ApiError:
+    return ApiError(429, "too_many_requests", f"{reason}; repeat the request after Retry-After seconds")
+
+
+class ReadAdmission:
+    def __init__(self) -> None:
+        self.read_limit = MIN_READ_COUNT * 4
+        self._read_count = 0
+        self._export_count = 0
+        self._waiters: deque[asyncio.Future[bool]] = deque()
+        self._has_slow_grant = False
+        self._is_limited = asyncio.Event()
+
+    def record_latency(self, name: str, seconds: float) -> None:
+        if name == LEASE_GRANT and seconds > MAX_GRANT_SECONDS:
+            self._has_slow_grant = True
+
+    def admit_request(self, priority: Priority) -> AbstractAsyncContextManager[None]:
+        """Entering the result raises `ApiError` 429 if the request is refused."""
+        if priority is Priority.CONTROL:
+            return nullcontext()
+        return self._admit_read() if priority is Priority.READ else self._admit_export()
+
+    @asynccontextmanager
+    async def _admit_read(self) -> AsyncIterator[None]:
+        if self._read_count < self.read_limit:
+            self._read_count += 1
+        else:
+            await self._wait_for_slot()
+        try:
+            yield
+        finally:
+            self._release_slot()
+
+    @asynccontextmanager
+    async def _admit_export(self) -> AsyncIterator[None]:
+        """An export runs in short time slices and lasts long, so it takes no read's slot."""
+        if self._export_count >= MAX_EXPORT_COUNT:
+            raise _build_refusal(f"this worker is already sending {MAX_EXPORT_COUNT} exports")
+        self._export_count += 1
+        try:
+            yield
+        finally:
+            self._export_count -= 1
+
+    async def run(self) -> None:
+        """Adjust `read_limit` while it binds."""
+        event_loop = asyncio.get_running_loop()
+        while True:
+            await self._is_limited.wait()
+            self._has_slow_grant = False
+            due_time = event_loop.time() + CONTROL_INTERVAL_SECONDS
+            await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
+            if self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
+                self.read_limit = max(int(DECREASE_FACTOR * self.read_limit), MIN_READ_COUNT)
+            else:
+                self.read_limit = min(self.read_limit + INCREASE_COUNT, MAX_READ_COUNT)
+            self._assign_slots()
+            if not self._waiters:
+                self._is_limited.clear()
+
+    async def _wait_for_slot(self) -> None:
+        event_loop = asyncio.get_running_loop()
+        waiter: asyncio.Future[bool] = event_loop.create_future()
+        self._waiters.append(waiter)
+        self._is_limited.set()
+        timer = event_loop.call_later(MAX_WAIT_SECONDS, lambda: waiter.done() or waiter.set_result(False))
+        try:
+            if not await waiter:
+                raise _build_refusal(f"this worker is serving its limit of {self.read_limit} reads")
+        except asyncio.CancelledError:
+            if not waiter.cancelled() and waiter.result():
+                self._release_slot()
+            raise
+        finally:
+            timer.cancel()
+            while self._waiters and self._waiters[0].done():
+                self._waiters.popleft()
+
+    def _release_slot(self) -> None:
+        self._read_count -= 1
+        self._assign_slots()
+
+    def _assign_slots(self) -> None:
+        while self._waiters and self._read_count < self.read_limit:
+            if not (waiter := self._waiters.popleft()).done():
+                self._read_count += 1
+                waiter.set_result(True)

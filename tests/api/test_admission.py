@@ -1,0 +1,122 @@
+"""An overloaded worker refuses reads and exports, and nothing else."""
+
+import asyncio
+import socket
+from contextlib import AsyncExitStack
+
+import aiohttp
+import pytest
+
+from tests.agent.harness import use_virtual_time
+from tests.api.harness import create_credential, create_headers, serve_api, wait_until
+from vantra.api import admission, listener
+from vantra.api.admission import Priority, ReadAdmission
+from vantra.api.client import ApiClient
+from vantra.api.credentials import Role
+from vantra.api.errors import ApiError
+from vantra.coordinator.statistics import LEASE_GRANT
+
+
+async def occupy_slots(server, slots, monkeypatch):
+    control = server.services.admission
+    monkeypatch.setattr(admission, "INCREASE_COUNT", 0)
+    for priority, count in (
+        (Priority.READ, control.read_limit),
+        (Priority.EXPORT, admission.MAX_EXPORT_COUNT),
+    ):
+        for _ in range(count):
+            await slots.enter_async_context(control.admit_request(priority))
+
+
+async def test_full_worker_refuses_only_reads_and_exports(tmp_path, monkeypatch):
+    async with (
+        serve_api(tmp_path) as server,
+        aiohttp.ClientSession(server.url, headers=create_headers(Role.OPERATOR)) as session,
+        AsyncExitStack() as slots,
+    ):
+        await occupy_slots(server, slots, monkeypatch)
+        for path in ("/v1/couplings", "/v1/export"):
+            async with session.get(path) as response:
+                assert (response.status, response.headers["Retry-After"]) == (429, "1")
+                assert (await response.json())["code"] == "too_many_requests"
+        for path in ("/readyz", "/metrics", "/v1/stops", "/v1/quarantines"):
+            async with session.get(path) as response:
+                assert response.status == 200
+        async with session.post("/v1/stops", json={"reason": "leak"}) as response:
+            assert response.status == 200
+
+
+async def test_client_repeats_a_refused_read_until_its_timeout(tmp_path, monkeypatch):
+    async with serve_api(tmp_path) as server, AsyncExitStack() as slots:
+        await occupy_slots(server, slots, monkeypatch)
+        read = asyncio.create_task(server.operator.get("/v1/couplings"))
+        monkeypatch.setattr(admission, "MAX_WAIT_SECONDS", 0.0)
+        async with ApiClient([server.url], create_credential(Role.READER), timeout_seconds=3) as client:
+            with pytest.raises(ApiError, match="Retry-After") as refusal:
+                await client.get("/v1/couplings")
+        assert refusal.value.status == 429 and not read.done()
+        await slots.aclose()
+        assert (await read)["items"] == []
+
+
+@use_virtual_time
+async def test_read_limit_falls_while_grants_are_slow_and_recovers():
+    control, counts = ReadAdmission(), {"active": 0, "refused": 0}
+
+    async def read_repeatedly():
+        while True:
+            try:
+                async with control.admit_request(Priority.READ):
+                    counts["active"] += 1
+                    await asyncio.sleep(0.02)
+                    counts["active"] -= 1
+            except ApiError:
+                counts["refused"] += 1
+
+    tasks = [asyncio.create_task(job()) for job in (control.run, *[read_repeatedly] * 100)]
+    for _ in range(200):
+        control.record_latency(LEASE_GRANT, 0.2)
+        await asyncio.sleep(0.01)
+    assert counts["active"] <= admission.MIN_READ_COUNT and counts["refused"]
+    await asyncio.sleep(5)
+    assert control.read_limit >= 100
+    for task in tasks:
+        task.cancel()
+
+
+@use_virtual_time
+async def test_cancelled_waiter_returns_its_slot():
+    control = ReadAdmission()
+    control.read_limit = 1
+
+    async def read_once():
+        async with control.admit_request(Priority.READ):
+            pass
+
+    async with control.admit_request(Priority.READ):
+        waiting = asyncio.create_task(read_once())
+        await asyncio.sleep(0.1)
+    waiting.cancel()
+    await asyncio.wait([waiting])
+    assert waiting.cancelled()
+    await read_once()
+
+
+async def test_connections_are_accepted_at_a_limited_rate():
+    event_loop, accepted_times = asyncio.get_running_loop(), []
+
+    class RecordingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            accepted_times.append(event_loop.time())
+            transport.close()
+
+    async with AsyncExitStack() as resources:
+        server = resources.enter_context(*listener.open_listeners("127.0.0.1", 0))
+        for _ in range(60):
+            resources.enter_context(socket.create_connection(server.getsockname()))
+        started_at = event_loop.time()
+        task = asyncio.create_task(listener.accept_connections(server, RecordingProtocol, None))
+        await wait_until(lambda: len(accepted_times) == 60)
+        task.cancel()
+        await asyncio.wait([task])
+    assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
