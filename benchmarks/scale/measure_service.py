@@ -22,6 +22,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from vantra.agent.endpoints import parse_endpoints
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
+from vantra.coordinator.child_process import bind_to_parent
 
 HISTOGRAMS = ("lease_grant", "verdict_save", "event_loop_lag", "http_request")
 READ_PATH = "/v1/loop/couplings"
@@ -74,6 +75,7 @@ def run_reader_process(
     queue: "multiprocessing.Queue[list[float]]",
 ) -> None:
     """Readers have their own processes, so that they wait neither for each other nor for a scrape."""
+    bind_to_parent()
     zipf_weights = list(itertools.accumulate(1 / rank for rank in range(1, len(loop_ids) + 1)))
     latencies: list[float] = []
     gc.freeze()

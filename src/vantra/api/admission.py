@@ -99,7 +99,9 @@ class ReadAdmission:
         waiter: asyncio.Future[bool] = event_loop.create_future()
         self._waiters.append(waiter)
         self._is_limited.set()
-        timer = event_loop.call_later(MAX_WAIT_SECONDS, lambda: waiter.done() or waiter.set_result(False))
+        timer = event_loop.call_later(
+            MAX_WAIT_SECONDS, lambda: None if waiter.done() else waiter.set_result(False)
+        )
         try:
             if not await waiter:
                 raise _build_refusal(f"this worker is serving its limit of {self.read_limit} reads")
