@@ -149,3 +149,21 @@ async def test_restore_needs_proof_from_an_agent_that_can_know_the_later_leases(
     agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, highest_token, incarnations))
     await asyncio.sleep(1)
     assert bool(cluster.nodes[2].quarantines.list_sender_leases("a")) == is_quarantined
+
+
+@pytest.mark.parametrize(
+    ("incarnations", "is_quarantined"), [(("first", "second"), False), (("second",), True)]
+)
+@run_on_cluster
+async def test_backup_with_two_connected_processes_needs_proof_for_both(
+    cluster, incarnations, is_quarantined
+):
+    await cluster.start_fleet()
+    await cluster.connect_agent(0, "a")
+    await cluster.connect_agent(1, "a", "second")
+    await asyncio.sleep(1)
+    await restore_backup(cluster, (await cluster.store.get_range("")).entries)
+    agent = await cluster.connect_agent(1, "a", "second")
+    agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, 0, incarnations))
+    await asyncio.sleep(1)
+    assert bool(cluster.nodes[2].quarantines.list_sender_leases("a")) == is_quarantined

@@ -64,8 +64,8 @@ class Lease(msgspec.Struct, frozen=True, omit_defaults=True):
     applied_fraction: float = 1.0  # This and the next two are as in `ReleaseLease`.
     applied_values: tuple[dict[str, float], ...] = ()
     late_write_count: int = 0
-    # In the quarantine of a restore, what the backup knows: the loop's only process, and the last token.
-    backup_process_id: int | None = None
+    # In the quarantine of a restore, what the backup knows: the loop's last processes, and the last token.
+    backup_process_ids: tuple[int, ...] = ()
     backup_token: int = 0
 
 

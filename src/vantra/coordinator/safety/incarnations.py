@@ -25,15 +25,20 @@ INCARNATION_PREFIX = "incarnation/"
 class _SoleWriter(msgspec.Struct, frozen=True, array_like=True):
     process_id: int | None  # None while several processes are connected.
     since: float
+    process_ids: tuple[int, ...] = ()  # Those several, sorted.
+
+    def list_process_ids(self) -> tuple[int, ...]:
+        return self.process_ids if self.process_id is None else (self.process_id,)
 
 
 _CODEC = Codec(_SoleWriter)
 
 
-async def load_process_ids(store: Store) -> dict[str, int | None]:
-    """Return, by loop, the last process that was connected alone; None while several are connected."""
+async def load_process_ids(store: Store) -> dict[str, tuple[int, ...]]:
+    """Return, by loop, the processes that were connected last."""
     entries = (await load_prefix(store, INCARNATION_PREFIX)).entries
-    return {x.key.removeprefix(INCARNATION_PREFIX): _CODEC.decode(x.value).process_id for x in entries}
+    records = {entry.key.removeprefix(INCARNATION_PREFIX): _CODEC.decode(entry.value) for entry in entries}
+    return {loop_id: record.list_process_ids() for loop_id, record in records.items()}
 
 
 class Incarnations:
@@ -101,10 +106,14 @@ class Incarnations:
 
     async def _save_record(self, loop_id: str, process_ids: frozenset[int]) -> None:
         key, process_id = INCARNATION_PREFIX + loop_id, min(process_ids) if len(process_ids) == 1 else None
+        sorted_ids = tuple(sorted(process_ids))
         while (
-            not (entry := await self._store.get(key)) or _CODEC.decode(entry.value).process_id != process_id
+            not (entry := await self._store.get(key))
+            or _CODEC.decode(entry.value).list_process_ids() != sorted_ids
         ):
             since = sum(self._clock.get_synchronized_time()) if entry else -math.inf
-            put = Put(key, _CODEC.encode(_SoleWriter(process_id, since)))
+            put = Put(
+                key, _CODEC.encode(_SoleWriter(process_id, since, sorted_ids if process_id is None else ()))
+            )
             if await self._store.commit([Compare(key, entry.revision if entry else 0)], [put]):
                 return

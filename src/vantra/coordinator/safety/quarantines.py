@@ -168,14 +168,14 @@ class Quarantines(Observable[[str]]):
     def _is_proof_sufficient(self, lease: Lease, highest_token: int, incarnations: Iterable[str]) -> bool:
         """A paused process with another marker may hold a lease that the backup lacks (lease invariant 7).
 
-        So the agent must continue the backup's process, or have had a later lease, or have a fence.
+        So the agent must continue the backup's processes, or have had a later lease, or have a fence.
         """
         topology = self._get_topology()
         loop = topology.loops.get(lease.sender) if topology else None
         return (
             bool(loop and loop.fenced_actuator)
             or highest_token > lease.backup_token
-            or lease.backup_process_id in set(map(compute_process_id, incarnations))
+            or set() < set(lease.backup_process_ids) <= set(map(compute_process_id, incarnations))
         )
 
     async def _repair_incident(self, name: str) -> None:

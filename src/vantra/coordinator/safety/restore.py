@@ -112,7 +112,7 @@ async def _quarantine_senders(
                 locks=tuple(topology.list_locks(loop.id)),
                 expires_at=unix_time,
                 void_reason=VoidReason.RESTORED,
-                backup_process_id=process_ids.get(loop.id),
+                backup_process_ids=process_ids.get(loop.id, ()),
                 backup_token=backup_token,
             )
             value = RECORD_CODEC.encode(LeaseRecord(lease, tuple(range(loop.probe_count))))
