@@ -77,7 +77,9 @@ class ChannelState:
 
     @property
     def is_waiting_for_lag(self) -> bool:
-        return not self.is_lag_known and bool(self.model.segments and self.tests["cleared"].any())
+        tests = self.tests
+        is_measured = (tests["cleared"] != 0) | (tests["deficit"] == 0) & np.isfinite(tests["error"])
+        return not self.is_lag_known and bool(self.model.segments and is_measured.any())
 
     def _select_ranges(self, is_slower: bool) -> int:
         return (

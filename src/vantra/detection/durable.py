@@ -45,6 +45,7 @@ def _strip_channel(model: ChannelModel, is_decided: NDArray[np.bool_]) -> Channe
         exposures=[],
         noise=replace(model.noise, fitted_count=0),
         gains=b"",
+        survey=b"",
     )
 
 

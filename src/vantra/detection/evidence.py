@@ -11,6 +11,7 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from vantra.detection.signal.curves import Curve
 from vantra.detection.signal.own_lag import OwnLag
 from vantra.detection.signal.sensor import Sensor
 from vantra.experiment.demand import LagPolicy
@@ -18,6 +19,7 @@ from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.verdicts import EvidenceTrace, ReceiverState
 
 Table = NDArray[Any]
+LogKey = tuple[int, str]  # A sender and one of its parameters.
 # A channel has one test per sender and probe, sorted. An absent test is cleared under every lag policy.
 TEST_DTYPE = np.dtype(
     [
@@ -51,6 +53,15 @@ class ParameterLog(msgspec.Struct, array_like=True, frozen=True):
     times: bytes  # float32
     positions: bytes  # float16
 
+    @property
+    def key(self) -> LogKey:
+        return self.sender, self.parameter
+
+    def get_trials(self) -> tuple[FloatArray, FloatArray]:
+        return np.frombuffer(self.times, "<f4").astype(float), np.frombuffer(self.positions, "<f2").astype(
+            float
+        )
+
 
 class Segment(msgspec.Struct, array_like=True):
     """One channel's usable readings in one hold. Times count from `start`, and values from `baseline`."""
@@ -66,6 +77,11 @@ class Segment(msgspec.Struct, array_like=True):
     logs: list[ParameterLog]
     # The largest variance that the explorers add: as expected from their sizes, and as fitted.
     exposure: tuple[float, float] | None = None
+    is_surveyed: bool = False  # `logs` has only those that may show a response.
+
+    @property
+    def reading_count(self) -> int:
+        return len(self.times) // 4
 
     def select_readings(self, is_selected: NDArray[np.bool_]) -> "Segment":
         times, values = (np.frombuffer(x, "<f4")[is_selected].tobytes() for x in (self.times, self.values))
@@ -80,15 +96,18 @@ class Neighbor(msgspec.Struct, array_like=True):
 
     lag: Lag | None = None  # None for the channel's own lag.
     size: float = 0.0  # Of its largest response; 0 unless it is likely to disturb the channel.
-    parameter_sizes: dict[str, float] = {}  # Of the responses to its reported trials.
+    parameter_sizes: dict[str, float] = {}  # Unused. It keeps the stored position of the later fields.
     must_hold: bool = False  # Subtracting its trials leaves too much noise.
     is_slower: bool | None = None  # Than the own lag, if the readings tell.
     is_confirmed: bool = False  # Through this channel.
     previous_effects: dict[int, float] = {}  # By probe, from the verdict of an earlier sweep.
+    curves: dict[str, Curve] = {}  # The responses to its reported trials, by parameter.
+    explored_count: int = 0  # Readings during its reported trials.
+    loss: float = 0.0  # The mean logarithm of the factor by which they raised the variance of the looks.
 
     @property
     def largest_size(self) -> float:
-        return max([self.size, *self.parameter_sizes.values()])
+        return max([self.size, *(curve.size for curve in self.curves.values())])
 
 
 class NoiseModel(msgspec.Struct, array_like=True):
@@ -118,6 +137,7 @@ class ChannelModel(msgspec.Struct, array_like=True):
     sensor: Sensor = msgspec.field(default_factory=Sensor)
     baseline: float = 0.0  # Of the newest segment.
     gains: bytes = b""  # A cache of `signal.pulse_gains.compute_pulse_gains`.
+    survey: bytes = b""  # A table of `signal.survey.SURVEY_DTYPE`.
 
 
 class Attempt(msgspec.Struct, array_like=True):

@@ -2,24 +2,29 @@
 
 import numpy as np
 
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
+from vantra.detection.signal.curve_search import StackedReadings, fit_curves
 from vantra.detection.signal.design import SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.pooling import LookPool
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.spread import measure_spreads
+from vantra.detection.signal.survey import survey_logs
 from vantra.experiment.lag import Lag
 
 
 def compile_detector() -> None:
-    """Compile or load every kernel by fitting a segment with one pulse."""
-    times = np.arange(8, dtype="<f4").tobytes()
+    """Compile or load every kernel by fitting a segment with one pulse and one log."""
+    times = np.arange(16, dtype="<f4").tobytes()
     looks, pulses = np.array([(0, 0, True)], LOOK_DTYPE), np.array([(0, 2, 4)], PULSE_DTYPE)
     explorers = np.zeros(1, EXPLORER_DTYPE).tobytes()
-    segment = Segment(0.0, 0.0, times, times, looks.tobytes(), pulses.tobytes(), [], explorers, [])
+    log = ParameterLog(0, "", times, np.sin(np.arange(16), dtype="<f2").tobytes())
+    segment = Segment(0.0, 0.0, times, times, looks.tobytes(), pulses.tobytes(), [], explorers, [log])
     model = SignalModel(1.0, 1.0, np.array([*INITIAL_SPECTRUM, 1.0]), [], 1.0, Lag(0.0), 0.0, {}, 0.0, 0.0)
     if design := build_design(segment, model, np.zeros(1), np.zeros(1)):
         fit = SegmentFit(segment, design, model)
         fit.fit_exposure()
+        readings = StackedReadings([fit])
+        fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
         measure_spreads(fit, 1.0)
         LookPool([fit], [1.0], [0]).estimate_effects([0], np.zeros((1, 1, 2)), np.ones((1, 1, 1)), True)

@@ -31,8 +31,8 @@ MAX_OPEN_FRACTION = 0.1
 MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
 # After this many time constants, the rest of the loop's own transient is fitted.
 SETTLING_TIME_CONSTANTS = 1.5
-# Per trial, in noise units. Subtracting a larger response leaves more than the noise, unless it is linear.
-MAX_COVARIATE_SIZE = 30.0
+# Readings from which the survey of all neighbors' logs is precise enough for the noise unit.
+MAX_SURVEY_COUNT = 400
 # Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
 MAX_RELATIVE_ERROR = 0.11
 MAX_SIZING_COUNT = 3
@@ -162,24 +162,20 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     model, resources = channel.model, ledger.loop.get_channel_resources(channel.configuration)
     rows = np.zeros(len(ledger.pairs), demand.NEIGHBOR_DTYPE)
     rows["sender"], rows["channel"] = np.arange(len(rows)), index
-    rows["is_required"] = ledger.mark_required_senders(channel)
+    rows["is_required"] = rows["is_surveyed"] = ledger.mark_required_senders(channel)
     # The members of one resource hold together as its receivers, which usually calibrates their channels.
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
-    if is_uncalibrated or model.noise.is_unexplained:
+    is_exposed = model.noise.is_exposed and model.noise.difference_count < MAX_SURVEY_COUNT
+    if is_uncalibrated or is_exposed or model.noise.is_unexplained:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):
             if pair.sender in members:
                 rows["is_surveyed"][sender] = True
-                rows["is_noisy"][sender] = pair.is_silent
+                rows["is_noisy"][sender] = pair.is_silent and (is_uncalibrated or model.noise.is_unexplained)
                 rows["is_covariate"][sender] = model.noise.is_unexplained
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
-            trials = 1 + (neighbor.lag or channel.own_lag).time_constant / channel.trial_seconds
-            is_strong = neighbor.largest_size > MAX_COVARIATE_SIZE * model.noise.unit * trials / (
-                1 + channel.own_lag.time_constant / channel.trial_seconds
-            )
-            must_hold = neighbor.must_hold or ledger.pairs[sender].is_silent or not channel.is_calibrated
-            rows["is_noisy"][sender] |= is_strong or must_hold
+            rows["is_noisy"][sender] |= neighbor.must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
@@ -240,6 +236,7 @@ def _report_lags(ledger: Ledger, suspects: dict[int, Suspect]) -> dict[str, LagR
 
 def _is_screening_over(ledger: Ledger, channel: ChannelState, senders: set[int]) -> bool:
     """Return whether a train should no longer wait for `senders`, which would have to hold for it."""
+    senders = {sender for sender in senders if not ledger.pairs[sender].required_windows}
     if len(senders) <= max(1, MAX_OPEN_FRACTION * len(set(channel.tests["sender"].tolist()))):
         return True
     return sum(ledger.pairs[sender].experiment_count for sender in senders) > MAX_AWAITED_COUNT * len(senders)

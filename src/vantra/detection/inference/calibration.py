@@ -8,8 +8,9 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Neighbor, Segment
-from vantra.detection.signal import sensor
-from vantra.detection.signal.design import PIECE_COUNT, SignalModel, compute_median
+from vantra.detection.inference.neighbors import list_curves
+from vantra.detection.signal import sensor, survey
+from vantra.detection.signal.design import SignalModel, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION, score_noise
 from vantra.detection.signal.noise import add_white_noise, estimate_unit, fit_spectrum
 from vantra.detection.signal.regression import SegmentFit
@@ -25,10 +26,8 @@ HOLDS_PER_FALLBACK = 4
 # A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts many changes.
 # These limit a hold's upper change against that of stricter sources: with neighbors' logs, and without.
 MAX_CHANGE_RATIOS = (2.5, 1.5)
-# If some neighbors must always explore, a few weak ones can be a third of the variance before any shows.
-EXPOSED_UNIT_FRACTION = 0.8
-# A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
-MAX_EXPOSURE_LOSS = 1.9
+# The largest fraction of the squared noise unit that is put down to responses too weak to be fitted.
+MAX_HIDDEN_FRACTION = 0.6
 
 
 def _adopt_sharp_lags(channel: ChannelState, fit: SegmentFit, adopted: set[int]) -> bool:
@@ -44,18 +43,13 @@ def _adopt_sharp_lags(channel: ChannelState, fit: SegmentFit, adopted: set[int])
 def fit_segment(
     channel: ChannelState, segment: Segment, model: SignalModel, is_new: bool
 ) -> SegmentFit | None:
-    """Fit `segment`. If it `is_new`, also search its trial logs for responses."""
+    """Fit `segment`. If it `is_new`, also look for responses that are faster than the own lag."""
     adopted: set[int] = set()
     while design := channel.build_design(segment, model):
         fit = SegmentFit(segment, design, model)
         fit.fit_exposure()
-        if is_new and _adopt_sharp_lags(channel, fit, adopted):
-            continue
-        if not is_new or not (found := fit.find_covariate()):
+        if not (is_new and _adopt_sharp_lags(channel, fit, adopted)):
             return fit
-        neighbor = channel.model.neighbors.setdefault(found[0].sender, Neighbor())
-        neighbor.parameter_sizes[found[0].parameter], segment.exposure = max(found[1], neighbor.size), None
-        channel.model.noise.is_stale |= channel.model.noise.is_exposed and not neighbor.size
     return None
 
 
@@ -74,21 +68,22 @@ def _compute_min_scale(channel: ChannelState) -> float:
 
 
 def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set[int]) -> NDArray[np.bool_]:
-    """Mark the undisturbed readings, in four rows from the strictest to the least strict.
+    """Mark the undisturbed readings, in three rows from the strictest to the least strict.
 
-    In row 0, every available neighbor held. Row 1 allows those whose logs show no response. Row 2 also allows
-    those whose probes show none, and row 3 those that are subtracted.
+    In row 0, every neighbor held, apart from unavailable ones that report nothing. Row 1 allows those that
+    are subtracted or whose logs show no response, and row 2 those whose probes show none.
     """
-    bounds, subtracted = [[-math.inf, math.inf] for _ in range(4)], {x.sender for x in fit.design.covariates}
+    bounds, subtracted = [[-math.inf, math.inf] for _ in range(3)], [x.sender for x in fit.design.covariates]
     # A neighbor that can add only a small part of this segment's variance does not disturb it.
     limit = max(1.0, fit.variance_factor, float(np.diff(fit.residuals).var()) / 2) / 15
     explorers = zip(fit.design.explorers.tolist(), fit.design.explorer_variances.tolist(), strict=True)
     for (sender, start, end, has_log, is_unavailable), variance in explorers:
         neighbor = channel.model.neighbors.get(sender)
-        count = 1 if has_log else 4 if sender in unscreened else 2
+        count = 1 if has_log else 0 if is_unavailable else 3 if sender in unscreened else 2
         if neighbor and neighbor.largest_size and variance > limit:
-            count = 3 if sender in subtracted else 4
-        for row in bounds[: count * (not is_unavailable)]:
+            is_subtracted = subtracted.count(sender) == len(neighbor.curves)
+            count = 3 if not (has_log and is_subtracted) else 1 if neighbor.curves else 2
+        for row in bounds[:count]:
             row[0], row[1] = max(row[0], start + channel.own_lag.total_seconds), min(row[1], end)
     limits, design = np.array(bounds), fit.design
     return np.asarray(
@@ -101,11 +96,24 @@ def _compute_upper_change(differences: FloatArray) -> float:
     return float(np.sort(np.abs(differences))[-1 - len(differences) // 10])
 
 
+def _compute_hidden_variances(fit: SegmentFit, variances: dict[int, float]) -> FloatArray:
+    """Return, by reading, the sum of the `variances` of the senders that explore."""
+    return np.asarray(
+        fit.is_exploring @ np.array([variances.get(x, 0.0) for x in fit.design.explorers["sender"].tolist()])
+    )
+
+
 def _collect_differences(
     channel: ChannelState, fits: Sequence[SegmentFit]
 ) -> tuple[FloatArray, list[FloatArray], bool]:
-    """Return changes between undisturbed residuals, the readings behind them, and whether they suffice."""
+    """Return changes between undisturbed residuals, the readings behind them, and whether they suffice.
+
+    The changes are scaled down by what responses that are too weak to be fitted add to them.
+    """
     unscreened = set(channel.tests["sender"][np.isinf(channel.tests["error"])].tolist())
+    variances = survey.estimate_hidden_variances(
+        channel.model.survey, list(list_curves(channel)), channel.model.noise.unit
+    )
     changes, marks, series = [], [], []
     for fit in fits:
         design, count = fit.design, len(fit.design.looks)
@@ -114,25 +122,31 @@ def _collect_differences(
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
         is_quiet = _mark_quiet_readings(channel, fit, unscreened)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
-        changes.append((residuals[1:] - residuals[:-1])[is_usable])
+        hidden = _compute_hidden_variances(fit, variances)[1:]
+        changes.append(np.array([residuals[1:] - residuals[:-1], hidden])[:, is_usable])
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:
-            fitted = design.values - fit.residuals
+            values = design.values + design.subtracted
+            fitted = values - fit.residuals
             is_level = _mark_quiet_readings(channel, fit, set())[2] & (
                 np.abs(fitted - compute_median(fitted)) < 2
             )
-            series.append(fit.segment.baseline + design.scale * design.values[is_level])
+            series.append(fit.segment.baseline + design.scale * values[is_level])
     counts = np.concatenate(marks, axis=1).sum(axis=1)[: 2 + len(fits) // HOLDS_PER_FALLBACK]
     if counts[-1] < MIN_DIFFERENCE_COUNT:
-        return np.concatenate(changes), series, False
+        return np.concatenate(changes, axis=1)[0], series, False
     row = int((counts >= MIN_DIFFERENCE_COUNT).argmax())
-    selected = [np.concatenate([x[is_quiet[row]] for x, is_quiet in zip(changes, marks, strict=True)])]
+    selected = [x[:, is_quiet[row]] for x, is_quiet in zip(changes, marks, strict=True)]
     for index, ratio in list(enumerate(MAX_CHANGE_RATIOS))[row:]:
-        limit = ratio * _compute_upper_change(np.concatenate(selected)) + channel.model.sensor.quantum
-        further = (x[rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
-        selected += [x for x in further if len(x) and _compute_upper_change(x) <= limit]
-    channel.model.noise.is_exposed = bool(2 * counts[0] < sum(map(len, selected)))
-    return np.concatenate(selected), series, True
+        limit = (
+            ratio * _compute_upper_change(np.concatenate(selected, axis=1)[0]) + channel.model.sensor.quantum
+        )
+        further = (x[:, rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
+        selected += [x for x in further if x.size and _compute_upper_change(x[0]) <= limit]
+    differences, hidden = np.concatenate(selected, axis=1)
+    channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
+    fraction = hidden.mean() / (differences @ differences / len(differences) / 2 + 1e-300)
+    return differences * math.sqrt(1 - min(max(fraction, 0.0), MAX_HIDDEN_FRACTION)), series, True
 
 
 def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
@@ -140,8 +154,6 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     noise, sensor_model = channel.model.noise, channel.model.sensor
     differences, series, is_calibrated = _collect_differences(channel, fits)
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
-    if noise.is_exposed and not channel.can_hold_together:
-        noise.unit *= EXPOSED_UNIT_FRACTION
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:
@@ -180,41 +192,3 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     )
     noise.response_rate = float(is_visible.sum() / (len(is_visible) + 10))
     channel.model.gains = b""
-
-
-def update_covariate_sizes(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
-    """Size each covariate's prior by its fitted response, and drop one that has none after all."""
-    sizes = {}
-    for fit in fits:
-        for log, sides in zip(fit.design.covariates, fit.get_covariate_coefficients(), strict=True):
-            curves = (sides[:, 1:] + sides[:, :1] / PIECE_COUNT).cumsum(axis=1)
-            sizes[log.sender, log.parameter] = float(np.abs(curves).max()) * fit.design.scale
-    for (sender, parameter), size in sizes.items():
-        channel.model.neighbors[sender].parameter_sizes[parameter] = size
-        if size < channel.model.noise.unit / 2:
-            del channel.model.neighbors[sender].parameter_sizes[parameter]
-
-
-def attribute_excess_noise(channel: ChannelState, fit: SegmentFit) -> None:
-    """Find the neighbor to hold if a new segment was much noisier than the channel is by itself."""
-    channel.model.noise.is_unexplained &= not fit.design.explorers["has_log"].all()
-    if not channel.is_calibrated or (loss := fit.compute_exposure_loss()) < MAX_EXPOSURE_LOSS:
-        return
-    design, explorers = fit.design, fit.design.explorers
-    variances = design.explorer_variances.copy()
-    if design.covariates:
-        # Pieces fit a smooth response well, however large it is.
-        pieces = fit.get_covariate_coefficients()
-        roughness = (np.diff(pieces[..., 1:]) ** 2).sum(axis=(1, 2))
-        is_owner = explorers["sender"][:, None] == [log.sender for log in design.covariates]
-        sizes = design.deviations[-pieces.size :: pieces[0].size]
-        variances *= np.where(is_owner.any(axis=1), is_owner @ (roughness / np.square(sizes)), 1.0)
-    variances *= fit.is_exploring.mean(axis=0) * ~explorers["is_unavailable"]
-    if not variances.any():
-        return
-    neighbor = channel.model.neighbors.get(int(explorers["sender"][variances.argmax()]))
-    if neighbor and neighbor.largest_size and variances.max() > (fit.exposure + fit.variance_factor - 1) / 8:
-        neighbor.must_hold |= bool(explorers["has_log"][variances.argmax()])
-    elif loss > MAX_EXPOSURE_LOSS**2:
-        # The next hold examines every neighbor's trials. If they explain nothing, the noise has changed.
-        channel.model.noise.is_unexplained = True

@@ -17,15 +17,10 @@ from vantra.detection.evidence import EXPLORER_DTYPE, Segment
 from vantra.detection.inference import budget, cfar
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.ledger import Ledger, Suspect
-from vantra.detection.signal.design import (
-    COVARIATE_SIZE,
-    NO_INDEX,
-    Design,
-    build_survey_columns,
-    compute_median,
-)
-from vantra.detection.signal.regression import SegmentFit, share_covariates
+from vantra.detection.signal.design import NO_INDEX, Design, compute_median
+from vantra.detection.signal.regression import SegmentFit, share_lines
 from vantra.detection.signal.sensor import BLOCK_LENGTH
+from vantra.detection.signal.survey import build_survey_columns
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import recover_schedule
 from vantra.protocol.rounds import TrainDesign
@@ -49,6 +44,7 @@ def _replace_columns(
         deviations=np.append(np.full(count, deviation), design.deviations[is_kept]),
         owners=indexes,
         sources=indexes,
+        is_curve_error=np.append(np.zeros(count, bool), design.is_curve_error[is_kept]),
     )
 
 
@@ -72,11 +68,9 @@ def _fit_without_draw(
     fit.fit_exposure()
     fit.products[np.diag_indices(cells.shape[1])] += 1e12  # The cells only served to select disturbances.
     fit.solve_equations(fit.products[:-1])
-    if design.covariates or model.lines:
-        designs = (
-            (x, channel.build_design(x, model)) for x in channel.model.segments if x.logs or model.lines
-        )
-        share_covariates([*(SegmentFit(x, y, model) for x, y in designs if y), fit])
+    if model.lines:
+        designs = ((x, channel.build_design(x, model)) for x in channel.model.segments)
+        share_lines([*(SegmentFit(x, y, model) for x, y in designs if y), fit])
     return fit, steps
 
 
@@ -100,10 +94,11 @@ def _is_relayed(fit: SegmentFit, response: FloatArray, window: slice, effect: fl
     design, logs = fit.design, fit.segment.logs
     if not logs or not np.ptp(response[window]):
         return False
-    count = design.columns.shape[1] - COVARIATE_SIZE * len(design.covariates)
-    values = design.values - design.columns[:, :count] @ fit.coefficients[:count]
     shapes = (build_survey_columns(design.times, log, fit.model.get_lag(log.sender)) for log in logs)
-    covariance = np.cov(np.column_stack([values, response, *shapes])[window].T)
+    # The other pulses move the parameters too, so they are projected out of every series.
+    series = fit.project_series(np.column_stack([design.subtracted, response, *shapes]))[1][window]
+    series[:, 0] += series[:, -1]
+    covariance = np.cov(series[:, :-1].T)
     variances = covariance.diagonal() + 1e-12
     best = 2 + int((covariance[0] ** 2 / variances)[2:].argmax())
     slope = covariance[1, best] / variances[best]
@@ -112,7 +107,7 @@ def _is_relayed(fit: SegmentFit, response: FloatArray, window: slice, effect: fl
     direct_effect = (covariance[0, 1] - slope * covariance[0, best]) / information
     explained = direct_effect**2 * information
     residual = variances[0] - covariance[0, best] ** 2 / variances[best] - explained
-    is_visible = explained * (len(values[window]) - 3) > VISIBLE_SCORE**2 * residual
+    is_visible = explained * (len(series) - 3) > VISIBLE_SCORE**2 * residual
     return bool(shared_fraction > MIN_RELAYED_FRACTION and not (is_visible and direct_effect / effect > 0.5))
 
 
@@ -131,6 +126,7 @@ def _build_trace(
     coefficients = fit.coefficients - effect * fit.covariance @ (fit.whitened[:, :-1].T @ whitened[:, 0])
     fitted, values = effect * response[window], design.values[window]
     noise = values - fitted - design.columns[window] @ coefficients
+    values = values + design.subtracted[window]
     fitted += compute_median(values - fitted)
     readings, adjusted, fitted = (
         segment.baseline + design.scale * x for x in (values, fitted + noise - compute_median(noise), fitted)

@@ -8,9 +8,9 @@ import numpy as np
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, Segment
-from vantra.detection.inference import calibration
+from vantra.detection.inference import calibration, neighbors
 from vantra.detection.signal.lines import find_lines
-from vantra.detection.signal.regression import SegmentFit, share_covariates
+from vantra.detection.signal.regression import SegmentFit, share_lines
 
 # The noise is fitted again, and every test with it, whenever the readings have grown by this factor.
 REFIT_GROWTH = 3.3
@@ -34,10 +34,14 @@ def update_fit(channel: ChannelState, senders: set[int] | None) -> ChannelFit:
 
     def fit_segments(selected: Sequence[Segment]) -> list[SegmentFit]:
         model = channel.build_signal_model()
-        # The newest comes first, because it can reveal covariates.
+        # The newest comes first, because it can reveal lags.
         fits = [calibration.fit_segment(channel, x, model, x is segments[-1]) for x in reversed(selected)]
         return [fit for fit in reversed(fits) if fit]
 
+    if segments[-1].logs and not segments[-1].is_surveyed and (fits := fit_segments(segments[-1:])):
+        if neighbors.update_curves(channel, fits[0], fit_segments):
+            senders = None
+        segments[-1].is_surveyed = True
     counts = np.cumsum([len(segment.times) // 4 for segment in reversed(segments)])
     recent = segments[-1 - min(int(counts.searchsorted(calibration.MAX_SPECTRUM_COUNT)), len(counts) - 1) :]
     is_doubtful = noise.is_stale or noise.is_unexplained or not channel.is_calibrated
@@ -62,15 +66,12 @@ def update_fit(channel: ChannelState, senders: set[int] | None) -> ChannelFit:
         selected, is_refit = [x for x in segments if not senders.isdisjoint(_list_senders(x))], False
     senders = senders.intersection(channel.tests["sender"].tolist())
     fits = fit_segments(selected) if senders else []
-    share_covariates(fits)
+    share_lines(fits)
     return ChannelFit(fits, sorted(senders), is_refit)
 
 
 def review_neighbors(channel: ChannelState, fit: ChannelFit) -> None:
-    """Decide which neighbors hold and which logs are kept, once the tests are updated."""
+    """Decide which neighbors hold, once the tests are updated."""
     segments, fits = channel.model.segments, fit.segment_fits
     if fits and fits[-1].segment is segments[-1]:
-        calibration.attribute_excess_noise(channel, fits[-1])
-    calibration.update_covariate_sizes(channel, fits)
-    noisy = {sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size}
-    segments[-1].logs = [log for log in segments[-1].logs if log.sender in noisy]
+        neighbors.update_holds(channel, fits[-1])

@@ -20,6 +20,8 @@ from vantra.protocol.records import Observation, VoidReason
 
 # Larger readings are sensor error codes.
 MAX_READING = 1e18
+# After this many time constants, a trial's effect is below 1% of its size.
+LEAD_TIME_CONSTANTS = 5
 
 
 class Readings(NamedTuple):
@@ -180,6 +182,15 @@ class SegmentBuilder:
                 logs += own_logs
         return np.array(rows, EXPLORER_DTYPE).tobytes(), logs
 
+    def _compute_lead_seconds(self, sender: int) -> float:
+        """Return how long before the hold a trial of `sender` may still act on one of the channels."""
+        lags = [channel.own_lag for channel in self._ledger.channels]
+        for channel in self._ledger.channels:
+            if neighbor := channel.model.neighbors.get(sender):
+                lags += [neighbor.lag or channel.own_lag, *(curve.lag for curve in neighbor.curves.values())]
+        seconds = max(lag.delay + LEAD_TIME_CONSTANTS * lag.time_constant for lag in lags)
+        return max(seconds, (self._observation.end - self._observation.start) / 4)
+
     def _load_logs(self, sender: int) -> list[ParameterLog]:
         """Return the sender's reported trials, or nothing unless they are known for most of the hold."""
         if sender not in self._logs:
@@ -190,7 +201,7 @@ class SegmentBuilder:
                 positions = np.array(list(log.positions.values()), float).reshape(-1, len(times))
                 durations = np.diff(np.append(times, log.end).clip(start, end))
                 if durations @ np.isfinite(positions).all(axis=0) > 0.9 * (end - start):
-                    first, last = times.searchsorted([start - (end - start) / 4, end])
+                    first, last = times.searchsorted([start - self._compute_lead_seconds(sender), end])
                     kept = slice(max(first - 1, 0), last)
                     offsets = (times[kept] - start).astype("<f4").tobytes()
                     rows = (

@@ -16,6 +16,7 @@ from vantra.detection.evidence import (
     Segment,
     Table,
 )
+from vantra.detection.signal.curves import Curve
 from vantra.detection.signal.responses import compute_responses
 from vantra.experiment.lag import FloatArray, Lag
 
@@ -24,12 +25,13 @@ FREE_DEVIATION = 1e6
 # Prior deviation of a ramp, in noise units. A steeper one shows in the readings, and widens its own prior.
 DRIFT_PER_TRIAL = 0.04
 LINE_DEVIATION = 3.0
-# A parameter's response is piecewise linear, with this many pieces on each side of neutral.
-PIECE_COUNT = 5
 # Variance that uniform exploration adds through a one-sided linear response of size 1.
 EXPLORATION_VARIANCE = 5 / 48
-# The same for the error of `PIECE_COUNT` pieces at a discontinuity.
-MISFIT_VARIANCE = 1 / (12 * PIECE_COUNT)
+# The size of a response that nothing has shown yet, as a fraction of `min_effect`.
+UNSEEN_SIZE_FRACTION = 1 / 60
+LINE_COUNT = 6
+# The least relative deviation of a subtracted response's amplitude from one hold to the next.
+MIN_CURVE_ERROR = 0.05
 
 
 class SignalModel(NamedTuple):
@@ -52,11 +54,12 @@ class SignalModel(NamedTuple):
 
 
 class Design(NamedTuple):
-    """Values are in units of `scale`. The columns start with the looks and end with the covariates."""
+    """Values are in units of `scale`. The columns start with the looks and end with the spectral lines."""
 
     scale: float
     times: FloatArray
-    values: FloatArray
+    values: FloatArray  # The readings less `subtracted`.
+    subtracted: FloatArray  # The responses to `covariates`.
     looks: Table
     pulses: FloatArray  # For `compute_responses`, with the looks as inputs.
     explorers: Table
@@ -65,41 +68,10 @@ class Design(NamedTuple):
     deviations: FloatArray  # Of each coefficient's prior; 0 for a response that has not shown yet.
     owners: NDArray[np.int64]  # The sender whose effect a column describes, or `NO_INDEX`.
     sources: NDArray[np.int64]  # The look from whose pulses it is computed, or `NO_INDEX`.
-    covariates: list[ParameterLog]  # Each has `COVARIATE_SIZE` columns.
+    covariates: list[ParameterLog]
+    is_curve_error: NDArray[np.bool_]  # By column: a correct curve makes it unnecessary.
     added_variances: FloatArray  # By reading: of the own transients' errors, and of known spreads.
     explorer_variances: FloatArray  # By explorer: about the variance that it adds.
-
-
-_KNOTS = np.arange(PIECE_COUNT) / PIECE_COUNT
-# Per side: a line, and the departure of each piece from it.
-_COVARIATE_DEVIATIONS = np.tile([1.0] + [1 / math.sqrt(PIECE_COUNT)] * PIECE_COUNT, 2)
-COVARIATE_SIZE = len(_COVARIATE_DEVIATIONS)
-LINE_COUNT = COVARIATE_SIZE // 2  # All lines together are fitted like one covariate.
-
-
-def _filter_log(times: FloatArray, log: ParameterLog, lag: Lag) -> tuple[FloatArray, FloatArray]:
-    """Return the response to each entry of `log`, and how far each is toward the high and the low side."""
-    starts, positions = np.frombuffer(log.times, "<f4"), np.frombuffer(log.positions, "<f2")
-    pulses = np.ones((len(starts), 4))
-    pulses[:, 0], pulses[:, 1], pulses[:-1, 2] = np.arange(len(starts)), starts, starts[1:]
-    pulses[0, 1], pulses[-1, 2] = -np.inf, np.inf
-    lags = np.full((1, len(starts), 2), (lag.time_constant, lag.delay), float)
-    return compute_responses(times, pulses, lags), np.maximum(positions[:, None] * np.array([1.0, -1.0]), 0.0)
-
-
-def build_survey_columns(times: FloatArray, log: ParameterLog, lag: Lag) -> FloatArray:
-    """Return a few responses to `log`, one of which correlates well with any smooth response."""
-    responses, sides = _filter_log(times, log, lag)
-    shapes = np.stack([sides, np.maximum(2 * sides - 1, 0.0), 1 - np.abs(2 * sides - 1)], axis=1)
-    return np.asarray(
-        responses @ (shapes @ np.array([[1.0, 0, 1, 1], [0, 1, 1, -1]])).reshape(len(sides), -1)
-    )
-
-
-def _build_covariate_columns(times: FloatArray, log: ParameterLog, lag: Lag) -> FloatArray:
-    responses, sides = _filter_log(times, log, lag)
-    pieces = np.minimum(np.maximum((sides[..., None] - _KNOTS) * PIECE_COUNT, 0.0), 1.0)
-    return np.asarray(responses @ np.concatenate([sides[..., None], pieces], axis=2).reshape(len(sides), -1))
 
 
 class _Terms:
@@ -109,6 +81,7 @@ class _Terms:
         self.pulses = [pulses]
         self.rows = [rows]  # Time constant, delay, prior deviation, owner, source, and a column to subtract.
         self.count = len(rows)
+        self.curve_errors: list[int] = []
 
     def add_term(self, edges: object, lag: Lag, deviation: float, *indexes: int) -> None:
         pulses = np.ones((len(edges := np.asarray(edges)), 4))
@@ -151,26 +124,55 @@ def _compute_exploration_variance(model: SignalModel, sender: int, size: float) 
 
 
 def _add_explorer_terms(
-    terms: _Terms, model: SignalModel, explorers: Table, subtracted: set[int], scale: float
+    terms: _Terms, model: SignalModel, explorers: Table, covariates: list[ParameterLog], scale: float
 ) -> FloatArray:
     """Add each noisy explorer's mean effect and settling, and return `Design.explorer_variances`."""
-    variances = (MISFIT_VARIANCE * model.min_effect / scale) ** 2 * ~explorers["is_unavailable"]
+    variances = (UNSEEN_SIZE_FRACTION * model.min_effect / scale) ** 2 * ~explorers["is_unavailable"]
     for index, (sender, start, end, has_log, is_unavailable) in enumerate(explorers.tolist()):
         neighbor = model.neighbors.get(sender)
-        if (
-            neighbor is None
-            or not (size := neighbor.largest_size / scale)
-            or (is_unavailable and not has_log)
-        ):
+        if neighbor is None or not (size := neighbor.largest_size / scale):
             continue
-        lag = model.get_lag(sender)
+        if is_unavailable and not has_log and not neighbor.curves:
+            continue
+        lag, level_deviation = model.get_lag(sender), size / 2
+        logs = [log for log in covariates if log.sender == sender]
         variances[index] = _compute_exploration_variance(model, sender, size)
-        variances[index] *= MISFIT_VARIANCE / EXPLORATION_VARIANCE if sender in subtracted else 1.0
+        if logs and len(logs) == len(neighbor.curves):
+            curve = max(neighbor.curves.values(), key=lambda curve: curve.variance)
+            # Each fitted coefficient or knee adds the variance of one reading, spread over all readings.
+            variances[index] = 2 * len(curve.get_terms()) / curve.reading_count
+            level_deviation *= _compute_curve_error(curve)
+            lag, settled_at = curve.lag, float(np.frombuffer(logs[0].times, "<f4")[0])
+        else:
+            settled_at = max(start, 0.0) if start < end else -math.inf
         if start < end:
-            terms.add_term([(-np.inf, start), (end, np.inf)], lag, size / 2, sender)
-        if lag.time_constant and (start < end or sender in subtracted):
-            terms.add_term([(-np.inf, max(start, 0.0))], lag, size / 2)
+            terms.curve_errors += [terms.count] * bool(has_log)
+            terms.add_term([(-np.inf, start), (end, np.inf)], lag, level_deviation, sender)
+        if lag.time_constant and settled_at + lag.delay > -lag.time_constant * math.log1p(10 * size):
+            terms.add_term([(-np.inf, settled_at)], lag, size / 2)
     return np.asarray(variances)
+
+
+def _compute_curve_error(curve: Curve) -> float:
+    return min(max(2 / curve.score, MIN_CURVE_ERROR), 1.0)
+
+
+def _compute_delayed_variances(
+    model: SignalModel, times: FloatArray, explorers: Table, covariates: list[ParameterLog], scale: float
+) -> FloatArray:
+    """Return the variance from unknown trials whose effect arrives after a hold or a log has begun."""
+    variances = np.zeros(len(times))
+    for sender, neighbor in model.neighbors.items():
+        lag, size = neighbor.lag, neighbor.size
+        if neighbor.curves:
+            curve = max(neighbor.curves.values(), key=lambda curve: curve.variance)
+            lag, size = curve.lag if curve.lag != model.own_lag else None, curve.size
+        if size and lag and lag.delay:
+            start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
+            start = next((np.frombuffer(x.times, "<f4")[0] for x in covariates if x.sender == sender), start)
+            is_exposed = (times > start) & (times < start + lag.delay)
+            variances += is_exposed * _compute_exploration_variance(model, sender, size / scale)
+    return variances
 
 
 def _select_settled_readings(segment: Segment, model: SignalModel) -> tuple[FloatArray, FloatArray]:
@@ -214,7 +216,19 @@ def build_design(
     if len(times) < 3:
         return None
     scale = max(model.scale, 1e-7 * float(np.abs(values).max()))  # Above the error of float32.
-    values /= scale
+    covariates = [
+        x for x in segment.logs if (owner := model.neighbors.get(x.sender)) and x.parameter in owner.curves
+    ]
+    curves = [model.neighbors[log.sender].curves[log.parameter] for log in covariates]
+    parts = [
+        curve.compute_response(times, *log.get_trials())[:, None] / scale
+        for log, curve in zip(covariates, curves, strict=True)
+    ]
+    subtracted = sum(parts, np.zeros((len(times), 1)))[:, 0]
+    values = values / scale - subtracted
+    if curves:  # The transients' errors are sized by their distance from the level.
+        subtracted += (level := compute_median(values))
+        values -= level
     looks, stored = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
     pulses, rows, own_lag = np.ones((len(stored), 4)), np.empty((len(looks), 6)), model.own_lag
     pulses[:, 0], pulses[:, 1], pulses[:, 2] = stored["look"], stored["start"], stored["end"]
@@ -223,11 +237,7 @@ def build_design(
     rows[:, 3] = np.where(looks["is_valid"], looks["sender"].astype(int), NO_INDEX)
     terms, explorers = _Terms(pulses, rows), np.frombuffer(segment.explorers, EXPLORER_DTYPE)
     own_lag_columns = _add_look_terms(terms, model, looks)
-    sizes = {
-        x: model.neighbors.get(x.sender, Neighbor()).parameter_sizes.get(x.parameter) for x in segment.logs
-    }
-    covariates = {log: size / scale for log, size in sizes.items() if size}
-    explorer_variances = _add_explorer_terms(terms, model, explorers, {x.sender for x in covariates}, scale)
+    explorer_variances = _add_explorer_terms(terms, model, explorers, covariates, scale)
     for neighbor in model.neighbors.values():
         if neighbor.size and neighbor.lag:  # Its exploration before the hold settles at its own rate.
             terms.add_term([(-np.inf, 0.0)], neighbor.lag, neighbor.size / scale / 2)
@@ -238,33 +248,23 @@ def build_design(
     drifts, drift_deviations, added_variances = _build_drift_columns(segment, model, times, values)
     own_lag_responses = columns.take(own_lag_columns, axis=1)
     added_variances += own_lag_responses**2 @ (look_spreads / scale) ** 2
-    for sender, neighbor in model.neighbors.items():
-        if (
-            neighbor.size and neighbor.lag and neighbor.lag.delay
-        ):  # Its last trials arrive after its hold starts.
-            start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
-            is_exposed = (times > start) & (times < start + neighbor.lag.delay)
-            added_variances += is_exposed * _compute_exploration_variance(
-                model, sender, neighbor.size / scale
-            )
-    parts = [_build_covariate_columns(times, log, model.get_lag(log.sender)) for log in covariates]
-    deviations = [
-        rows[:, 2],
-        drift_deviations,
-        *(size * _COVARIATE_DEVIATIONS for size in covariates.values()),
-    ]
+    added_variances += _compute_delayed_variances(model, times, explorers, covariates, scale)
+    deviations = [rows[:, 2], drift_deviations, np.array([_compute_curve_error(x) for x in curves])]
     if model.lines:
         waves = np.zeros((len(times), LINE_COUNT), complex)
         waves[:, : len(model.lines)] = np.exp(2j * np.pi * np.outer(segment.start + times, model.lines))
-        parts.insert(0, waves.view(float))
-        deviations.insert(2, np.full(COVARIATE_SIZE, LINE_DEVIATION))
-    columns = np.concatenate([columns, drifts, *parts], axis=1)
+        parts.append(waves.view(float))
+        deviations.append(np.full(2 * LINE_COUNT, LINE_DEVIATION))
+    columns, first = np.concatenate([columns, drifts, *parts], axis=1), len(rows) + len(drift_deviations)
+    is_curve_error = np.zeros(columns.shape[1], bool)
+    is_curve_error[[*terms.curve_errors, *range(first, first + len(curves))]] = True
     indexes = np.full((2, columns.shape[1]), NO_INDEX)
     indexes[:, : len(rows)] = rows[:, 3:5].T
     return Design(
         scale,
         times,
         values,
+        subtracted,
         looks,
         pulses,
         explorers,
@@ -273,7 +273,8 @@ def build_design(
         np.concatenate(deviations),
         indexes[0],
         indexes[1],
-        list(covariates),
+        covariates,
+        is_curve_error,
         added_variances,
         explorer_variances,
     )

@@ -5,21 +5,19 @@ shift explains its readings better.
 """
 
 import math
-from collections import defaultdict
 from collections.abc import Sequence
 
 import numpy as np
 
-from vantra.detection.evidence import ParameterLog, Segment
+from vantra.detection.evidence import Segment
 from vantra.detection.signal import kalman
-from vantra.detection.signal.design import COVARIATE_SIZE, NO_INDEX, Design, SignalModel, build_survey_columns
+from vantra.detection.signal.design import LINE_COUNT, Design, SignalModel
 from vantra.detection.signal.noise import Residuals
 from vantra.experiment.lag import FloatArray
 
 # Lower bounds on prior probabilities: of a visible response, and of a spike or a level shift at a reading.
 MIN_RESPONSE_RATE = 0.02
 MIN_DISTURBANCE_RATE = 0.001
-SURVEY_PROBABILITY = 1e-5  # Of a response to one shape of one logged parameter, if no probe has shown one.
 
 
 class SegmentFit:
@@ -103,16 +101,8 @@ class SegmentFit:
             self._fit_terms()
         self.segment.exposure = self._expected * self.design.scale**2, self.exposure * self.design.scale**2
 
-    def get_covariate_coefficients(self) -> FloatArray:
-        """Return, by covariate and side, the slope of the line and the departures of the pieces."""
-        count = len(self.design.covariates)
-        return self.coefficients[len(self.coefficients) - COVARIATE_SIZE * count :].reshape(
-            count, 2, COVARIATE_SIZE // 2
-        )
-
     def compute_lines(self) -> FloatArray:
-        end = len(self.coefficients) - COVARIATE_SIZE * len(self.design.covariates)
-        lines = slice(end - COVARIATE_SIZE * bool(self.model.lines), end)
+        lines = slice(len(self.coefficients) - 2 * LINE_COUNT * bool(self.model.lines), None)
         return self.design.columns[:, lines] @ self.coefficients[lines]
 
     def get_residuals(self) -> Residuals:
@@ -159,54 +149,22 @@ class SegmentFit:
         delays = np.maximum(rises.min(axis=0) - tolerance, 0.0)
         return dict(sorted(zip(senders.tolist(), delays.tolist(), strict=True), reverse=True))
 
-    def find_covariate(self) -> tuple[ParameterLog, float] | None:
-        """Return the logged parameter that best explains the residuals and its effect, if one does."""
-        model, logs = self.model, [x for x in self.segment.logs if x not in self.design.covariates]
-        if not logs:
-            return None
-        parts = [build_survey_columns(self.design.times, log, model.get_lag(log.sender)) for log in logs]
-        whitened, residuals = self.project_series(np.column_stack(parts))
-        norms, scores = (whitened * residuals).sum(axis=0)[:-1] + 1e-3, residuals[:, -1] @ whitened[:, :-1]
-        fractions = np.clip(scores**2 / norms / max(self.residual_sum, self.degrees_of_freedom), 0.0, 0.999)
-        gains = -self.degrees_of_freedom / 2 * np.log1p(-fractions).reshape(len(logs), -1)
-        is_known = np.array([bool((x := model.neighbors.get(log.sender)) and x.size) for log in logs])
-        gains += np.log(np.where(is_known, MIN_DISTURBANCE_RATE, SURVEY_PROBABILITY))[:, None]
-        best = int(gains.argmax())
-        size = abs(float(scores[best] / norms[best])) * self.design.scale
-        return (logs[best // gains.shape[1]], size) if gains.max() > 0 else None
 
-
-def share_covariates(fits: Sequence[SegmentFit]) -> None:
-    """Solve each fit again with what all the others show of its covariates' responses."""
-    fits = [fit for fit in fits if fit.design.covariates or fit.model.lines]
+def share_lines(fits: Sequence[SegmentFit]) -> None:
+    """Solve each fit again with what all the others show of the spectral lines."""
+    fits = [fit for fit in fits if fit.model.lines and fit.design.scale == fit.model.scale]
     if len(fits) < 2:
         return
-    offsets: dict[tuple[int, str], int] = defaultdict(lambda: COVARIATE_SIZE * len(offsets))
-    lines = [offsets[NO_INDEX, ""]] if fits[0].model.lines else []
-    starts = [lines + [offsets[log.sender, log.parameter] for log in fit.design.covariates] for fit in fits]
-    size = COVARIATE_SIZE * len(offsets)
-    total, prior, parts = np.zeros((size + 1, size + 1)), np.zeros(size + 1), []
-    for fit, row in zip(fits, starts, strict=True):
-        indexes = np.append(np.add.outer(row, np.arange(COVARIATE_SIZE)), size)
-        prior[indexes[:-1]] = fit.design.deviations[1 - len(indexes) :] ** -2.0
-        count = len(fit.products) - len(indexes)
-        products = fit.products.copy()
+    size, parts = 2 * LINE_COUNT + 1, []
+    for fit in fits:
+        count, products = len(fit.products) - size, fit.products.copy()
         products[count:, count:] = fit.whitened[:, count:].T @ fit.whitened[:, count:]
-        part = (
-            _eliminate_leading(products, count) / fit.variance_factor * (fit.design.scale == fit.model.scale)
-        )
-        total[np.ix_(indexes, indexes)] += part
-        parts.append((indexes, part))
-    for fit, (indexes, part) in zip(fits, parts, strict=True):
-        if fit.design.scale == fit.model.scale:
-            absent = np.delete(np.arange(size + 1), indexes)
-            order = np.append(absent, indexes)
-            others = total[np.ix_(order, order)]
-            others[np.diag_indices(len(absent))] += prior[absent]
-            shared = _eliminate_leading(others, len(absent)) - part
-            equations = fit.products.copy()
-            equations[-len(indexes) :, -len(indexes) :] += shared
-            fit.solve_equations(equations[:-1])
+        parts.append(_eliminate_leading(products, count) / fit.variance_factor)
+    total = sum(parts)
+    for fit, part in zip(fits, parts, strict=True):
+        equations = fit.products.copy()
+        equations[-size:, -size:] += total - part
+        fit.solve_equations(equations[:-1])
 
 
 def _eliminate_leading(products: FloatArray, count: int) -> FloatArray:

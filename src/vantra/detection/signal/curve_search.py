@@ -1,0 +1,395 @@
+"""Fit neighbors' curves and lags to all readings during which their trials are known.
+
+Exploration is random, so it is nearly orthogonal to the pulses and to other neighbors. Each curve is
+therefore searched by itself, with the other curves and each segment's own terms projected out.
+"""
+
+import math
+from collections.abc import Mapping, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.linalg import solve_triangular
+
+from vantra.detection.evidence import LogKey
+from vantra.detection.signal import kalman
+from vantra.detection.signal.curves import HIGH, KNEE, LOW, Curve, evaluate_terms, filter_trials
+from vantra.detection.signal.regression import SegmentFit
+from vantra.experiment.compilation import compile_kernel
+from vantra.experiment.lag import FloatArray, Lag
+
+# Log-likelihood that a further term must gain: the log of the number of candidates, and of its precision.
+TERM_PENALTY = 4.0
+KNEE_PENALTY = 1.5
+# The same for a lag other than the expected one.
+LAG_PENALTY = 4.0
+MAX_TERM_COUNT = 12
+MIN_READINGS_PER_TERM = 6
+# Trials beyond a knee. A term for fewer could describe a spike.
+MIN_TRIALS_PER_TERM = 3
+MAX_ITERATION_COUNT = 6
+# At most one reading in this many is masked as a disturbance. More frequent ones may be a neighbor's steps.
+READINGS_PER_DISTURBANCE = 25
+# A look with a larger score is fitted freely, so that a tuner which reacts to it cannot explain it.
+FREE_LOOK_SCORE = 2.0
+
+_SIDES = ((1.0, 0.0), (0.0, 1.0))
+_SMOOTH_TERMS = np.array(
+    [(1, 0, 1, -1), (2, 0, 1, 1), *((power, 0, *side) for power in range(3) for side in _SIDES)], float
+)
+_KNEE_QUANTILES = np.arange(1, 7) / 7
+_KNEE_OFFSETS = np.outer([-1, 1], 3.0 ** np.arange(-5.3, -2)).ravel()  # Of the explored range.
+_LAG_OFFSETS = np.array([(x, y) for x in (0, -1, 1) for y in (0, -0.5, 0.5, -1, 1)], float)
+_TIME_CONSTANT_TRIALS = (0.0, 0.5, 1.2, 3.0, 7.0, 17.0, 40.0)
+
+
+class Trials(NamedTuple):
+    """One parameter's log, on the timeline of a `StackedReadings`."""
+
+    starts: FloatArray
+    positions: FloatArray
+    is_logged: NDArray[np.bool_]  # By reading.
+
+
+class CurveStart(NamedTuple):
+    """Where the search for a curve begins."""
+
+    terms: FloatArray
+    lag: Lag
+    expected_lag: Lag
+    penalty: float  # The log-likelihood that the curve must gain.
+    is_lag_known: bool  # Otherwise only the delay is, to within a trial.
+
+
+def _whiten_segment(fit: SegmentFit) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return a filter, the whitened readings, and an orthonormal basis of the terms that are not curves."""
+    design, extras, count = fit.design, fit.extras.copy(), len(fit.trials)
+    if (limit := 1 + count // READINGS_PER_DISTURBANCE) < fit.disturbance_count:
+        extras[kalman.SPIKES] -= design.added_variances
+        extras[:2] *= extras[:2] >= np.sort(extras[:2], axis=None)[-limit]
+        extras[kalman.SPIKES] += design.added_variances
+    rows = kalman.build_filter(fit.trials, fit.model.spectrum, extras)
+    is_look = np.arange(len(fit.is_selected)) < len(design.looks)
+    is_free = fit.is_selected | is_look & (
+        fit.coefficients**2 > FREE_LOOK_SCORE**2 * fit.covariance.diagonal()
+    )
+    is_free &= ~design.is_curve_error
+    whitened = kalman.whiten_series(
+        rows, np.column_stack([design.columns[:, is_free], design.values + design.subtracted])
+    )
+    columns, deviations = (
+        whitened[:, :-1],
+        np.where(design.deviations > 0, design.deviations, np.inf)[is_free],
+    )
+    products = columns.T @ columns
+    precisions = 1 / (deviations**2 + 4 * fit.coefficients[is_free] ** 2) + 1e-12 * (1 + products.diagonal())
+    values, vectors = np.linalg.eigh(products + np.diag(precisions))
+    basis = columns @ (vectors / np.sqrt(np.maximum(values, 1e-14 * values[-1])))
+    # `I - basis @ basis.T` is the precision that remains. Its square root has the same form.
+    values, vectors = np.linalg.eigh(basis.T @ basis)
+    return rows, whitened[:, -1], basis @ (vectors / np.sqrt(1 + np.sqrt(np.maximum(1 - values, 0.0))))
+
+
+@compile_kernel
+def _project_segments(
+    series: FloatArray, basis: FloatArray, bounds: NDArray[np.int64], weights: FloatArray
+) -> FloatArray:
+    """Remove from each segment of `series` its part along that segment's `basis`, and weight the rest."""
+    width = series.shape[1]
+    for segment in range(len(weights)):
+        products = np.zeros((bounds[segment, 2], width))
+        for index in range(bounds[segment, 0], bounds[segment, 1]):
+            for term in range(len(products)):
+                for column in range(width):
+                    products[term, column] += basis[index, term] * series[index, column]
+        for index in range(bounds[segment, 0], bounds[segment, 1]):
+            for term in range(len(products)):
+                for column in range(width):
+                    series[index, column] -= basis[index, term] * products[term, column]
+            for column in range(width):
+                series[index, column] *= weights[segment]
+    return series
+
+
+class StackedReadings:
+    """Segments on one timeline, transformed so that their noise is white with a variance of about 1."""
+
+    def __init__(self, fits: Sequence[SegmentFit]) -> None:
+        self.fits, self.trial_seconds = fits, fits[0].model.trial_seconds
+        # No lag carries a response across half of this.
+        self._spacing = 1e4 * self.trial_seconds + 4 * max(fit.design.times[-1] for fit in fits)
+        self.times = np.concatenate([fit.design.times + x * self._spacing for x, fit in enumerate(fits)])
+        rows, values, bases = zip(*map(_whiten_segment, fits), strict=True)
+        self._counts, widths = np.array([basis.shape for basis in bases]).T
+        ends = self._counts.cumsum()
+        self.bounds = np.column_stack([ends - self._counts, ends, widths])
+        self._rows, self._basis = np.concatenate(rows), np.zeros((ends[-1], widths.max()))
+        for (first, end, width), basis in zip(self.bounds.tolist(), bases, strict=True):
+            self._basis[first:end, :width] = basis
+        self._freedoms = np.maximum(
+            self._counts - 1 - np.add.reduceat(self._basis**2, ends - self._counts).sum(1), 1
+        )
+        scales, self._weights = np.array([fit.design.scale for fit in fits]), np.ones(len(fits))
+        self.values = self._project_series(np.concatenate(values).reshape(-1, 1))[:, 0]
+        self._weights /= scales
+        self.residuals = self.values.copy()
+        if any(fit.design.covariates for fit in fits):
+            subtracted = np.concatenate([fit.design.subtracted * fit.design.scale for fit in fits])
+            self.residuals -= self.transform_series(subtracted.reshape(-1, 1))[:, 0]
+        # A segment counts for less if it is noisier than the filter assumes.
+        factors = (
+            np.maximum(np.add.reduceat(self.residuals**2, ends - self._counts) / self._freedoms, 1) ** -0.5
+        )
+        self._weights *= factors
+        self.values *= np.repeat(factors, self._counts)
+        self.residuals *= np.repeat(factors, self._counts)
+
+    def _project_series(self, whitened: FloatArray) -> FloatArray:
+        return _project_segments(whitened, self._basis, self.bounds, self._weights)
+
+    def transform_series(self, series: FloatArray) -> FloatArray:
+        """`series` is in the channel's unit. The filter starts anew in each segment."""
+        return self._project_series(kalman.whiten_series(self._rows, series))
+
+    def count_freedoms(self, is_selected: NDArray[np.bool_]) -> float:
+        return float(self._freedoms @ is_selected[self.bounds[:, 0]])
+
+    def list_trials(self, key: LogKey) -> Trials:
+        starts, positions, is_logged = [], [], []
+        for index, fit in enumerate(self.fits):
+            log = next((x for x in fit.segment.logs if x.key == key), None)
+            times, values = log.get_trials() if log else (np.zeros(1), np.zeros(1))
+            times[0] = -self._spacing / 2
+            starts.append(np.maximum(times, times[0]) + index * self._spacing)
+            positions.append(values)
+            is_logged.append(log is not None)
+        return Trials(np.concatenate(starts), np.concatenate(positions), np.repeat(is_logged, self._counts))
+
+    def compute_columns(self, trials: Trials, targets: FloatArray, lags: FloatArray) -> FloatArray:
+        return self.transform_series(filter_trials(self.times, trials.starts, targets, lags))
+
+
+@compile_kernel
+def _sweep_term(products: FloatArray, is_selected: NDArray[np.bool_], term: int) -> None:
+    """Add `term` to the regression, or remove it, with the symmetric sweep operator."""
+    pivot, row = products[term, term], products[term].copy()
+    for one in range(len(row)):
+        factor = row[one] / pivot
+        for two in range(len(row)):
+            products[one, two] -= factor * row[two]
+    for one in range(len(row)):
+        products[one, term] = products[term, one] = row[one] / abs(pivot)
+    products[term, term], is_selected[term] = -1 / pivot, not is_selected[term]
+
+
+@compile_kernel
+def _select_terms(
+    products: FloatArray, penalties: FloatArray, start_count: int, freedoms: float, max_count: int
+) -> NDArray[np.bool_]:
+    """Start with the first `start_count` terms, and exchange, drop or add one while that gains its penalty.
+
+    `products` is the Gram matrix of the terms and the readings. It is swept in place.
+    """
+    size, count = len(penalties), 0
+    is_selected, floors = np.zeros(size, np.bool_), np.empty(size + 1)
+    for term in range(size + 1):
+        floors[term] = (1e-7 if term < size else 1e-9) * products[term, term] + 1e-30
+    for term in range(start_count):
+        if products[term, term] > floors[term] and count < max_count:
+            _sweep_term(products, is_selected, term)
+            count += 1
+    for _ in range(2 * max_count):
+        has_changed = False
+        for old in range(size + 1):  # The last pass removes no term.
+            if old < size and is_selected[old]:
+                _sweep_term(products, is_selected, old)
+                count -= 1
+            elif old < size or count >= max_count:
+                continue
+            best, best_gain = -1, 0.0 if count else -np.inf
+            for term in range(size):
+                if not is_selected[term] and products[term, term] > floors[term]:
+                    explained = products[term, size] ** 2 / products[term, term]
+                    rest = max(products[size, size] - explained, floors[size])
+                    gain = (freedoms - count - 1) / 2 * np.log1p(explained / rest) - penalties[term]
+                    gain += 0.1 * (term == old)  # A tie changes nothing.
+                    if gain > best_gain:
+                        best, best_gain = term, gain
+            if best >= 0:
+                _sweep_term(products, is_selected, best)
+                count += 1
+            has_changed |= best != (old if old < size else -1)
+        if not has_changed:
+            break
+    return is_selected
+
+
+def _list_candidate_terms(terms: FloatArray, sides: Sequence[FloatArray]) -> FloatArray:
+    """Return `terms`, their variations and a coarse grid. `sides` are the sorted distances from neutral."""
+    rows = [(power, knee, high, low) for power, knee, high, low in terms.tolist()]
+    for distances, side in zip(sides, _SIDES, strict=True):
+        if len(distances) < 2 * MIN_TRIALS_PER_TERM:
+            continue
+        limit, span = distances[-1 - MIN_TRIALS_PER_TERM], distances[-1] - distances[0]
+        knees = distances[(_KNEE_QUANTILES * len(distances)).astype(int)].tolist()
+        knees += [row[KNEE] for row in rows[: len(terms)] if row[KNEE]]
+        rows += [(power, knee, *side) for knee in knees if knee <= limit for power in (0.0, 1.0)]
+        for power, center, high, low in rows[: len(terms)]:
+            if center and (high, low) == side:
+                rows += [
+                    (power, x, *side) for x in (center + span * _KNEE_OFFSETS).tolist() if 0 < x <= limit
+                ]
+    return np.array(list(dict.fromkeys([*rows, *map(tuple, _SMOOTH_TERMS.tolist())])))
+
+
+def _normalize_terms(terms: FloatArray) -> FloatArray:
+    """Return the distinct `terms` with a coefficient of 1."""
+    result = terms.copy()
+    result[:, HIGH:] /= np.where(terms[:, HIGH], terms[:, HIGH], terms[:, LOW])[:, None]
+    return result + 0.0
+
+
+def _to_rows(*lags: Lag) -> FloatArray:
+    return np.array([(lag.time_constant, lag.delay) for lag in lags], float)
+
+
+class _Search:
+    """The search for one curve. `others` are the transformed terms of the other curves."""
+
+    def __init__(self, readings: StackedReadings, trials: Trials, others: FloatArray) -> None:
+        self.readings, self.trials, self.basis = readings, trials, others
+        if others.shape[1]:
+            products = others.T @ others
+            factor = np.linalg.cholesky(products + np.diag(1e-10 * products.diagonal() + 1e-30))
+            self.basis = solve_triangular(factor, others.T, lower=True, check_finite=False).T
+        self.values = self._project_series(readings.values)
+        self.null_sum = float(self.values**2 @ trials.is_logged) + 1e-30
+        logged_basis = self.basis[trials.is_logged]
+        self.freedoms = readings.count_freedoms(trials.is_logged) - float((logged_basis**2).sum())
+        self.sides = [np.sort(x[x > 0]) for x in (trials.positions, -trials.positions)]
+
+    def _project_series(self, series: FloatArray) -> FloatArray:
+        return series - self.basis @ (self.basis.T @ series) if self.basis.shape[1] else series
+
+    def compute_gains(self, explained: FloatArray) -> FloatArray:
+        """Return the log-likelihood of each `explained` sum of squares, relative to no response."""
+        return np.asarray(-self.freedoms / 2 * np.log(np.maximum(1 - explained / self.null_sum, 1e-9)))
+
+    def compute_columns(self, terms: FloatArray, lags: FloatArray) -> FloatArray:
+        targets = evaluate_terms(self.trials.positions, terms).sum(axis=1, keepdims=True)
+        return self._project_series(self.readings.compute_columns(self.trials, targets, lags))
+
+    def score_lags(self, terms: FloatArray, lags: FloatArray) -> FloatArray:
+        columns = self.compute_columns(terms, lags)
+        return self.compute_gains(
+            (self.values @ columns) ** 2 / (np.einsum("ij,ij->j", columns, columns) + 1e-30)
+        )
+
+    def search_lag(self, terms: FloatArray, start: Lag, expected: Lag, step: float) -> Lag:
+        """Return the best lag on a grid around `start` that narrows from `step`, or else `expected`."""
+        trial_seconds, floor = self.readings.trial_seconds, self.readings.trial_seconds / 3
+        best, limits = _to_rows(start)[0], 4 * _TIME_CONSTANT_TRIALS[-1] * trial_seconds
+        for _ in range(4 * MAX_ITERATION_COUNT):
+            lags = best + step * _LAG_OFFSETS * [best[0] + floor, trial_seconds]
+            lags = np.vstack([lags.clip(0.0, limits), _to_rows(expected)])
+            gains = self.score_lags(terms, lags)
+            index = int((gains[:-1] > gains[:-1].max() - 0.05).argmax())
+            best = lags[index]
+            if gains[:-1].min() > gains[index] - 2 or step < 1e-3:
+                break
+            if gains[index] < gains[0] + 0.5 or np.abs(_LAG_OFFSETS[index]).max() < 1:
+                step /= 2.5
+        return Lag(*best.tolist()) if gains[index] > gains[-1] + LAG_PENALTY else expected
+
+    def search_wide_lags(self, start: CurveStart) -> Lag:
+        trial_seconds = self.readings.trial_seconds
+        delays = np.unique(np.maximum(start.lag.delay + trial_seconds * np.arange(-1.5, 0.6, 0.5), 0.0))
+        grid = [
+            (trials * trial_seconds, delay) for trials in _TIME_CONSTANT_TRIALS for delay in delays.tolist()
+        ]
+        lags = np.vstack([_to_rows(start.expected_lag), grid])
+        return Lag(*lags[self.score_lags(start.terms, lags).argmax()].tolist())
+
+    def select_terms(self, terms: FloatArray, lag: Lag) -> tuple[FloatArray, float]:
+        """Return the best terms near `terms` with their coefficients, and the sum of squares explained."""
+        candidates = _list_candidate_terms(_normalize_terms(terms), self.sides)
+        targets = evaluate_terms(self.trials.positions, candidates)
+        columns = self._project_series(self.readings.compute_columns(self.trials, targets, _to_rows(lag)))
+        products = np.empty((len(candidates) + 1,) * 2)
+        products[:-1, :-1], products[-1, -1] = columns.T @ columns, self.null_sum
+        products[-1, :-1] = products[:-1, -1] = self.values @ columns
+        max_count = min(max(int(self.freedoms / MIN_READINGS_PER_TERM), 1), MAX_TERM_COUNT)
+        penalties = TERM_PENALTY + KNEE_PENALTY * (candidates[:, KNEE] > 0)
+        is_selected = _select_terms(products, penalties, len(terms), self.freedoms, max_count)
+        candidates[:, HIGH:] *= products[:-1, -1:]
+        return candidates[is_selected], self.null_sum - float(products[-1, -1])
+
+    def fit_curve(self, start: CurveStart) -> Curve | None:
+        """Alternate between the terms and the lag. Return None if the curve does not gain its penalty."""
+        if self.freedoms < MIN_READINGS_PER_TERM:
+            return None
+        terms, lag, step, gain = start.terms, start.lag, 0.15, -math.inf
+        if not start.is_lag_known:
+            lag, step = self.search_wide_lags(start), 0.4
+        for iteration in range(MAX_ITERATION_COUNT):
+            lag = self.search_lag(terms, lag, start.expected_lag, step)
+            terms, explained = self.select_terms(terms, lag)
+            if not explained > 0:
+                return None
+            previous, gain, step = gain, float(self.compute_gains(np.array(explained))), max(step / 2, 0.05)
+            # A response below the noise has no detail to resolve.
+            if gain < previous + 1 or (not iteration and 2 * explained < self.null_sum):
+                break
+        penalty = (
+            start.penalty + TERM_PENALTY * (len(terms) - 1) + KNEE_PENALTY * np.count_nonzero(terms[:, KNEE])
+        )
+        if gain < penalty + LAG_PENALTY * (lag != start.expected_lag):
+            return None
+        targets = evaluate_terms(self.trials.positions, terms).sum(axis=1)[self.trials.positions != 0]
+        variance = float(targets.var()) / (1 + 2 * lag.time_constant / self.readings.trial_seconds)
+        score = math.sqrt(self.freedoms * math.expm1(2 * gain / self.freedoms))
+        count = int(self.trials.is_logged.sum())
+        return Curve(lag, terms.tobytes(), float(np.abs(targets).max()), variance, score, count)
+
+    def is_better(self, new: Curve | None, old: Curve) -> bool:
+        """Return whether these readings refute `old`, which rests on more of them, in favor of `new`."""
+        explained = []
+        for curve in (new, old):
+            column = (
+                self.compute_columns(curve.get_terms(), _to_rows(curve.lag))[:, 0]
+                if curve
+                else 0 * self.values
+            )
+            explained.append(column @ (2 * self.values - column))
+        new_gain, old_gain = self.compute_gains(np.array(explained)).tolist()
+        return bool(new_gain - old_gain > LAG_PENALTY + TERM_PENALTY * len(new.get_terms() if new else ()))
+
+
+def fit_curves(
+    readings: StackedReadings, known: Mapping[LogKey, Curve], starts: Mapping[LogKey, CurveStart]
+) -> tuple[dict[LogKey, Curve], float]:
+    """Search from each of `starts` in turn, and add, replace or drop that curve among the `known` ones.
+
+    Returns the curves, and the factor by which they have lowered the residual variance.
+    """
+    curves, logged = dict(known), {log.key for fit in readings.fits for log in fit.segment.logs}
+    trials = {key: readings.list_trials(key) for key in logged & {*known, *starts}}
+
+    def compute_columns(key: LogKey) -> FloatArray:
+        targets = evaluate_terms(trials[key].positions, curves[key].get_terms())
+        return readings.compute_columns(trials[key], targets, _to_rows(curves[key].lag))
+
+    columns = {key: compute_columns(key) for key in known if key in logged}
+    for key, start in starts.items():
+        columns.pop(key, None)
+        others = np.column_stack([np.empty((len(readings.times), 0)), *columns.values()])
+        search, old = _Search(readings, trials[key], others), curves.pop(key, None)
+        curve = search.fit_curve(start)
+        if old and old.reading_count > trials[key].is_logged.sum() and not search.is_better(curve, old):
+            curve = old
+        if curve:
+            curves[key] = curve
+            columns[key] = compute_columns(key)
+    residuals = readings.values - sum(column.sum(axis=1) for column in columns.values())
+    return curves, float(readings.residuals @ readings.residuals / (residuals @ residuals + 1e-30))
