@@ -1,0 +1,48 @@
+# Closing the holes in the promises
+
+[The last fault runs](final-fault-runs.md) and five cases on real processes showed the faults below at commit e847266.
+Options that have no numbers were rejected by argument.
+
+## Proof after a restore (P1)
+
+A replacement with an empty state directory proved neutral for a paused process, whose lease the backup lacked.
+
+| option | result |
+| --- | --- |
+| An operator releases every loop. | Safe, but 40,000 releases follow each restore. |
+| Any agent that was connected for 60 s before the restore proves it. | It depends on a timeout, and the agent cannot know that no request was lost. |
+| The marker must continue the backup's processes, or have a later token. | Chosen. The store already had each loop's process, and the marker its predecessors. |
+
+The first version knew only a process that was alone. A backup just after a restart has two, and schedule 400639 stayed quarantined.
+One case remains that no survivor can know: a second state directory gets a lease after the backup while the first is offline,
+and the first returns after the restore. Refusing every agent that restarted would cover it, but also every planned migration.
+
+## The values in force (P5)
+
+A read-back cannot tell rounding from another controller's limit, and better guesses only move the boundary. So a release reports what was
+in force, and the verdict's amplitude follows. A declared step bounds rounding exactly. Refused fractions alone no longer make an
+integer; that guess also caused all five short rests, by rounding a tuner's values to neutral.
+
+A second writer within the 2% tolerance caused six failed schedules. A narrower tolerance would void every hold of a noisy
+read-back. Noise changes again without a write and another writer's value does not, so the agent waits for the next reading.
+
+## `max_pushes_per_day`
+
+Of eight failures, six combined a restore with lost state. In the other two, steps of a ramp landed after the return to neutral.
+
+| option | result |
+| --- | --- |
+| An agent with a new state directory waits a day. | A first installation would wait too, and the planner would give up on the refusals. |
+| Count every failed write. | A long outage would block the loop for a day. |
+| A restore fills the ledger for a day; a write counts if it overlaps one of the other kind. | Chosen. The planner knows both, and waits. |
+
+## Guardrails after a clock step
+
+The receiver's node was 38 s behind the sender's, so the push began before the receiver's window. A wider window only moves the
+limit. The receiver now reads from the assignment on, and longer by any step that it has seen. It costs one read and one message
+a trial during the rest before a round, for loops with a guardrail only.
+
+## A late write of neutral
+
+Writing the tuner's values again at once raced with its next trial, and one read took a running controller for the late write.
+So the agent waits a trial, does nothing if the tuner has written, and with a read-back needs two matching readings.
