@@ -108,11 +108,21 @@ class SegmentBuilder:
         channel.model.own_lag = learn_own_lag(
             known,
             readings.times - origin,
-            readings.values,
+            readings.values - self._predict_exploration(channel, readings.times - origin),
             *pulses,
             channel.trial_seconds,
             channel.model.noise.unit or math.inf,
+            channel.model.sensor.quantum,
         )
+
+    def _predict_exploration(self, channel: ChannelState, times: FloatArray) -> FloatArray:
+        """Return the known responses to the logs that `build_segment` has loaded."""
+        responses = np.zeros(len(times))
+        for sender, neighbor in channel.model.neighbors.items():
+            for log in self._logs.get(sender, ()):
+                if curve := neighbor.curves.get(log.parameter):
+                    responses += curve.compute_response(times, *log.get_trials())
+        return responses
 
     def build_segment(
         self, channel: ChannelState, pushes: Sequence[Push], readings: Readings

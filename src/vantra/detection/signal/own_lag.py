@@ -9,9 +9,11 @@ from typing import NamedTuple
 
 import msgspec
 import numpy as np
+from scipy.ndimage import uniform_filter1d
 
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.responses import compute_responses, list_unit_pulses, repeat_lags
+from vantra.detection.signal.stepwise import select_columns
 from vantra.experiment.lag import FloatArray, Lag
 
 # Near-differencing keeps drift and level shifts from resembling a slow transient.
@@ -22,6 +24,12 @@ MIN_QUALITY = 10.0
 EXCLUSION_PENALTY = 4.0
 FINAL_ERROR = 0.02
 MAX_PULSE_COUNT = 6  # More add little precision.
+# Log-likelihood that a response to a neighbor's pulse must gain.
+NEIGHBOR_PENALTY = 5.0
+NEIGHBOR_TIME_CONSTANT_TRIALS = (0.0, 1.0, 3.0, 9.0)
+# The variance of the residuals is estimated over this many readings, because neighbors explore for a time.
+VARIANCE_WINDOW = 7
+MAX_PASS_COUNT = 3
 
 
 class OwnLag(msgspec.Struct, array_like=True, frozen=True):
@@ -51,21 +59,45 @@ def _prewhiten(series: FloatArray) -> FloatArray:
 class _Transients:
     """A line, a decay from the start of the hold, own `pulses` and `others`, fitted to `values`."""
 
-    def __init__(self, times: FloatArray, values: FloatArray, pulses: FloatArray, others: FloatArray) -> None:
-        self.times = times
+    def __init__(
+        self, times: FloatArray, values: FloatArray, pulses: FloatArray, min_variance: float
+    ) -> None:
+        self.times, self.min_variance = times, min_variance
         self.pulses = list_unit_pulses(np.vstack([[-np.inf, 0.0], pulses]))
-        self.fixed = _prewhiten(np.column_stack([others, np.ones(len(times)), times / times[-1], values])).T
+        self.fixed = _prewhiten(np.column_stack([np.ones(len(times)), times / times[-1], values])).T
+        self.weights = np.ones(len(times) - 1)
+
+    def _compute_columns(self, pulses: FloatArray, lags: FloatArray) -> FloatArray:
+        return _prewhiten(compute_responses(self.times, pulses, repeat_lags(lags, len(pulses))))
+
+    def select_neighbors(self, pulses: FloatArray, lags: FloatArray, own_lags: FloatArray) -> None:
+        """Include the responses to the neighbors' `pulses` under `lags` that no own response explains."""
+        own = np.column_stack([self._compute_columns(self.pulses, own_lags), self.fixed[-3:-1].T])
+        columns = self._compute_columns(list_unit_pulses(pulses), lags)
+        weights = self.weights * (self.times[:-1] > own_lags[:, 1].max())
+        series, own = np.column_stack([columns, self.fixed[-1]]) * weights[:, None], own * weights[:, None]
+        series -= own @ np.linalg.solve(own.T @ own + 1e-9 * np.eye(own.shape[1]), own.T @ series)
+        freedoms = float(np.count_nonzero(weights) - own.shape[1])
+        if freedoms >= 8:
+            penalties = np.full(columns.shape[1], NEIGHBOR_PENALTY)
+            is_selected = select_columns(series.T @ series, penalties, 0, freedoms, int(freedoms / 3))
+            self.fixed = np.vstack([columns[:, is_selected].T, self.fixed[-3:]])
+
+    def weigh_readings(self, fit: _Fit) -> None:
+        """Give less weight to stretches whose residuals are several times those of the calmest quarter."""
+        variances = uniform_filter1d((fit.residuals / self.weights) ** 2, VARIANCE_WINDOW, mode="mirror")
+        limit = 4 * max(float(np.sort(variances)[len(variances) // 4]), self.min_variance) + 1e-20
+        self.weights = np.sqrt(limit / np.maximum(variances, limit))
 
     def fit_grid(self, time_constants: FloatArray, delays: FloatArray) -> _Fit:
         lags = np.array([(x, y) for y in delays.tolist() for x in time_constants.tolist()])
         count, size = len(self.pulses), len(self.times) - 1
-        responses = _prewhiten(compute_responses(self.times, self.pulses, repeat_lags(lags, count)))
+        responses = self._compute_columns(self.pulses, lags)
         series = np.empty((len(lags), count + len(self.fixed), size))
         series[:, :count], series[:, count:] = responses.reshape(size, count, -1).T, self.fixed
         # Until the delay has passed, the readings show the tuner's last trials.
         excluded_counts = self.times.searchsorted(lags[:, 1], "right")
-        if excluded_counts.any():
-            series *= (np.arange(size) >= excluded_counts[:, None])[:, None]
+        series *= ((np.arange(size) >= excluded_counts[:, None]) * self.weights)[:, None]
         products = series @ series.transpose(0, 2, 1) + 1e-12 * np.eye(series.shape[1])
         coefficients = np.linalg.solve(products[:, :-1, :-1], products[:, :-1, -1:])
         residuals = series[:, -1] - (coefficients.transpose(0, 2, 1) @ series[:, :-1])[:, 0]
@@ -78,7 +110,9 @@ class _Transients:
             np.linalg.inv(products[best, :-1, :-1])[tested, tested],
             coefficients[best, tested, 0],
         )
-        quality = math.sqrt(abs(sizes @ np.linalg.solve(covariance, sizes)) / variances[best])
+        quality = math.sqrt(
+            abs(sizes @ np.linalg.solve(covariance, sizes)) / max(variances[best], self.min_variance)
+        )
         return _Fit(Lag(*lags[best].tolist()), float(sums[best]), quality, residuals[best])
 
     def refine_fit(self, fit: _Fit, trial_seconds: float, delay_step: float) -> _Fit:
@@ -134,19 +168,20 @@ def _has_misfit(fit: _Fit) -> bool:
     return bool(fit.residual_sum > 3 * len(fit.residuals) * deviation**2)
 
 
-def _select_neighbor_responses(
-    times: FloatArray, pulses: FloatArray, fit: _Fit, values: FloatArray
-) -> FloatArray:
-    """Return the responses to the neighbors' `pulses` that could distort `fit`, or pass for it."""
-    time_constant, delay = fit.lag.time_constant, fit.lag.delay
-    lags = np.array([(time_constant, 0.0), (time_constant, delay), (2 * time_constant, delay)])
-    responses = compute_responses(times, list_unit_pulses(pulses), repeat_lags(lags, len(pulses)))
-    series = _prewhiten(responses)
-    series -= series.mean(axis=0)
-    scores = (np.array([fit.residuals, _prewhiten(values)]) @ series) ** 2 / ((series**2).sum(axis=0) + 1e-9)
-    ranks = np.argsort(-scores.reshape(2, -1, len(lags)).max(axis=2))
-    chosen = np.unique(ranks[:, : min(MAX_PULSE_COUNT, len(times) // 16)])
-    return responses.reshape(len(times), -1, len(lags))[:, chosen].reshape(len(times), -1)
+def _fit_beside_neighbors(transients: _Transients, pulses: FloatArray, trial_seconds: float) -> _Fit:
+    """Alternate between the own lag, the responses to the neighbors' `pulses`, and the readings' weights."""
+    lags = np.array([(trials * trial_seconds, 0.0) for trials in NEIGHBOR_TIME_CONSTANT_TRIALS])
+    own_lags, neighbor_lags, previous = lags[::2], lags, 0.0
+    for _ in range(MAX_PASS_COUNT):
+        if len(pulses):
+            transients.select_neighbors(pulses, neighbor_lags, own_lags)
+        fit = transients.search_lag(trial_seconds, transients.times[-1] / 3)
+        if fit.quality > 3 / FINAL_ERROR or (fit.quality < 1.2 * previous and not _has_misfit(fit)):
+            break
+        transients.weigh_readings(fit)
+        own_lags, previous = np.array([(fit.lag.time_constant, fit.lag.delay)]), fit.quality
+        neighbor_lags = np.vstack([own_lags, own_lags * (1.5, 1) + (0, trial_seconds / 4), lags[::2]])
+    return transients.fit_grid(*np.array([[fit.lag.time_constant], [fit.lag.delay]]))
 
 
 def learn_own_lag(
@@ -157,6 +192,7 @@ def learn_own_lag(
     neighbor_pulses: FloatArray,
     trial_seconds: float,
     noise_unit: float,
+    quantum: float,
 ) -> OwnLag:
     """Return the better of `known` and one hold's fit. Times count from the start of the hold."""
     is_current = known.is_verified and not known.is_outdated
@@ -171,14 +207,13 @@ def learn_own_lag(
         is_visible = abs(values[1]) > MIN_QUALITY * np.sort(np.abs(np.diff(values)))[len(values) // 2]
         if known.is_verified or known.is_absent or known.error < FINAL_ERROR or not is_visible:
             return known
-    max_delay = times[-1] / 3
-    transients = _Transients(times, values, pulses, np.empty((len(times), 0)))
-    fit = transients.search_lag(trial_seconds, max_delay)
-    is_doubtful = fit.lag.delay > trial_seconds / 2 or (_has_misfit(fit) and fit.quality < 3 / FINAL_ERROR)
-    if len(neighbor_pulses) and is_doubtful:
-        others = _select_neighbor_responses(times, neighbor_pulses, fit, values)
-        transients = _Transients(times, values, pulses, others)
-        fit = transients.search_lag(trial_seconds, max_delay)
+    # Rounding is noise too, even if the readings do not flicker.
+    transients = _Transients(times, values, pulses, (1 + PREWHITENING**2) * (quantum / size) ** 2 / 12)
+    fit = transients.search_lag(trial_seconds, times[-1] / 3)
+    if fit.lag.delay > trial_seconds / 2 or (
+        fit.quality < 3 / FINAL_ERROR and (len(pulses) or _has_misfit(fit))
+    ):
+        fit = _fit_beside_neighbors(transients, neighbor_pulses, trial_seconds)
     if not fit.quality >= MIN_QUALITY:
         if known.is_verified or not len(pulses) or fit.residuals.std() * size > 2 * noise_unit:
             return known
