@@ -1,30 +1,37 @@
 """Pins the stored format, including the detector's evidence and demands inside the records.
 
-A released fixture never changes. Fields with defaults and enum members may be appended; any other change
-needs a new `FORMAT_VERSION` and a reader for the old one.
-`python -m tests.store.test_stored_format` writes the fixture of the current version.
+Each release has a fixture, which never changes: a completed sweep and a paused one as a snapshot and as a
+backup, the map that the release read from them, and its record layouts. Fields with defaults and enum members
+may be appended; any other change needs a new format and a reader for the old one.
+`python -m tests.store.test_stored_format RELEASE` writes the fixture of the current commit.
 """
 
 import asyncio
 import importlib
 import pkgutil
 import re
+import sys
 from pathlib import Path
 
 import msgspec
+import pytest
 
 import vantra
-from tests.coordinator.sweep_harness import DAY, SweepHarness
+from tests.coordinator.sweep_harness import SweepHarness
+from vantra.cluster.backup import load_backup, write_backup
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, TEST_DTYPE, Evidence
 from vantra.experiment import demand
-from vantra.protocol.views import PairStatus
-from vantra.simulation.virtual.snapshot import load_snapshot, save_snapshot
-from vantra.store.codec import FORMAT_VERSION, Codec
+from vantra.simulation.virtual.snapshot import StoreSnapshot, load_snapshot, save_snapshot
+from vantra.store.codec import Codec
+from vantra.store.format import FORMAT_1_EVIDENCE_PREFIX, has_current_format
+from vantra.store.memory import MemoryStore
+from verification.campaign.upgrade import find_differences
 
-FIXTURE_DIRECTORY = Path(__file__).with_name(f"format_{FORMAT_VERSION}")
-# The detector's own records in format 1. They are converted when they are read, as the last test shows.
+# By release, the settings of its fleet.
+RELEASES = {"f012e28": {}, "e847266": {"max_hold_seconds": 600}}
+# The detector's records, which are converted when they are read, and format 1's lists of readings.
 CONVERTED_PATTERN = re.compile(
-    r"\[|(Attempt|ChannelModel|Evidence|NoiseModel|PairEvidence|QuantizerCounts) ="
+    r"\[|VarTuple.Bytes|List.List.Bytes|(Attempt|ChannelModel|Evidence|NoiseModel|PairEvidence|QuantizerCounts) ="
 )
 EVIDENCE_LAYOUT_PATH = Path(__file__).with_name("evidence_layout_2.txt")
 
@@ -72,10 +79,31 @@ def describe_layout():
     return definitions
 
 
-def test_record_layouts_only_extend_those_of_the_format_version():
-    definitions = describe_layout()
-    released = (FIXTURE_DIRECTORY / "layout.txt").read_text().splitlines()
-    readable = {line for lines in definitions.values() for line in lines}
+def get_fixture_directory(release):
+    return Path(__file__).with_name(release)
+
+
+async def read_map(harness):
+    pairs = await harness.read_pairs()
+    views = {
+        "verdicts": await harness.read_verdicts(),
+        "pairs": {x: await harness.call_service("maps.get_pair", *x) for x in pairs},
+        "archive": {x: await harness.call_service("maps.get_pair", *x, sweep_id=1) for x in pairs},
+        "sweep": await harness.call_service("sweeps.get_sweep", 1),
+    }
+    return msgspec.json.encode(views)
+
+
+async def restore_backup(path, unix_time):
+    store = MemoryStore()
+    await load_backup(store, path, unix_time)
+    return StoreSnapshot((await store.get_range("")).entries, store.revision, unix_time)
+
+
+@pytest.mark.parametrize("release", RELEASES)
+def test_record_layouts_only_extend_those_of_each_release(release):
+    released = (get_fixture_directory(release) / "layout.txt").read_text().splitlines()
+    readable = {line for lines in describe_layout().values() for line in lines}
     assert {line for line in released if not CONVERTED_PATTERN.match(line)} <= readable
 
 
@@ -84,35 +112,49 @@ def test_evidence_layout_only_extends_its_pinned_version():
     assert set(pinned) <= {line for lines in describe_layout().values() for line in lines}
 
 
-def test_saved_history_is_readable_and_a_saved_sweep_resumes():
-    harness = SweepHarness(previous=load_snapshot(FIXTURE_DIRECTORY))
+@pytest.mark.parametrize("is_backup", [False, True], ids=["store", "backup"])
+@pytest.mark.parametrize("release", RELEASES)
+def test_saved_map_opens_whole_and_a_saved_sweep_resumes(release, is_backup):
+    directory = get_fixture_directory(release)
+    snapshot = load_snapshot(directory)
+    if is_backup:
+        snapshot = asyncio.run(restore_backup(directory / "store.backup", snapshot.unix_time + 3600))
+    harness = SweepHarness(previous=snapshot, node_count=3, **RELEASES[release])
 
     @harness.run_script
     async def run_test():
-        pair = await harness.call_service("maps.get_pair", "a", "b", sweep_id=1)
-        assert pair.status is PairStatus.COUPLED
-        assert 8 < pair.verdict.effect < 12
+        expected, actual = map(
+            msgspec.json.decode, ((directory / "map.json").read_bytes(), await read_map(harness))
+        )
+        assert list(find_differences(expected, actual, release)) == []
+        # After a restore, agents on new machines cannot prove that their predecessors are at neutral.
+        for alert in harness.nodes[0].coordinator.quarantines.list_alerts():
+            await harness.call_service("quarantines.release_quarantine", alert.loop, "test", "new machine")
         sweep = await harness.finish_sweep(await harness.call_service("sweeps.resume_sweep"))
         await harness.assert_complete_map()
         assert {verdict.sweep_id for verdict in (await harness.read_verdicts()).values()} == {sweep.id} == {2}
+        assert await has_current_format(harness.store.data)
+        assert not (await harness.store.data.get_range(FORMAT_1_EVIDENCE_PREFIX)).entries
 
 
-def write_fixture():
-    harness = SweepHarness()
-    FIXTURE_DIRECTORY.mkdir(exist_ok=True)
+def write_fixture(directory):
+    harness = SweepHarness(max_hold_seconds=600)
+    directory.mkdir()
     layouts = sorted({lines[-1] for lines in describe_layout().values()})
-    (FIXTURE_DIRECTORY / "layout.txt").write_text("\n".join(layouts) + "\n")
+    (directory / "layout.txt").write_text("\n".join(layouts) + "\n")
 
     @harness.run_script
     async def save_paused_sweep():
         await harness.finish_sweep()
         await harness.start_sweep()
-        await harness.wait_for_push("a")
-        await harness.wait_until(lambda: harness.plant.get_mode("b") == "optimize", "the end of a hold", DAY)
+        while not (await harness.call_service("receivers.load_receiver", "b")).state.hold_evidence:
+            await asyncio.sleep(30)
         await harness.call_service("sweeps.pause_sweep")
         await asyncio.sleep(600)
-        save_snapshot(await harness.take_snapshot(), FIXTURE_DIRECTORY)
+        save_snapshot(await harness.take_snapshot(), directory)
+        await write_backup(harness.store.data, directory / "store.backup")
+        (directory / "map.json").write_bytes(await read_map(harness) + b"\n")
 
 
 if __name__ == "__main__":
-    write_fixture()
+    write_fixture(get_fixture_directory(sys.argv[1]))

@@ -1,0 +1,48 @@
+"""The store keeps format 1 while a node of an earlier release may run."""
+
+import asyncio
+
+from msgspec.structs import replace
+
+from tests.coordinator.scripted_cluster import run_on_cluster
+from tests.coordinator.test_observations import start_receiver
+from tests.coordinator.test_trial_logs import build_log, count_log_copies
+from vantra.coordinator.analysis.trial_logs import TRIAL_LOG_PREFIX
+from vantra.coordinator.membership import election
+from vantra.protocol.messages import ReportTrials
+from vantra.store.format import has_current_format
+
+
+@run_on_cluster
+async def test_format_is_switched_only_when_every_configured_node_runs(cluster):
+    cluster.start_node(0)
+    cluster.start_node(1)
+    await asyncio.sleep(60)
+    assert cluster.list_leaders()
+    assert not await has_current_format(cluster.store)
+    cluster.start_node(2)
+    await asyncio.sleep(5)
+    assert await has_current_format(cluster.store)
+
+
+@run_on_cluster
+async def test_round_that_began_beside_an_old_node_keeps_its_trial_logs_in_etcd(cluster, monkeypatch):
+    old_names, create_heartbeat = {"node-2"}, election.Heartbeat
+
+    def create_old_heartbeat(*arguments, **fields):
+        heartbeat = create_heartbeat(*arguments, **fields)
+        return replace(heartbeat, format_version=1) if heartbeat.node_name in old_names else heartbeat
+
+    monkeypatch.setattr(election, "Heartbeat", create_old_heartbeat)
+    await start_receiver(cluster)
+    covariate = await cluster.connect_agent(0, "a", reports_trials=True)
+    await cluster.save_round(covariate_loops=("a",))
+    await asyncio.sleep(60)
+    assert not await has_current_format(cluster.store)
+    old_names.clear()
+    await cluster.sleep_until(cluster.plan.end)
+    assert await has_current_format(cluster.store)
+    covariate.send_message(ReportTrials(cluster.plan.id, build_log(cluster.plan)))
+    await asyncio.sleep(5)
+    assert len((await cluster.store.get_range(TRIAL_LOG_PREFIX)).entries) == 1
+    assert count_log_copies(cluster) == 0
