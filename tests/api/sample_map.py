@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from tests.api.harness import wait_until
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.protocol.verdicts import ChannelBound, Effect, EvidenceTrace, Verdict
+from vantra.store.receivers import ReceiverRepository
 
 FORMULA_CHANNEL = '=SUM(1,2) "null",[<b>&'
 MARKUP_OWNER = "[bold]équipe 冷却"
@@ -37,7 +38,7 @@ EFFECTS = {("a", "b"): 2.0, ("a", "c"): 1.0, ("c", "b"): -0.5}
 async def save_verdicts(server, effects):
     """Save a verdict for every pair: coupled if it is in `effects`."""
     topology = (await server.coordinator.fleets.load_current()).topology
-    repository = server.coordinator.receivers
+    repository = ReceiverRepository(server.coordinator.store)  # The server may have stopped.
     for receiver, loop in topology.loops.items():
         stored = await repository.load_receiver(receiver)
         state = stored.state or open_pairs(topology, receiver, None, 0, ())

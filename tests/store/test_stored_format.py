@@ -31,7 +31,8 @@ from verification.campaign.upgrade import find_differences
 RELEASES = {"f012e28": {}, "e847266": {"max_hold_seconds": 600}}
 # The detector's records, which are converted when they are read, and format 1's lists of readings.
 CONVERTED_PATTERN = re.compile(
-    r"\[|VarTuple.Bytes|List.List.Bytes|(Attempt|ChannelModel|Evidence|NoiseModel|PairEvidence|QuantizerCounts) ="
+    r"\[|(Attempt|ChannelModel|Evidence|NoiseModel|PairEvidence|QuantizerCounts) ="
+    r"|VarTuple\[Bytes|List\[List\[Bytes"
 )
 EVIDENCE_LAYOUT_PATH = Path(__file__).with_name("evidence_layout_2.txt")
 

@@ -166,7 +166,7 @@ class Coordinator:
                 self.statistics,
                 run_blocking,
                 timing,
-                analysis_process,
+                None if role is CoordinatorRole.PLANNER else analysis_process,
             ),
         )
         self._maintenance = Maintenance(store, plans, self.leases, self.quarantines, service_clock)

@@ -1,5 +1,6 @@
-"""Analyses each observation on the node that has its receiver's evidence, and saves the result.
+"""Analyses each observation on a node that has its receiver's evidence, and saves the result.
 
+In a burst, that is whichever of the two is free first, so nodes of unequal speed finish together.
 Any node can take over, because the compare-and-swap of a save counts an observation only once.
 """
 
@@ -12,11 +13,13 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.coordinator.analysis.child import EncodedAnalysis, HoldInputs, analyze_stored_hold
+from vantra.coordinator.analysis.node_slots import NodeSlots
 from vantra.coordinator.analysis.outcomes import HoldReport, build_report_put
 from vantra.coordinator.analysis.process import AnalysisProcess
 from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.replication.peers import PeerMethod, Peers
+from vantra.coordinator.replication.replicas import REPLICA_COUNT
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.statistics import VERDICT_SAVE, Statistics
 from vantra.coordinator.tasks import RunBlocking, retry_store_errors
@@ -71,7 +74,9 @@ class Analyzer:
         self._analysis_lock = asyncio.Lock()
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
         # Each request takes the next free connection, so a node's workers get as much as they complete.
-        self._request_limits = {name: asyncio.Semaphore(BATCH_SIZE) for name in peers.node_names}
+        self._slots = NodeSlots(
+            peers.node_names, max(BATCH_SIZE, MAX_CONCURRENT_SAVES // len(peers.node_names))
+        )
         peers.register_handler(_ANALYZE, self._handle_request)
 
     async def run(self) -> None:
@@ -79,6 +84,7 @@ class Analyzer:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._store.run())
                 if self._process and self._analyses:
+                    group.create_task(self._prepare_rounds(self._process))
                     for _ in range(self._process.pipeline_depth):
                         group.create_task(self._analyses.run())
         finally:
@@ -88,16 +94,31 @@ class Analyzer:
     async def analyze_hold(self, inputs: HoldInputs, report: HoldReport) -> None:
         """Return once the result and `report` are saved, or the round has finished."""
         peers, request = self._peers, _AnalysisRequest(inputs, report)
-        for node in peers.rank_nodes(get_root_key(inputs.observation.loop)):
-            if node == peers.node_name:
-                break
-            async with self._request_limits[node]:
+        ranking = peers.rank_nodes(get_root_key(inputs.observation.loop))
+        while True:
+            async with self._slots.acquire_slot(
+                [*filter(peers.is_available, ranking)][:REPLICA_COUNT]
+            ) as node:
+                if node == peers.node_name:
+                    return await self._analyze_locally(request)
                 with suppress(StoreError):
                     if peers.is_available(node) and await peers.call_method(node, _ANALYZE, request):
                         return
+            ranking.remove(node)
             while self._election.is_store_full:  # That node keeps its result, and repeats only the save.
                 await asyncio.sleep(self._timing.heartbeat_seconds)
-        await self._analyze_locally(request)
+
+    async def _prepare_rounds(self, process: AnalysisProcess) -> None:
+        """Send each round to the analysis process on delivery. Later, that would delay the round's leases."""
+        prepared_ids: set[int] = set()
+        while True:
+            rounds = dict(self._feed.rounds)
+            if not (new_ids := sorted(rounds.keys() - prepared_ids)):
+                await self._feed.wait_for_update()
+            prepared_ids = set(rounds)
+            for index in (rounds[round_id].index for round_id in new_ids):
+                if len(index.topology.loops) >= process.min_loop_count and not index.plan.is_diagnosis:
+                    await process.prepare_round(index)
 
     async def _handle_request(self, request: _AnalysisRequest) -> bool:
         try:

@@ -103,17 +103,20 @@ class AnalysisChild:
         with child_connection:
             self.process.start()
 
-    def send_batch(self, batch: Sequence[AnalysisArguments]) -> None:
-        self._connection.send_bytes(self._encode_batch(batch))
+    def send_batch(self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex] = ()) -> None:
+        """Also send `rounds`, for later batches."""
+        self._connection.send_bytes(self._encode_batch(batch, rounds))
 
     def receive_results(self) -> list[EncodedAnalysis | None]:
         """Return the results of `analyze_stored_hold`, with None for each call that raised an error."""
         return msgspec.msgpack.decode(self._connection.recv_bytes(), type=list[EncodedAnalysis | None])
 
-    async def analyze_batch(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
+    async def analyze_batch(
+        self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]
+    ) -> list[EncodedAnalysis | None]:
         """Send and receive in threads. Concurrent calls queue their batches, so the child is never idle."""
         async with self._send_lock:
-            await asyncio.to_thread(self.send_batch, batch)
+            await asyncio.to_thread(self.send_batch, batch, rounds)
         async with self._receive_lock:
             return await asyncio.to_thread(self.receive_results)
 
@@ -121,17 +124,18 @@ class AnalysisChild:
         self.process.kill()
         self.process.join()
 
-    def _encode_batch(self, batch: Sequence[AnalysisArguments]) -> bytes:
+    def _encode_batch(self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]) -> bytes:
         request, keys = _Request(), self._keys
-        for state, observation, context in batch:
-            index, topology = context.round_index, context.round_index.topology
+        for index in (*rounds, *(context.round_index for _, _, context in batch)):
+            topology = index.topology
             if topology not in keys:
                 keys[topology] = next(self._key_counter)
                 request.new_fleets[keys[topology]] = _encode_by_element(topology.fleet)
             if index not in keys:
                 keys[index] = next(self._key_counter)
                 request.new_rounds[keys[index]] = (keys[topology], _encode_by_element(index.plan))
-            request.jobs.append(_Job(keys[index], state, build_inputs(observation, context)))
+        for state, observation, context in batch:
+            request.jobs.append(_Job(keys[context.round_index], state, build_inputs(observation, context)))
         request.retained_keys.update(keys.values())
         return msgspec.msgpack.encode(request)
 

@@ -13,6 +13,7 @@ import psutil
 
 from vantra.coordinator.analysis.child import AnalysisArguments, AnalysisChild, EncodedAnalysis, Priority
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
+from vantra.experiment.round_index import RoundIndex
 
 __all__ = ["AnalysisProcess", "Priority"]
 
@@ -26,7 +27,7 @@ BATCH_TIMEOUT_SECONDS = 120.0
 
 
 class AnalysisProcess:
-    """The child starts with the first batch. Up to `pipeline_depth` batches may be in progress."""
+    """The child starts on first use. Up to `pipeline_depth` batches may be in progress."""
 
     # In a smaller fleet, bursts are too short to amortize the memory and start-up of the child.
     min_loop_count = LARGE_LOOP_COUNT
@@ -40,11 +41,19 @@ class AnalysisProcess:
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
         """Return the results of `analyze_stored_hold`, with None for each that the child failed to give."""
+        return await self._send_request(batch, ())
+
+    async def prepare_round(self, index: RoundIndex) -> None:
+        await self._send_request((), [index])
+
+    async def _send_request(
+        self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]
+    ) -> list[EncodedAnalysis | None]:
         child = self.child
         try:
             async with asyncio.timeout(BATCH_TIMEOUT_SECONDS):
                 child = self.child = child or AnalysisChild(self.priority)
-                return await self._analyze_batch(child, batch)
+                return await self._analyze_batch(child, batch, rounds)
         except (OSError, EOFError) as error:
             if child is self.child:  # Otherwise a concurrent batch has already failed.
                 logger.warning("The analysis process failed: %r", error)
@@ -57,11 +66,11 @@ class AnalysisProcess:
             await asyncio.to_thread(child.close)
 
     async def _analyze_batch(
-        self, child: AnalysisChild, batch: Sequence[AnalysisArguments]
+        self, child: AnalysisChild, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]
     ) -> list[EncodedAnalysis | None]:
         """Raise `TimeoutError` if the child is starved. Later children then have `Priority.NICE`."""
         cpu_seconds = _read_cpu_seconds(child)
-        results = asyncio.create_task(child.analyze_batch(batch))
+        results = asyncio.create_task(child.analyze_batch(batch, rounds))
         try:
             while self.priority is Priority.IDLE:
                 started_at = time.monotonic()

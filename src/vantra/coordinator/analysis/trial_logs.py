@@ -1,6 +1,7 @@
 """Carries each covariate loop's trial log to the analyses, on any node, that name the loop."""
 
 import asyncio
+import itertools
 import math
 from collections.abc import Iterator, Mapping, Sequence
 
@@ -22,6 +23,7 @@ from vantra.store.items import BundleWrite, build_bundle
 TRIAL_LOG_PREFIX = "trials/"
 MAX_LOG_VALUE_COUNT = 65_536  # Times and positions together.
 POLLS_PER_TIMEOUT = 16
+LOGS_PER_READ = 512
 
 _VALUE_TYPE = np.dtype("<f4")
 _MAX_VALUE = float(np.finfo(_VALUE_TYPE).max)
@@ -128,6 +130,7 @@ class RoundTrialLogs:
         self._poll_seconds = timeout_seconds / POLLS_PER_TIMEOUT
         self._logs: dict[str, bytes] = {}
         self._read_times: dict[str, float] = {}  # By loop id: when its log was last looked for.
+        self._requested_ids: dict[str, None] = {}
         self._read_lock = asyncio.Lock()
 
     async def publish_log(self, loop_id: str, log: TrialLog, valid_since: float) -> None:
@@ -168,11 +171,19 @@ class RoundTrialLogs:
 
     async def _load_logs(self, loop_ids: list[str], since: float) -> None:
         """Look for those of `loop_ids` that no concurrent analysis has looked for from `since` on."""
+        self._requested_ids.update(dict.fromkeys(loop_ids))
         async with self._read_lock:
             read_times = self._read_times
-            loop_ids = [x for x in loop_ids if x not in self._logs and read_times.get(x, -math.inf) < since]
-            if loop_ids:
-                now = self._clock.get_time()
-                logs = await self._storage.load_logs([self._prefix + loop_id for loop_id in loop_ids])
+            if loop_ids := [
+                x for x in loop_ids if x not in self._logs and read_times.get(x, -math.inf) < since
+            ]:
+                # The request also serves the analyses that wait for the lock.
+                others = itertools.islice(self._requested_ids, max(LOGS_PER_READ - len(loop_ids), 0))
+                loop_ids, now = list(dict.fromkeys([*loop_ids, *others])), self._clock.get_time()
+                for loop_id in loop_ids:
+                    self._requested_ids.pop(loop_id, None)
+                logs = await self._storage.load_logs(
+                    [self._prefix + x for x in loop_ids if x not in self._logs]
+                )
                 read_times.update(dict.fromkeys(loop_ids, now))
                 self._logs.update((key.removeprefix(self._prefix), data) for key, data in logs.items())

@@ -22,6 +22,7 @@ logger = logging.getLogger(__name__)
 REPLICA_COUNT = 2
 # A bundle counts as lost once the live nodes that may have it have failed this many reads.
 MAX_READ_ATTEMPTS = 3
+CONCURRENT_BATCHES = 2  # Per node and direction.
 
 _WRITE = PeerMethod("write_bundles", list[BundleWrite], list[bool], timeout_factor=4)
 _READ = PeerMethod("read_bundles", list[BundleName], list[Bundle | None], timeout_factor=4)
@@ -49,8 +50,8 @@ class Replicas:
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             for name in self._peers.node_names:
-                group.create_task(self._writes[name].run())
-                group.create_task(self._reads[name].run())
+                for batcher in (self._writes[name], self._reads[name]) * CONCURRENT_BATCHES:
+                    group.create_task(batcher.run())
 
     async def save_bundle(self, write: BundleWrite, base: Bundle | None = None) -> None:
         candidates, missing_count = self._peers.rank_available_nodes(write.bundle.key), REPLICA_COUNT

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 from vantra.coordinator.analysis.child import AnalysisArguments, AnalysisChild, EncodedAnalysis
 from vantra.coordinator.analysis.process import AnalysisProcess
+from vantra.experiment.round_index import RoundIndex
 from vantra.simulation.cores import count_cores
 from vantra.simulation.virtual.event_loop import SimulationError
 from vantra.store.batching import BATCH_SIZE
@@ -42,6 +43,9 @@ class VirtualAnalysisProcess(AnalysisProcess):
             return [result for child in children for result in child.receive_results()]
         except (OSError, EOFError) as error:
             raise SimulationError(f"an analysis process failed: {error!r}") from error
+
+    async def prepare_round(self, index: RoundIndex) -> None:
+        """Encoding takes no virtual time, so the first batch carries the round."""
 
     async def close(self) -> None:
         for child in self._children:

@@ -1,0 +1,36 @@
+"""Bounds a worker's concurrent requests to each node, and gives a waiting request the first free slot."""
+
+import asyncio
+from collections import deque
+from collections.abc import AsyncIterator, Sequence
+from contextlib import asynccontextmanager
+
+
+class NodeSlots:
+    def __init__(self, node_names: Sequence[str], slot_count: int) -> None:
+        self._free_counts = dict.fromkeys(node_names, slot_count)
+        self._waiters: dict[str, deque[asyncio.Future[str]]] = {name: deque() for name in node_names}
+
+    @asynccontextmanager
+    async def acquire_slot(self, node_names: Sequence[str]) -> AsyncIterator[str]:
+        """Yield one of `node_names`: the first that has a free slot, now or later."""
+        slot: asyncio.Future[str] = asyncio.get_running_loop().create_future()
+        if free_name := next((name for name in node_names if self._free_counts[name]), None):
+            self._free_counts[free_name] -= 1
+            slot.set_result(free_name)
+        else:
+            for name in node_names:
+                self._waiters[name].append(slot)
+        try:
+            yield await slot
+        finally:
+            if not slot.cancelled():
+                self._release_slot(slot.result())
+
+    def _release_slot(self, node_name: str) -> None:
+        waiters = self._waiters[node_name]
+        while waiters:
+            if not (slot := waiters.popleft()).done():
+                slot.set_result(node_name)
+                return
+        self._free_counts[node_name] += 1

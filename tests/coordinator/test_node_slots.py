@@ -1,0 +1,34 @@
+import asyncio
+import itertools
+from collections import Counter
+
+import pytest
+
+from vantra.coordinator.analysis.node_slots import NodeSlots
+from vantra.simulation.virtual.event_loop import VirtualEventLoop
+
+SECONDS = {"a": 1.0, "b": 1.0, "c": 1.0, "d": 2.0, "e": 4.0}
+
+
+def test_nodes_of_unequal_speed_finish_together():
+    slots, counts, event_loop = NodeSlots(list(SECONDS), 2), Counter(), VirtualEventLoop()
+
+    async def send_request(nodes):
+        async with slots.acquire_slot(nodes) as node:
+            assert node in nodes
+            counts[node] += 1
+            await asyncio.sleep(SECONDS[node])
+
+    async def send_requests():
+        tasks = [
+            asyncio.create_task(send_request(x))
+            for _ in range(100)
+            for x in itertools.permutations(SECONDS, 2)
+        ]
+        await asyncio.sleep(0.5)
+        for task in tasks[:20]:  # Some hold a slot, and some wait.
+            task.cancel()
+        await asyncio.wait(tasks)
+
+    event_loop.run_main(send_requests())
+    assert event_loop.now == pytest.approx(1980 / sum(2 / x for x in SECONDS.values()), rel=0.03)
