@@ -1,6 +1,7 @@
 """Writes that fail, and then take effect after later ones."""
 
 import asyncio
+import math
 
 import pytest
 from msgspec.structs import replace
@@ -55,10 +56,14 @@ async def test_late_neutral_is_replaced(has_readback, has_crashed):
     assert plant.list_values(since=HOLD_END + 500) == [NEUTRAL, TUNED]
 
 
+@pytest.mark.parametrize("read_failure_time", [HOLD_START + 2700, math.inf])
 @use_virtual_time
-async def test_newer_parameters_that_the_tuner_has_not_recorded_stay_in_force():
+async def test_newer_parameters_that_the_tuner_has_not_recorded_stay_in_force(read_failure_time):
+    def read_parameters():
+        return plant.read_parameters() if get_time() < read_failure_time else {}
+
     plant = DelayingPlant(HOLD_START + 2500)
-    harness = await start_harness(plant=plant, max_apply_seconds=3000, read_parameters=plant.read_parameters)
+    harness = await start_harness(plant=plant, max_apply_seconds=3000, read_parameters=read_parameters)
     harness.service.assign_round()
     await sleep_until(HOLD_START + 2600)
     async with harness.agent.trial():

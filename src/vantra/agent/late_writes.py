@@ -43,12 +43,10 @@ class LateWriteMonitor:
             if context.poll_pending_call(self._call):
                 return False
             reading, self._call = self._call.result, None
-            if not reading:
-                return True
             # The tuner or a controller may have written newer values, so a match must last for a trial.
-            matches = [values for values in self._suspects if not actuator.list_mismatches(reading, values)]
-            has_lasted = any(values in self._previous_matches for values in matches)
-            self._previous_matches = [] if has_lasted else matches
+            matches = [x for x in self._suspects if not (reading and actuator.list_mismatches(reading, x))]
+            has_lasted = reading and any(values in self._previous_matches for values in matches)
+            self._previous_matches = matches if reading and not has_lasted else []
             if has_lasted:
                 return True
             actuator.late_writes += [LateWrite(values, context.now) for values in matches]
