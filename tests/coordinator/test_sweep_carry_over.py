@@ -17,9 +17,9 @@ def build_harness():
     return SweepHarness([*map(build_loop, "ab"), *(build_loop(x, channels=channels) for x in "cd")])
 
 
-async def run_unfinished_sweep(harness):
+async def run_unfinished_sweep(harness, deadline_seconds=7 * HOUR):
     """Return the names of the pairs that it leaves, and its largest token."""
-    sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=7 * HOUR)
+    sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=deadline_seconds)
     sweep = await harness.finish_sweep(sweep)
     reasons = await harness.read_reasons()
     assert set(reasons.values()) == {UndecidedReason.DEADLINE}
@@ -67,6 +67,18 @@ def test_evidence_outlasts_a_retest_but_not_a_change_of_its_loops():
         assert expected and any(name[1] == changed_loop for name in unfinished)
         last_token = max(row.token or 0 for row in harness.actuations)
         assert await list_continued_pairs(harness, last_token) == expected
+
+
+def test_evidence_outlasts_the_arrival_of_a_neighbor():
+    harness = build_harness()
+
+    @harness.run_script
+    async def run_test():
+        fleet = harness.scenario.fleet
+        await harness.call_service("fleets.apply_fleet", replace(fleet, loops=fleet.loops[1:]))
+        unfinished, last_token = await run_unfinished_sweep(harness, 3 * HOUR)
+        await harness.call_service("fleets.apply_fleet", fleet)
+        assert await list_continued_pairs(harness, last_token) == unfinished
 
 
 def test_next_sweep_takes_the_unfinished_pairs_first():

@@ -6,14 +6,18 @@ from collections.abc import Mapping
 
 import numpy as np
 from msgspec.structs import replace
+from numpy.typing import NDArray
 
 from vantra.detection.carry_over import list_unfinished_pairs, select_usable_pairs
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import (
+    EXPLORER_DTYPE,
+    LOOK_DTYPE,
     TEST_DTYPE,
     ChannelModel,
     Neighbor,
     PairEvidence,
+    Segment,
     Table,
     decode_evidence,
 )
@@ -51,6 +55,7 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
     return replace(
         model,
         segments=[],
+        survey=b"",
         noise=replace(model.noise, difference_count=0, fitted_count=0, is_unexplained=False, scale=0.0),
         own_lag=own_lag,
         sensor=Sensor(
@@ -88,8 +93,19 @@ def _keep_readings(model: ChannelModel, senders: Mapping[int, float]) -> bool:
     start = min(starts, default=math.inf)
     segments = [segment for segment in model.segments if segment.start >= start]
     if len(segments) < len(model.segments):
-        model.segments, model.noise.fitted_count = segments, 0
+        model.segments, model.survey, model.noise.fitted_count = segments, b"", 0
     return bool(segments)
+
+
+def _reindex_segment(segment: Segment, new_indexes: NDArray[np.int_], joined: NDArray[np.uint16]) -> Segment:
+    """The senders that have `joined` may have optimized unobserved, so they must not pass for noise."""
+    looks = np.frombuffer(bytearray(segment.looks), LOOK_DTYPE)
+    explorers = np.frombuffer(bytearray(segment.explorers), EXPLORER_DTYPE)
+    for table in (looks, explorers):
+        table["sender"] = new_indexes[table["sender"]]
+    logs = [replace(log, sender=int(new_indexes[log.sender])) for log in segment.logs]
+    added = np.array([(sender, 0.0, 0.0, False, False) for sender in np.unique(joined)], EXPLORER_DTYPE)
+    return replace(segment, looks=looks.tobytes(), explorers=explorers.tobytes() + added.tobytes(), logs=logs)
 
 
 def _rebuild_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
@@ -124,15 +140,15 @@ def rebuild_evidence(
     is_new_sweep = state.sweep_id != old_state.sweep_id
     indexes = {sender: index for index, sender in enumerate(topology.list_senders(loop.id))}
     old_models, old_pairs = {x.id: x for x in old.channels}, {x.sender: x for x in old.pairs}
-    # Readings refer to senders by index, so they are of no use with other senders.
-    is_same_layout = list(old_pairs) == list(indexes) and list(old_models) == [x.id for x in loop.channels]
+    # Readings refer to channels and senders by index, so they are of no use once one of those is gone.
+    is_compatible = old_pairs.keys() <= indexes.keys() and list(old_models) == [x.id for x in loop.channels]
     carried = list_unfinished_pairs(old_state, old) if is_new_sweep else old.carried_since
     carried = {x: start for x, start in carried.items() if x in indexes and x not in retested}
     usable = (
-        select_usable_pairs(old_state, old, carried, started_at) if is_new_sweep and is_same_layout else {}
+        select_usable_pairs(old_state, old, carried, started_at) if is_new_sweep and is_compatible else {}
     )
     continued = opened & usable.keys()
-    restarted = {*(opened - continued), *(() if is_same_layout else state.open_senders)} & indexes.keys()
+    restarted = {*(opened - continued), *(() if is_compatible else state.open_senders)} & indexes.keys()
     verdicts = {verdict.sender: verdict for verdict in state.verdicts}
     # These stay uncleared on a channel without tests, so that they hold during its confirmations.
     uncleared = {x for x in indexes if x not in verdicts or verdicts[x].coupled}
@@ -144,8 +160,14 @@ def rebuild_evidence(
         model = old_models.get(channel.id) or ChannelModel(channel.id)
         if is_new_sweep and not _keep_readings(model, usable_starts):
             model = _start_sweep(model)
-        if not is_same_layout:
-            model.segments, model.noise.fitted_count = [], 0
+        if not is_compatible:
+            model.segments, model.survey, model.noise.fitted_count = [], b"", 0
+        elif len(old_pairs) < len(indexes):
+            joined = _build_tests(
+                topology, loop, channel, {x: indexes[x] for x in indexes.keys() - old_pairs}
+            )
+            model.segments = [_reindex_segment(x, new_indexes, joined["sender"]) for x in model.segments]
+            model.survey, model.noise.fitted_count = b"", 0
         if not loop.parameters:
             model.own_lag = OwnLag(is_absent=True, was_missed=True)
         tests = np.frombuffer(model.tests, TEST_DTYPE)
@@ -171,7 +193,7 @@ def rebuild_evidence(
     pool = old.false_alarm_pool if has_kept_pairs and not is_new_sweep else 0.0
     # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
     pool = max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
-    if is_new_sweep or not is_same_layout:
+    if is_new_sweep or not is_compatible:
         # A pair without usable evidence still comes first. Unless it is restarted now, it must be later.
         start = started_at if is_new_sweep else old.opened_at
         carried = dict.fromkeys([*carried, *list_unfinished_pairs(state, old)], start)

@@ -190,7 +190,6 @@ class SweepProgress(msgspec.Struct, frozen=True):
     blocking_loops: tuple[BlockingLoop, ...] = ()  # The first of `blocking_loop_count`.
     blocking_loop_count: int = 0
     is_stopped: bool = False  # An emergency stop is in force.
-    stopped_resources: tuple[str, ...] = ()  # The first few of those; none if the whole fleet is stopped.
     # The time that counts toward the deadline, up to `counted_at`. That is None during a pause or a stop.
     active_seconds: float = 0.0
     counted_at: float | None = None
@@ -202,6 +201,7 @@ class SweepProgress(msgspec.Struct, frozen=True):
     deadline_warning: DeadlineWarning | None = None
     overdue_count: int = 0  # Pairs of `undecided_count` that did not fit the deadline.
     awaited_time: float | None = None  # The earliest time of day for which a component waits.
+    stopped_resources: tuple[str, ...] = ()  # If `is_stopped`: the first few, or none for the whole fleet.
 
 
 class Sweep(msgspec.Struct, frozen=True):
