@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.fleet.model import Channel
-from vantra.protocol.sweeps import Blackout, ConflictError, SweepPolicy
+from vantra.protocol.sweeps import Blackout, ConflictError, PairScope, SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import Put
 from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
@@ -135,3 +135,42 @@ def test_demand_with_an_unusable_payload_is_rebuilt():
         await harness.call_service("sweeps.resume_sweep")
         await harness.finish_sweep(sweep)
         await harness.assert_complete_map()
+
+
+def test_sweep_that_will_miss_its_deadline_warns_early_and_the_named_deadline_fits():
+    def build_harness():
+        channels = (Channel("draw", min_effect_absolute=0.4),)
+        return SweepHarness([*map(build_loop, "abc"), build_loop("d", channels=channels)])
+
+    harness, unlimited = build_harness(), build_harness()
+    unlimited.run_script(unlimited.finish_sweep)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=6 * HOUR)
+        await asyncio.sleep(2 * HOUR)
+        progress = (await harness.read_last_sweep()).progress
+        warning = progress.deadline_warning
+        assert progress.expected_end_at > progress.deadline_at == pytest.approx(sweep.started_at + 6 * HOUR)
+        assert (warning.loop, warning.channel, warning.setting) == ("d", "draw", "min_effect_absolute")
+        assert 1 / 2 < warning.required_deadline_seconds / unlimited.event_loop.now < 2
+        sweep = await harness.finish_sweep(sweep)
+        assert (sweep.outcome, sweep.progress.deadline_warning.loop) == ("unfinished", "d")
+
+
+def test_estimate_of_a_retest_is_a_part_of_the_last_sweep():
+    harness = SweepHarness([*map(build_loop, "abcde")])
+
+    @harness.run_script
+    async def run_test():
+        bound = await harness.call_service("sweeps.estimate_sweep", None, None)
+        sweep = await harness.finish_sweep()
+        assert bound.based_on_sweep_id is None and 0 < bound.held_loop_hours < sweep.progress.held_loop_hours
+        full = await harness.call_service("sweeps.estimate_sweep", None, DAY)
+        assert (full.pair_count, full.based_on_sweep_id, full.deadline_hours) == (20, sweep.id, 24)
+        assert full.held_loop_hours == pytest.approx(sweep.progress.held_loop_hours)
+        scope = PairScope(loops=("c",))
+        estimate = await harness.call_service("sweeps.estimate_sweep", scope, None)
+        retest = await harness.finish_sweep(await harness.call_service("sweeps.retest_pairs", scope))
+        assert estimate.pair_count == 8
+        assert 1 / 2 < estimate.held_loop_hours / retest.progress.held_loop_hours < 2

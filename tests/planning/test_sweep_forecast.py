@@ -1,12 +1,65 @@
 import pytest
 
+from tests.coordinator.sweep_harness import DAY, HOUR, build_fleet, build_loop
+from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.fleet.model import Channel
+from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.effort import ComponentEffort
-from vantra.planning.sweeps.forecast import forecast_completion
-from vantra.planning.sweeps.workload import Workload
+from vantra.planning.sweeps.forecast import DurationBounds, compute_duration_bounds, forecast_completion
+from vantra.planning.sweeps.overrun import Overrun, explain_channel, explain_limit
+from vantra.planning.sweeps.workload import Workload, WorkloadModel
 
 
-@pytest.mark.parametrize(("open_count", "expected_held_seconds"), [(999, None), (500, 100.0)])
-def test_forecast_needs_more_than_a_few_verdicts(open_count, expected_held_seconds):
+def measure_workload(loops, **settings):
+    topology = Topology(build_fleet(loops, **settings))
+    demands = {x: summarize_demand(topology, open_pairs(topology, x, None, 1)) for x in topology.loops}
+    return topology, WorkloadModel(topology).measure_workload(demands)
+
+
+@pytest.mark.parametrize(("open_count", "expected_held_seconds"), [(999, 1.0), (500, 100.0)])
+def test_held_time_is_extrapolated_only_from_more_than_a_few_verdicts(open_count, expected_held_seconds):
     effort = ComponentEffort(open_count, held_seconds=100.0, peak_open_count=1000)
-    forecast = forecast_completion(Workload(open_count, {"a": 1.0}, 1.0, []), effort, 10.0, None)
-    assert (forecast and forecast.held_seconds) == expected_held_seconds
+    workload = Workload(open_count, {"a": 1.0}, 1.0, [])
+    forecast = forecast_completion(workload, effort, 10.0, DurationBounds(5.0, 7.0, 0.0), None)
+    assert forecast == (7.0, pytest.approx(expected_held_seconds))
+
+
+def test_senders_of_a_resource_take_turns_and_its_receivers_share_their_pulses():
+    def measure_load(**settings):
+        loops = [*map(build_loop, "abcd"), build_loop("x", "other"), build_loop("y", "other")]
+        return measure_workload(loops, **settings)[1].push_load
+
+    sender_seconds = measure_workload([*map(build_loop, "ab")])[1].receiver_seconds["a"]
+    load, grouped_load = measure_load(), measure_load(exclusion_groups=(("feed", "other"),))
+    assert load.resource == "feed"
+    actual = load.resource_seconds, load.total_seconds, grouped_load.resource_seconds
+    assert actual == pytest.approx([count * sender_seconds for count in (4, 6, 6)], rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("fields", "settings", "expected"),
+    [
+        ({"max_pushes_per_day": 1}, {}, ("max_pushes_per_day", 2, "a")),
+        ({}, {"max_held_fraction": 0.5}, ("max_held_fraction", 1.0, None)),
+        ({}, {"max_concurrent_pushes": 1}, ("max_concurrent_pushes", 2, None)),
+        ({}, {"max_concurrent_pushes": 3}, None),
+    ],
+)
+def test_warning_names_a_limit_that_is_in_use(fields, settings, expected):
+    topology, workload = measure_workload([build_loop("a", **fields), *map(build_loop, "bcd")], **settings)
+    bounds = compute_duration_bounds(workload, ComponentEffort(0), HOUR, topology.settings)
+    warning = explain_limit(topology, workload, bounds, Overrun(2 * DAY, DAY, 1.2, 0.6))
+    assert (warning and (warning.setting, warning.value, warning.loop)) == expected
+
+
+@pytest.mark.parametrize(
+    ("slow_loops", "expected_setting", "expected_value"),
+    [("c", "min_effect_absolute", 0.6), ("bc", "min_effect", 4.0)],
+)
+def test_warning_names_the_costliest_channel(slow_loops, expected_setting, expected_value):
+    channels = (Channel("draw"), Channel("inlet", lag_seconds=300.0))
+    loops = [build_loop(x, channels=channels[: 1 + (x in slow_loops)]) for x in "abc"]
+    warning = explain_channel(*measure_workload(loops), Overrun(4 * DAY, DAY, 0.0, 0.0), 0.3)
+    assert (warning.loop, warning.channel) == ("c", "inlet")
+    assert (warning.setting, warning.value) == (expected_setting, expected_value)
+    assert "A deadline of 96 hours would fit" in warning.message

@@ -15,6 +15,7 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.amplitudes import select_amplitudes
 from vantra.coordinator.sweeps.absences import LoopAbsences
 from vantra.coordinator.sweeps.component import Component
+from vantra.coordinator.sweeps.component_forecast import ComponentForecaster
 from vantra.coordinator.sweeps.component_timing import ComponentTiming
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.coordinator.sweeps.progress import ComponentProgress, ProgressPublisher
@@ -29,14 +30,7 @@ from vantra.planning.sweeps.blocking import (
     select_final_conditions,
 )
 from vantra.planning.sweeps.effort import ComponentEffort
-from vantra.planning.sweeps.forecast import forecast_completion
 from vantra.planning.sweeps.ledger import RoundUsage
-from vantra.planning.sweeps.projections import (
-    FOLLOWING_SWEEP_COUNT,
-    OPENING_MARGIN,
-    OPENING_TRIALS,
-    ProjectionHistory,
-)
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
 from vantra.planning.sweeps.selection import (
@@ -80,6 +74,7 @@ class ComponentRunner:
         self._timing = ComponentTiming(
             self.component, self.cluster, self.context, self.publisher, self.rounds.ledger
         )
+        self._forecaster = ComponentForecaster(self._timing, self.rules)
 
     async def run(self) -> None:
         clock, topology = self.cluster.service_clock, self.component.topology
@@ -108,7 +103,7 @@ class ComponentRunner:
                 await self._save_reasons(
                     {x: dict.fromkeys(senders[x], UndecidedReason.BLACKOUT) for x in senders}
                 )
-            elif reasons := await self._update_projections(demands, workload):
+            elif reasons := await self._forecaster.select_infeasible_pairs(demands, workload, self.effort):
                 await self._save_reasons(reasons)
             elif self.effort.round_count >= self.component.round_limit:
                 await self._abandon_pairs(demands, constraints.conditions, UndecidedReason.REPEATED_VOIDS)
@@ -119,6 +114,7 @@ class ComponentRunner:
         if self.effort.open_count:
             await self._update_constraints()  # The finished sweep names its blocking loops.
         self._progress.end_seconds, self._progress.remaining_held_seconds = None, 0.0
+        self._progress.deadline_warning = None
         self._publish_wait(())
 
     async def _update_demands(self) -> dict[str, ReceiverDemand]:
@@ -134,7 +130,7 @@ class ComponentRunner:
     async def count_round(self, finished_round: ActiveRound, usage: RoundUsage) -> None:
         clock = self.cluster.service_clock
         if finished_round.is_futile or not finished_round.is_cancelled:
-            await self._save_effort(self.effort.add_round(usage))
+            await self._save_effort(self.effort.add_round(finished_round.index.plan, usage))
             is_refused = clock.get_time() < finished_round.index.plan.start
             self._refusal_count = self._refusal_count + 1 if is_refused else 0
             # Without a backoff, rounds that are refused at once would use up the limit within minutes.
@@ -151,11 +147,7 @@ class ComponentRunner:
     async def _update_forecast(self, demands: dict[str, ReceiverDemand]) -> Workload:
         workload = await self.cluster.run_blocking(self.component.workloads.measure_workload, demands)
         self.effort = self.effort.add_workload(workload)
-        active_seconds = self.publisher.compute_active_seconds()
-        previous = self.publisher.sum_previous_cost(self.component.topology.loops)
-        if forecast := forecast_completion(workload, self.effort, active_seconds, previous):
-            self._progress.end_seconds = active_seconds + forecast.active_seconds
-        self._progress.remaining_held_seconds = forecast.held_seconds if forecast else workload.hold_seconds
+        await self._forecaster.update_progress(self._progress, workload, self.effort)
         self.receivers.has_progress.set()
         return workload
 
@@ -185,35 +177,6 @@ class ComponentRunner:
         )
         await self.receivers.abandon_pairs(topology, reasons)
         return bool(reasons)
-
-    async def _update_projections(
-        self, demands: dict[str, ReceiverDemand], workload: Workload
-    ) -> dict[str, dict[str, UndecidedReason]]:
-        """Record the projections, and return the pairs that neither this sweep nor the next can fit."""
-        component, run_blocking = self.component, self.cluster.run_blocking
-        if (deadline := self._timing.find_deadline()) == math.inf:
-            return {}
-        later_seconds = FOLLOWING_SWEEP_COUNT * (self.publisher.sweep.deadline_seconds or 0.0)
-        now, seconds = (
-            self.cluster.service_clock.get_time(),
-            self._timing.compute_remaining_seconds() + later_seconds,
-        )
-        budgets = await run_blocking(
-            self.rules.compute_hold_budgets, component.topology, now, deadline + later_seconds
-        )
-        select_pairs = component.workloads.select_infeasible_pairs
-        opening_seconds = OPENING_TRIALS * component.topology.settings.trial_seconds
-        if not self.effort.held_seconds and self.publisher.compute_active_seconds() < opening_seconds:
-            component.projections = ProjectionHistory()
-            budgets = {x: OPENING_MARGIN * budget for x, budget in budgets.items()}
-            return await run_blocking(select_pairs, demands, workload, OPENING_MARGIN * seconds, budgets)
-        reasons = await run_blocking(select_pairs, demands, workload, seconds, budgets)
-        receiver_ids = component.projections.record_projections(
-            {x: workload.receiver_seconds[x] for x in reasons},
-            self.publisher.compute_active_seconds(),
-            seconds,
-        )
-        return {x: reasons[x] for x in receiver_ids}
 
     async def _abandon_overdue_pairs(self, constraints: RoundConstraints) -> None:
         # Some pairs may wait only for their lag policy.

@@ -11,6 +11,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.planning.sweeps.workload import Workload
 from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.sweeps import DeadlineWarning
 
 MIN_UNPRODUCTIVE_ROUND_LIMIT = 96
@@ -38,6 +39,7 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     peak_open_count: int = 0
     overdue_count: int = 0  # Pairs that were given up because of the deadline.
     deadline_warning: DeadlineWarning | None = None  # When the last of those were given up.
+    push_seconds: float = 0.0  # Of the planned experiments.
 
     def reset_counts(self, open_count: int) -> "ComponentEffort":
         return replace(self, open_count=open_count, round_count=0.0, stalled_seconds=0.0)
@@ -45,12 +47,13 @@ class ComponentEffort(msgspec.Struct, frozen=True):
     def add_workload(self, workload: Workload) -> "ComponentEffort":
         return replace(self, peak_open_count=max(self.peak_open_count, workload.open_count))
 
-    def add_round(self, usage: RoundUsage) -> "ComponentEffort":
+    def add_round(self, plan: RoundPlan, usage: RoundUsage) -> "ComponentEffort":
         weight = VOIDED_ROUND_WEIGHT if sum(usage.voids.values()) == usage.experiment_count else 1.0
         fraction = sum(usage.voids.get(x, 0) for x in FAULT_REASONS) / max(1, usage.experiment_count)
         return replace(
             self,
             round_count=self.round_count + weight,
+            push_seconds=self.push_seconds + sum(x.end - x.start for x in plan.experiments),
             void_fraction=self.void_fraction + VOID_FRACTION_WEIGHT * (fraction - self.void_fraction),
             held_seconds=self.held_seconds + sum(loop.held_seconds for loop in usage.loops.values()),
         )

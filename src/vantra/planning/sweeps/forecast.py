@@ -1,15 +1,15 @@
-"""What a component of a running sweep is expected to take yet."""
+"""What a component of a running sweep is expected to take yet. See journal/sweep-forecast.md."""
 
 import math
 from typing import NamedTuple
 
+from vantra.fleet.model import Settings
 from vantra.planning.sweeps.effort import ComponentEffort
+from vantra.planning.sweeps.ledger import DAY_SECONDS
 from vantra.planning.sweeps.workload import Workload
 
-# The fraction of the pairs that is open falls like these powers of the remaining fractions of the duration
-# and of the held time: the last rounds hold few loops. See journal/sweep-deadline.md.
-DURATION_EXPONENT = 5
-HELD_TIME_EXPONENT = 1
+# A request is sized to decide its test about half of the time, so it stands for this many in all.
+REQUESTS_PER_TEST = 2.0
 # The first rounds gather evidence on many pairs but decide few, so less progress is not extrapolated.
 MIN_CLOSED_FRACTION = 0.1
 
@@ -19,32 +19,59 @@ class Forecast(NamedTuple):
     held_seconds: float
 
 
+class DurationBounds(NamedTuple):
+    """The remaining active time under each of the limits by itself."""
+
+    resource_seconds: float  # One sender at a time pushes on the busiest resource, and not during rests.
+    fleet_seconds: float  # As many senders push at a time as so far.
+    daily_limit_seconds: float  # Under `max_pushes_per_day`.
+
+
+def compute_duration_bounds(
+    workload: Workload, effort: ComponentEffort, active_seconds: float, settings: Settings
+) -> DurationBounds:
+    if (load := workload.push_load) is None:
+        return DurationBounds(_extrapolate(active_seconds, workload, effort), 0.0, 0.0)
+    duty_cycle = settings.max_hold_seconds / (settings.max_hold_seconds + settings.min_rest_seconds)
+    return DurationBounds(
+        REQUESTS_PER_TEST * load.resource_seconds / duty_cycle,
+        load.total_seconds * active_seconds / effort.push_seconds if effort.push_seconds else 0.0,
+        math.floor(REQUESTS_PER_TEST * load.day_count) * DAY_SECONDS,
+    )
+
+
 def forecast_completion(
-    workload: Workload, effort: ComponentEffort, active_seconds: float, previous: Forecast | None
+    workload: Workload,
+    effort: ComponentEffort,
+    active_seconds: float,
+    bounds: DurationBounds,
+    previous: Forecast | None,
 ) -> Forecast | None:
-    """Extrapolate the progress so far. The last sweep's totals, `previous`, weigh less as it grows.
+    """The last sweep's totals, `previous`, weigh as much as the fraction of the pairs that is still open.
 
-    Returns None while there is neither.
+    Returns None without them until a round has measured the channels' noise.
     """
-    fraction = workload.open_count / max(effort.peak_open_count, 1)
-    has_progress = fraction <= 1 - MIN_CLOSED_FRACTION and effort.held_seconds > 0
-    if not (has_progress or previous):
+    if not (effort.held_seconds or previous):
         return None
+    weight = workload.open_count / max(effort.peak_open_count, 1)
 
-    def estimate_remainder(spent: float, previous_total: float | None, exponent: int) -> float:
-        remaining_fraction = math.pow(fraction, 1 / exponent) if has_progress else 1.0
-        total = spent / (1 - remaining_fraction) if has_progress else 0.0
-        if previous_total:
-            total = math.pow(previous_total, remaining_fraction) * math.pow(total, 1 - remaining_fraction)
-        return total - spent
+    def combine_estimates(estimate: float, previous_total: float, spent: float) -> float:
+        if previous_total <= spent or not estimate:
+            return max(estimate, previous_total - spent)
+        return math.pow(previous_total - spent, weight) * math.pow(estimate, 1 - weight)
 
-    previous_seconds, previous_held_seconds = previous or (None, None)
+    previous_seconds, previous_held_seconds = previous or (0.0, 0.0)
+    held_seconds = _extrapolate(effort.held_seconds, workload, effort)
     return Forecast(
+        max(combine_estimates(max(bounds), previous_seconds, active_seconds), workload.duration_seconds),
         max(
-            estimate_remainder(active_seconds, previous_seconds, DURATION_EXPONENT), workload.duration_seconds
-        ),
-        max(
-            estimate_remainder(effort.held_seconds, previous_held_seconds, HELD_TIME_EXPONENT),
-            workload.hold_seconds,
+            combine_estimates(held_seconds, previous_held_seconds, effort.held_seconds), workload.hold_seconds
         ),
     )
+
+
+def _extrapolate(spent: float, workload: Workload, effort: ComponentEffort) -> float:
+    """Return what the open pairs take if each costs as much as a closed one has; 0 with too few of those."""
+    closed_count = effort.peak_open_count - workload.open_count
+    is_significant = closed_count >= max(MIN_CLOSED_FRACTION * effort.peak_open_count, 1)
+    return spent * workload.open_count / closed_count if is_significant else 0.0

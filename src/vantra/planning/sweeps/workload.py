@@ -1,7 +1,9 @@
 """The hold time that a component's open pairs still need, and which of them cannot get it in time."""
 
-from collections.abc import Mapping
-from dataclasses import dataclass
+import heapq
+from collections.abc import Iterator, Mapping
+from dataclasses import dataclass, field
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
@@ -16,9 +18,14 @@ from vantra.experiment.demand import (
 )
 from vantra.fleet.model import Loop, Settings
 from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.push_load import MAX_PROJECTED_SECONDS, PushLoad, PushLoadModel
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 
-MAX_PROJECTED_SECONDS = 1e9
+
+class ChannelLoad(NamedTuple):
+    seconds: float  # Of the loop's holds.
+    loop: str
+    channel: str
 
 
 @dataclass(frozen=True)
@@ -30,6 +37,9 @@ class Workload:
     duration_seconds: float
     # Receivers whose payload is of another fleet version or release, so that the planner ignores it.
     outdated_receivers: list[str]
+    # A diagnosis has neither of these.
+    push_load: PushLoad | None = None
+    costliest_channels: list[ChannelLoad] = field(default_factory=list)  # The first two.
 
     @property
     def hold_seconds(self) -> float:
@@ -47,15 +57,27 @@ class WorkloadModel:
             loop.id: compute_layout_checksum(topology.list_senders(loop.id), (x.id for x in loop.channels))
             for loop in topology.loops.values()
         }
+        self._push_loads = PushLoadModel(topology)
         self._duty_cycles = {loop.id: compute_duty_cycle(loop, settings) for loop in topology.loops.values()}
 
     def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
-        seconds, outdated_receivers = {}, []
-        for receiver, demand in demands.items():
-            if payload := self._decode_payload(demand):
-                seconds[receiver] = max(list_channel_seconds(payload))
-            else:
-                outdated_receivers.append(receiver)
+        channel_seconds: dict[str, list[float]] = {}
+
+        def decode_payloads() -> Iterator[tuple[str, DemandPayload]]:
+            for receiver, demand in demands.items():
+                if payload := self._decode_payload(demand):
+                    channel_seconds[receiver] = list_channel_seconds(payload)
+                    yield receiver, payload
+
+        push_load = self._push_loads.measure_load(decode_payloads())
+        seconds = {receiver: max(values) for receiver, values in channel_seconds.items()}
+        channel_loads = (
+            ChannelLoad(value, receiver, channel.id)
+            for receiver in heapq.nlargest(2, seconds, seconds.__getitem__)
+            for value, channel in zip(
+                channel_seconds[receiver], self._topology.loops[receiver].channels, strict=True
+            )
+        )
         duration_seconds = max(
             [
                 sum(seconds.values()) / self._held_limit,
@@ -63,7 +85,15 @@ class WorkloadModel:
             ]
         )
         open_count = sum(demand.open_count for demand in demands.values())
-        return Workload(open_count, seconds, duration_seconds, outdated_receivers)
+        outdated_receivers = [receiver for receiver in demands if receiver not in seconds]
+        return Workload(
+            open_count,
+            seconds,
+            duration_seconds,
+            outdated_receivers,
+            push_load,
+            heapq.nlargest(2, channel_loads),
+        )
 
     def select_infeasible_pairs(
         self,
