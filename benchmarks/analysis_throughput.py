@@ -1,4 +1,4 @@
-"""Counts the observations that a local cluster analyses per CPU second during the first rounds of a sweep.
+"""Counts the observations that a local cluster analyses per CPU second, in the bursts of the first rounds.
 
 Run it as `python -m benchmarks.analysis_throughput`. It uses only the `vantra` command, so PYTHONPATH can
 select another release.
@@ -18,6 +18,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from verification.campaign.deployment import PORTS_PER_NODE, Deployment, Layout, find_free_ports
 
 POLL_SECONDS = 2.0
+QUIET_POLL_COUNT = 4
 
 
 def fetch_text(deployment, node, path):
@@ -62,6 +63,21 @@ def wait_for_status(deployment, predicate):
         time.sleep(POLL_SECONDS)
 
 
+def measure_burst(deployment, loop_count):
+    """Return the observations of the next round, and the usage from before its first analysis to its last."""
+    samples = [(sum(count_analyses(deployment)), *measure_usage(deployment))]
+    while (
+        samples[-1][0] - samples[0][0] < 0.9 * loop_count or samples[-1][0] != samples[-QUIET_POLL_COUNT][0]
+    ):
+        time.sleep(POLL_SECONDS)
+        samples.append((sum(count_analyses(deployment)), *measure_usage(deployment)))
+    # The counts of a node's other workers are up to a few seconds old.
+    first_index = max(sum(x[0] == samples[0][0] for x in samples) - QUIET_POLL_COUNT, 0)
+    return [
+        last - first for first, last in zip(samples[first_index], samples[-QUIET_POLL_COUNT], strict=True)
+    ]
+
+
 def run_benchmark(deployment, scenario_directory, round_count):
     deployment.initialize_cluster()
     deployment.start_nodes(deployment.nodes)
@@ -72,22 +88,21 @@ def run_benchmark(deployment, scenario_directory, round_count):
         "loop_count"
     ]
     deployment.run_command("sweep", "start")
-    # The first round also opens the pairs and starts the analysis processes.
-    snapshots = []
-    for target in (0.9 * loop_count, (round_count - 0.5) * loop_count):
-        previous_count = -1
-        while (count := sum(counts := count_analyses(deployment))) < target or count != previous_count:
-            previous_count = count
-            time.sleep(POLL_SECONDS)
-        snapshots.append((count, *measure_usage(deployment)))
-    count, cpu_seconds, written_bytes = (last - first for first, last in zip(*snapshots, strict=True))
+    measure_burst(deployment, loop_count)  # It also opens the pairs and starts the analysis processes.
+    bursts = [measure_burst(deployment, loop_count) for _ in range(round_count - 1)]
+    counts, cpu_seconds, written_bytes = zip(*bursts, strict=True)
+    count, cpu_seconds, written_bytes = (
+        sum(counts),
+        sum(cpu_seconds, Counter()),
+        sum(written_bytes, Counter()),
+    )
     progress = wait_for_status(deployment, bool)["sweep"]["progress"]
     return {
         "observations": count,
         "observations_per_cpu_second": round(count / cpu_seconds.total(), 1),
         "cpu_ms_per_observation": {role: round(1000 * x / count, 1) for role, x in cpu_seconds.items()},
         "written_kb_per_observation": {role: round(x / count / 1000) for role, x in written_bytes.items()},
-        "observations_by_worker": counts,
+        "observations_by_worker": count_analyses(deployment),
         "experiments": progress["experiment_count"],
         "voids": progress["voids"],
     }

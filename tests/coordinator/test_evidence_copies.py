@@ -4,6 +4,7 @@ import asyncio
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.detection.evidence import decode_evidence
@@ -79,6 +80,23 @@ def test_nodes_that_lose_their_disks_in_turn_cost_no_evidence(harness):
             await asyncio.sleep(HOUR)
             assert await list_holders(harness) == holders
         await finish_paused_sweep(harness)
+
+
+def test_damaged_copy_is_not_used(harness):
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        states, node = await load_states(harness), harness.nodes[0]
+        writes = node.item_store.export_bundles()
+        node.erase_disk()
+        node.item_store.write_bundles(
+            [
+                replace(x, bundle=replace(x.bundle, items=dict.fromkeys(x.bundle.items, b"\x80")))
+                for x in writes
+            ]
+        )
+        stored = await harness.send_request(node, lambda x: x.receivers.load_receivers(LOOP_IDS))
+        assert {x.receiver: x.state for x in stored} == states
 
 
 def test_other_nodes_take_over_the_evidence_and_analyses_of_a_failed_node(harness):

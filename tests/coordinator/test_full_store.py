@@ -8,6 +8,7 @@ from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness
 from vantra.coordinator.analysis import analyzer
 from vantra.protocol.sweeps import SweepState
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.store.receiver_states import ROOT_PREFIX
 from vantra.store.receivers import DEMAND_PREFIX
 
 
@@ -53,6 +54,7 @@ def test_cancellation_on_a_full_store_frees_space_and_closes_every_pair(harness,
         assert sweep.state is (await harness.read_last_sweep()).state is SweepState.CANCELLING
         await asyncio.sleep(HOUR)
         assert await count_demands(harness) == 0
+        assert not (await harness.store.data.get_range(ROOT_PREFIX)).entries
         harness.store.is_full = False
         sweep = await harness.finish_sweep(sweep)
         assert sweep.state is SweepState.CANCELLED

@@ -5,8 +5,10 @@ from contextlib import suppress
 
 from vantra.coordinator.membership.election import Election
 from vantra.protocol.sweeps import SweepState
+from vantra.store.format import has_current_format
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
+from vantra.store.receiver_states import get_root_key
 from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
 from vantra.store.sweeps import SweepRepository
 
@@ -19,14 +21,19 @@ async def free_space_periodically(store: Store, election: Election, heartbeat_se
         await asyncio.sleep(CHECK_INTERVAL_HEARTBEATS * heartbeat_seconds)
         if election.is_store_full:
             with suppress(StoreError):
-                await _delete_open_demands(store)
+                await _delete_open_work(store)
 
 
-async def _delete_open_demands(store: Store) -> None:
-    """Only planning needs them. The cancellation then writes small ones, from the receivers' states."""
+async def _delete_open_work(store: Store) -> None:
+    """Delete the demands and readings of receivers with open pairs. A cancellation needs only the states."""
+    if not await has_current_format(store):  # An earlier release would leave those pairs open.
+        return
     control, guard = await SweepRepository(store).load_control()
     if control.sweep and control.sweep.state is SweepState.CANCELLING and not control.sweep.diagnosis:
-        async for page in iterate_pages(store, DEMAND_PREFIX, page_size=MAX_TRANSACTION_OPERATIONS - 1):
+        async for page in iterate_pages(store, DEMAND_PREFIX, page_size=MAX_TRANSACTION_OPERATIONS // 2):
             if entries := [x for x in page.entries if DEMAND_CODEC.decode(x.value).open_count]:
+                keys = [
+                    key for x in entries for key in (x.key, get_root_key(x.key.removeprefix(DEMAND_PREFIX)))
+                ]
                 compares = [guard, *(Compare(x.key, x.revision) for x in entries)]
-                await store.commit(compares, [Delete(x.key) for x in entries])
+                await store.commit(compares, list(map(Delete, keys)))

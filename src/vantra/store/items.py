@@ -96,7 +96,7 @@ class BundleStore(Protocol):
         """`base` has the items that `write` omits. Raises `StoreError` if no copy is written."""
 
     async def load_bundle(self, name: BundleName) -> Bundle | None:
-        """Return None if no node that answers has a copy."""
+        """Return None if no node that answers has an intact copy."""
 
 
 class ItemStore:

@@ -48,10 +48,10 @@ def encode_state(state: ReceiverState) -> EncodedState:
 
 
 def decode_state(encoded: EncodedState) -> ReceiverState:
-    """Without the intact bundle that the record names, return a state whose open tests start again."""
+    """Without the bundle that the record names, return a state whose open tests start again."""
     record, bundle = _RECORD_CODEC.decode(zlib.decompress(encoded.compressed_record)), encoded.bundle
     state = ReceiverState(**{name: getattr(record, name) for name in ReceiverState.__struct_fields__})
-    if bundle and bundle.root == record.evidence_root and bundle.is_intact():
+    if bundle and bundle.root == record.evidence_root:
         evidence, *hold_evidence = bundle.list_items()
         return replace(state, evidence=evidence, hold_evidence=tuple(hold_evidence))
     if record.evidence_root:

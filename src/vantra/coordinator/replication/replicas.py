@@ -68,7 +68,7 @@ class Replicas:
             ranking = peers.rank_nodes(name.key)
             for node in sorted(ranking, key=lambda x: (x != peers.node_name, not peers.is_available(x))):
                 try:
-                    if bundle := await self._reads[node].submit_item(name):
+                    if (bundle := await self._reads[node].submit_item(name)) and bundle.is_intact():
                         return bundle
                 except StoreError:
                     is_conclusive &= node not in peers.live_names
