@@ -103,8 +103,8 @@ def _has_version_gap(previous_events: Sequence[_Event], events: Sequence[_Event]
 class EtcdStore:
     """Implements `Store` under the key prefix `namespace`.
 
-    Uses `endpoints[0]` whenever it has a quorum. `progress_seconds` is the members' interval between
-    progress notifications; a watch that is silent for three intervals reconnects.
+    Uses `endpoints[0]` whenever it has a quorum and is not slow. `progress_seconds` is the members' interval
+    between progress notifications; a watch that is silent for three intervals reconnects.
     """
 
     def __init__(
@@ -222,18 +222,19 @@ class EtcdStore:
     async def _send_request(
         self, method: str, request: object, reply_type: type[_Reply], *, is_idempotent: bool = True
     ) -> _Reply:
-        loop = asyncio.get_running_loop()
+        loop, router = asyncio.get_running_loop(), self._selector.router
         deadline = loop.time() + FAILOVER_TIMEOUT_SECONDS
         timeout_seconds = REQUEST_TIMEOUT_SECONDS
         async with self._read_slots if is_idempotent else self._write_slots:
             while True:
-                endpoint = await self._selector.get_endpoint(deadline)
+                endpoint = router.choose_endpoint(await self._selector.get_endpoint(deadline))
                 minimum_revision = self._selector.highest_revision
                 try:
                     async with self._selector.abort_on_change(endpoint, is_idempotent=is_idempotent):
-                        reply = await self._gateway.send_request(
-                            endpoint, method, request, reply_type, timeout_seconds
-                        )
+                        with router.track_request(endpoint):
+                            reply = await self._gateway.send_request(
+                                endpoint, method, request, reply_type, timeout_seconds
+                            )
                     self._selector.record_header(endpoint, reply.header, minimum_revision)
                     return reply
                 except RequestAbortedError:

@@ -5,6 +5,7 @@ from collections.abc import AsyncIterator, Callable, Sequence
 from contextlib import asynccontextmanager, suppress
 
 from vantra.store.etcd_gateway import EtcdGateway, HeaderReply, ReplyHeader
+from vantra.store.etcd_routing import RequestRouter
 from vantra.store.interface import StoreError, StoreUnavailableError
 
 PROBE_INTERVAL_SECONDS = 0.5
@@ -38,6 +39,7 @@ class EndpointSelector:
         self._gateway = gateway
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._probe_key = probe_key
+        self.router = RequestRouter(self._endpoints, lambda x: probe_member(gateway, x, probe_key))
         self._selected: str | None = None
         self._has_selection = asyncio.Event()
         self._needs_selection = asyncio.Event()
@@ -81,6 +83,7 @@ class EndpointSelector:
 
     def report_failure(self, endpoint: str, error: Exception) -> None:
         self._errors[endpoint] = str(error)
+        self.router.report_failure(endpoint)
         if endpoint == self._selected:
             self._set_endpoint(None)
 
@@ -99,6 +102,7 @@ class EndpointSelector:
             self._abort_requests()
 
     async def close(self) -> None:
+        await self.router.close()
         for monitor in self._monitors:
             monitor.cancel()
         await asyncio.gather(*self._monitors, return_exceptions=True)
