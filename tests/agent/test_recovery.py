@@ -231,6 +231,18 @@ async def test_replacement_that_has_not_run_a_trial_prolongs_no_foreign_hold_by_
 
 
 @use_virtual_time
+async def test_restart_past_the_cap_waits_only_one_call_for_a_hung_ramp():
+    loop = replace(LOOP, parameters={"setpoint": replace(LOOP.parameters["setpoint"], max_slew_rate=0.2)})
+    plant = Plant()
+    harness = await start_push(loop, plant=plant, read_parameters=plant.read_parameters)
+    harness.agent.terminate()
+    await sleep_until(4000)
+    await harness.start_agent(apply=lambda _: asyncio.Future(), read_parameters=plant.read_parameters)
+    await harness.apply_tuned_value()
+    assert get_time() == pytest.approx(4015, abs=0.1)
+
+
+@use_virtual_time
 async def test_dwell_time_separates_the_end_of_a_foreign_push_from_the_trials_around_it():
     harness = Harness(replace(LOOP, min_dwell_seconds=60))
     await harness.start_agent()

@@ -39,9 +39,9 @@ class Recovery:
         self._actuator.adopt_levels(marker)
         if hold:  # A watchdog waits for this deadline, so that two ramps do not add up.
             self.hold_marker = replace(hold, deadline=context.now + self._compute_timeout())
-            one_move_end = context.now + context.call_timeout_seconds + configuration.ramp_seconds
+            one_call_end = context.now + context.call_timeout_seconds
             self._cap_time = max(
-                hold.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds, one_move_end
+                hold.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds, one_call_end
             )
             # After an unfenced push, the last move is repeated until its writes are resolved.
             if marker.loop.fenced_actuator or not (marker.push and marker.push.is_write_pending):
