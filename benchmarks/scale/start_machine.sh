@@ -30,6 +30,7 @@ load)
     ;;
 sweep)
     start_process sweep.log python3 -m vantra load sweep --machines "$4" --port "$5" --output "$6"
+    . "$cluster/client/reader.env"
     start_process service.jsonl python3 "$scripts/measure_service.py" "${@:7}"
     start_process rounds.jsonl python3 "$scripts/monitor_store.py" rounds "$cluster/node-0"
     ;;

@@ -78,10 +78,24 @@ async def test_read_limit_falls_while_grants_are_slow_and_recovers():
         control.record_latency(LEASE_GRANT, 0.2)
         await asyncio.sleep(0.01)
     assert counts["active"] <= admission.MIN_READ_COUNT and counts["refused"]
-    await asyncio.sleep(5)
+    await asyncio.sleep(10)
     assert control.read_limit >= 100
     for task in tasks:
         task.cancel()
+
+
+@use_virtual_time
+async def test_operator_is_admitted_before_waiting_readers():
+    control, admitted = ReadAdmission(), []
+    control.read_limit = 1
+
+    async def read_once(priority):
+        async with control.admit_request(priority):
+            admitted.append(priority)
+            await asyncio.sleep(0.01)
+
+    await asyncio.gather(*map(read_once, [Priority.READ] * 5 + [Priority.OPERATOR_READ]))
+    assert admitted.index(Priority.OPERATOR_READ) == 1
 
 
 @use_virtual_time

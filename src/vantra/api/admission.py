@@ -13,14 +13,15 @@ from enum import Enum, auto
 from vantra.api.errors import ApiError
 from vantra.coordinator.statistics import LEASE_GRANT
 
-# Enough to overlap the store's round trips, and few enough that a turn of the event loop stays short.
-MIN_READ_COUNT = 4
+# One slow read must not block all others.
+MIN_READ_COUNT = 2
+INITIAL_READ_COUNT = 8
 MAX_READ_COUNT = 256
 MAX_EXPORT_COUNT = 4
 # Below the delay after which a client also asks another node.
 MAX_WAIT_SECONDS = 0.4
 CONTROL_INTERVAL_SECONDS = 0.05
-INCREASE_COUNT = 2
+INCREASE_COUNT = 1
 DECREASE_FACTOR = 0.7
 # A grant takes about five turns of the event loop, and its target is 50 ms.
 MAX_LAG_SECONDS = 0.01
@@ -29,6 +30,7 @@ MAX_GRANT_SECONDS = 0.05
 
 class Priority(Enum):
     CONTROL = auto()  # Changes, stops, agents, other nodes and monitoring.
+    OPERATOR_READ = auto()  # Takes the next free slot, so that readers cannot lock operators out.
     READ = auto()
     EXPORT = auto()
 
@@ -39,7 +41,7 @@ def _build_refusal(reason: str) -> ApiError:
 
 class ReadAdmission:
     def __init__(self) -> None:
-        self.read_limit = MIN_READ_COUNT * 4
+        self.read_limit = INITIAL_READ_COUNT
         self._read_count = 0
         self._export_count = 0
         self._waiters: deque[asyncio.Future[bool]] = deque()
@@ -54,14 +56,14 @@ class ReadAdmission:
         """Entering the result raises `ApiError` 429 if the request is refused."""
         if priority is Priority.CONTROL:
             return nullcontext()
-        return self._admit_read() if priority is Priority.READ else self._admit_export()
+        return self._admit_export() if priority is Priority.EXPORT else self._admit_read(priority)
 
     @asynccontextmanager
-    async def _admit_read(self) -> AsyncIterator[None]:
+    async def _admit_read(self, priority: Priority) -> AsyncIterator[None]:
         if self._read_count < self.read_limit:
             self._read_count += 1
         else:
-            await self._wait_for_slot()
+            await self._wait_for_slot(priority)
         try:
             yield
         finally:
@@ -94,10 +96,13 @@ class ReadAdmission:
             if not self._waiters:
                 self._is_limited.clear()
 
-    async def _wait_for_slot(self) -> None:
+    async def _wait_for_slot(self, priority: Priority) -> None:
         event_loop = asyncio.get_running_loop()
         waiter: asyncio.Future[bool] = event_loop.create_future()
-        self._waiters.append(waiter)
+        if priority is Priority.OPERATOR_READ:
+            self._waiters.appendleft(waiter)
+        else:
+            self._waiters.append(waiter)
         self._is_limited.set()
         timer = event_loop.call_later(
             MAX_WAIT_SECONDS, lambda: None if waiter.done() else waiter.set_result(False)

@@ -103,7 +103,7 @@ async def _handle_request(services: Services, route: Route, request: web.Request
             principal = services.access.authenticate_header(request.headers.get("Authorization", ""))
             await _authorize_request(services, route, principal)
         arguments = await decode_arguments(route, request)
-        async with services.admission.admit_request(route.priority):
+        async with services.admission.admit_request(route.get_priority(principal.role)):
             result = await route.handler(RequestContext(services, request, principal), *arguments)
         if isinstance(result, web.StreamResponse):
             response = result

@@ -86,12 +86,13 @@ class Route:
     request_media_types: tuple[str, ...]
     response_media_types: tuple[str, ...]
 
-    @property
-    def priority(self) -> Priority:
+    def get_priority(self, role: Role) -> Priority:
         """A route that answers without a quorum serves stops or monitoring, and reads no map."""
         if self.method != "GET" or not self.requires_ready or self.path == "/v1/quarantines":
             return Priority.CONTROL
-        return Priority.EXPORT if self.path == "/v1/export" else Priority.READ
+        if self.path == "/v1/export":
+            return Priority.EXPORT
+        return Priority.OPERATOR_READ if role is Role.OPERATOR else Priority.READ
 
     @property
     def has_json_body(self) -> bool:
