@@ -231,6 +231,17 @@ async def test_replacement_that_has_not_run_a_trial_prolongs_no_foreign_hold_by_
 
 
 @use_virtual_time
+async def test_rest_starts_at_the_end_of_a_foreign_push():
+    harness = await start_harness()
+    await sleep_until(HOLD_START - 100)
+    harness.service.send_message(FOREIGN_REVOCATION)
+    await asyncio.sleep(1)
+    harness.service.assign_round()
+    await sleep_until(HOLD_END)
+    assert NEUTRAL not in harness.plant.list_values()
+
+
+@use_virtual_time
 async def test_restart_past_the_cap_waits_only_one_call_for_a_hung_ramp():
     loop = replace(LOOP, parameters={"setpoint": replace(LOOP.parameters["setpoint"], max_slew_rate=0.2)})
     plant = Plant()

@@ -118,7 +118,7 @@ class Recovery:
             elif self.hold_marker or self._has_foreign_push:
                 self.blocks_trials = True
             return
-        if self.hold_marker or (self.is_active and not knows_tuner_values):
+        if self.hold_marker or self._has_foreign_push or (self.is_active and not knows_tuner_values):
             tuner.start_rest(context)  # The loop was at neutral until now.
         if self.is_active:
             self._late_writes.resumed_at = context.now
