@@ -12,7 +12,7 @@ from vantra.simulation.faults.history import StopEpisode
 from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, READ_FAULTS, WRITE_FAULTS
 from vantra.simulation.faults.invariants import PromiseChecker, Violation
 from vantra.simulation.faults.schedule import Kind
-from vantra.simulation.timeline import compute_peak_concurrency, has_overlap
+from vantra.simulation.timeline import Interval, compute_peak_concurrency, has_overlap
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS
 
 # After a fault ends, a host may need this long to reconnect and to resolve its writes.
@@ -96,11 +96,25 @@ class PlantSafetyChecker:
                     yield Violation("max_slew_rate", f"{name} in {write}")
 
     def _check_daily_pushes(self, loop: Loop) -> Iterator[Violation]:
-        starts = [start for start, _ in self._timeline.pushes[loop.id]]
+        remainders = set(self._list_interrupted_falls(loop))
+        starts = [start for start, end in self._timeline.pushes[loop.id] if (start, end) not in remainders]
         for first, last in zip(starts, starts[loop.max_pushes_per_day or len(starts) :], strict=False):
             if last - first < SECONDS_PER_DAY:
                 yield Violation("max_pushes_per_day", f"{loop.id} at {(first, last)}")
                 return
+
+    def _list_interrupted_falls(self, loop: Loop) -> Iterator[Interval]:
+        """The steps of a ramp back carry the token, so another writer splits one pulse into several."""
+        for (sender, token), grant in self._history.grants.items():
+            if sender != loop.id or not loop.compute_ramp_seconds():
+                continue
+            targets = grant.experiment.compute_pulse_values(loop)
+            for start, end in self._promises.pulses[sender, token][len(targets) :]:
+                if self._promises.has_other_writer(loop.id, start, start) and not any(
+                    write.loop == loop.id and start <= write.time < end and write.actuation in targets
+                    for write in self._history.writes
+                ):
+                    yield start, end
 
     def _check_dwell_times(self, loop: Loop) -> Iterator[Violation]:
         """The dwell time applies at neutral and at a push's target, not to a ramp that is reversed."""
