@@ -50,7 +50,10 @@ def measure_usage(deployment):
         for process in (root, *root.children(recursive=True)):
             is_child = process != root and process.parent() != root
             role = "etcd" if process.name() == "etcd" else "analysis" if is_child else "worker"
-            cpu_seconds[role] += sum(process.cpu_times()[:2])
+            times = process.cpu_times()
+            cpu_seconds[role] += times.user + times.system
+            if process != root:  # An analysis process that was replaced.
+                cpu_seconds["analysis"] += times.children_user + times.children_system
             written_bytes[role] += process.io_counters().write_bytes
     return cpu_seconds, written_bytes
 

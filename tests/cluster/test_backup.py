@@ -12,7 +12,7 @@ from vantra.api.credentials import Role, issue_credential
 from vantra.api.errors import ApiError
 from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.store_format import RESTORING, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, RESTORING, read_format
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
 from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY
@@ -67,6 +67,15 @@ async def test_restore_replaces_only_an_interrupted_restore(backup_path):
     await load_backup(store, backup_path, UNIX_TIME)
     assert await store.get("existing") is None
     assert await read_format(store) == FIRST_FORMAT_VALUE
+
+
+@pytest.mark.parametrize("stored_format", READABLE_FORMATS)
+async def test_backup_keeps_the_format_of_its_store(tmp_path, stored_format):
+    original, restored = MemoryStore(), MemoryStore()
+    await original.commit([], [Put(FORMAT_KEY, stored_format)])
+    await write_backup(original, tmp_path / "backup")
+    await load_backup(restored, tmp_path / "backup", UNIX_TIME)
+    assert await read_format(restored) == stored_format
 
 
 async def test_damaged_backup_is_refused(backup_path):

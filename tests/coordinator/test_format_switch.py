@@ -2,25 +2,31 @@
 
 import asyncio
 
+import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_observations import start_receiver
 from tests.coordinator.test_trial_logs import build_log, count_log_copies
+from vantra.cluster.store_format import announce_upgrade
 from vantra.coordinator.analysis.trial_logs import TRIAL_LOG_PREFIX
 from vantra.coordinator.membership import election
 from vantra.protocol.messages import ReportTrials
 from vantra.store.format import has_current_format
 
 
+@pytest.mark.parametrize("has_workers", [True, False])
 @run_on_cluster
-async def test_format_is_switched_only_when_every_configured_node_runs(cluster):
+async def test_format_is_switched_only_when_every_configured_node_is_upgraded(cluster, has_workers):
     cluster.start_node(0)
     cluster.start_node(1)
     await asyncio.sleep(60)
     assert cluster.list_leaders()
     assert not await has_current_format(cluster.store)
-    cluster.start_node(2)
+    if has_workers:
+        cluster.start_node(2)
+    else:
+        await announce_upgrade(cluster.store, "node-2")
     await asyncio.sleep(5)
     assert await has_current_format(cluster.store)
 

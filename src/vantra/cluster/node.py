@@ -25,9 +25,10 @@ from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import check_signing_key
 from vantra.cluster.process import ManagedProcess
-from vantra.cluster.store_format import READABLE_FORMATS, initialize_format, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
+from vantra.store.format import FIRST_FORMAT_VALUE
 from vantra.store.interface import Store, StoreError
 
 POLL_SECONDS = 0.2
@@ -77,7 +78,9 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
             is_initialized = asyncio.Event()
-            tasks.append(group.create_task(_prepare_store(config, exchange, lost_names, is_initialized)))
+            tasks.append(
+                group.create_task(_prepare_store(config, worker_count, exchange, lost_names, is_initialized))
+            )
             tasks.append(group.create_task(_run_workers(config, worker_count, exchange, is_initialized)))
             await should_stop.wait()
             logger.info("stopping")
@@ -108,6 +111,7 @@ async def _check_ports(config: NodeConfig, worker_count: int) -> None:
 
 async def _prepare_store(
     config: NodeConfig,
+    worker_count: int,
     exchange: ReportExchange | None,
     lost_names: Collection[str],
     is_initialized: asyncio.Event,
@@ -127,6 +131,8 @@ async def _prepare_store(
                 stored_format = await read_format(store)
                 if stored_format in READABLE_FORMATS:
                     await check_signing_key(store, config)
+                    if stored_format == FIRST_FORMAT_VALUE and worker_count == 0:
+                        await announce_upgrade(store, config.name)
                     break
                 if stored_format and (exchange is None or is_initialized.is_set()):
                     marker_path.unlink(missing_ok=True)

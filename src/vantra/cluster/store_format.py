@@ -1,7 +1,7 @@
 """The key that records the stored format's version, and whether a restore is incomplete."""
 
 from vantra.cluster.errors import ClusterError
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, UPGRADED_NODE_PREFIX
 from vantra.store.interface import Compare, Put, Store
 
 READABLE_FORMATS = (FIRST_FORMAT_VALUE, FORMAT_VALUE)
@@ -16,6 +16,9 @@ async def read_format(store: Store) -> bytes | None:
     return entry.value if entry else None
 
 
+async def announce_upgrade(store: Store, node_name: str) -> None:
+    await store.commit([], [Put(UPGRADED_NODE_PREFIX + node_name, b"")])
+
+
 async def initialize_format(store: Store) -> None:
-    """Another node may have an earlier release. The leader switches the format once none has."""
-    await store.commit([Compare(FORMAT_KEY, 0)], [Put(FORMAT_KEY, FIRST_FORMAT_VALUE)])
+    await store.commit([Compare(FORMAT_KEY, 0)], [Put(FORMAT_KEY, FORMAT_VALUE)])

@@ -10,6 +10,8 @@ FORMAT_KEY = "format"
 FORMAT_VERSION = 2
 FORMAT_VALUE = b"%d" % FORMAT_VERSION
 FIRST_FORMAT_VALUE = b"1"
+# By node name: written in format 1 by an upgraded node that has no worker, and so no heartbeat.
+UPGRADED_NODE_PREFIX = "cluster/upgraded/"
 # Nodes of format 1 save readings below this prefix.
 FORMAT_1_EVIDENCE_PREFIX = "evidence/"
 

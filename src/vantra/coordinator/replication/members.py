@@ -8,8 +8,14 @@ from vantra.coordinator.membership.election import CoordinatorRole, Election, Le
 from vantra.coordinator.replication.peers import Peers
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.codec import Codec
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, FORMAT_VERSION
-from vantra.store.interface import Compare, Put, Store, StoreError
+from vantra.store.format import (
+    FIRST_FORMAT_VALUE,
+    FORMAT_KEY,
+    FORMAT_VALUE,
+    FORMAT_VERSION,
+    UPGRADED_NODE_PREFIX,
+)
+from vantra.store.interface import Compare, Delete, Put, Store, StoreError
 from vantra.store.mirror import Mirror
 
 logger = logging.getLogger(__name__)
@@ -52,14 +58,23 @@ class Members:
         heartbeats = self._election.heartbeats.values()
         current = [x for x in heartbeats if x.format_version >= FORMAT_VERSION]
         names = sorted({x.node_name for x in current if x.role is not CoordinatorRole.PLANNER})
-        # A configured node without a heartbeat may return with its old release.
-        is_upgraded = len(current) == len(heartbeats) and set(self._peers.node_names) <= set(names)
         if names != self._names.values.get(""):
             await self._store.commit([fence], [Put(MEMBERS_KEY, _NAMES_CODEC.encode(names))])
-        if is_upgraded and self._format.values.get("") in (None, FIRST_FORMAT_VALUE):
-            guard = Compare(FORMAT_KEY, self._format.revisions.get("", 0))
-            if await self._store.commit([fence, guard], [Put(FORMAT_KEY, FORMAT_VALUE)]):
-                logger.info("Every node is upgraded, so the store now has format %d", FORMAT_VERSION)
+        if len(current) == len(heartbeats) and self._format.values.get("") in (None, FIRST_FORMAT_VALUE):
+            await self._switch_format(fence, names)
+
+    async def _switch_format(self, fence: Compare, live_names: list[str]) -> None:
+        """A configured node that is not known to be upgraded may return with its old release."""
+        guard = Compare(FORMAT_KEY, self._format.revisions.get("", 0))
+        keys = [UPGRADED_NODE_PREFIX + name for name in self._peers.node_names if name not in live_names]
+        if keys and not all(await self._store.get_many(keys)):
+            return
+        writes: list[Put | Delete] = [
+            Put(FORMAT_KEY, FORMAT_VALUE),
+            Delete(UPGRADED_NODE_PREFIX, is_prefix=True),
+        ]
+        if await self._store.commit([fence, guard], writes):
+            logger.info("Every node is upgraded, so the store now has format %d", FORMAT_VERSION)
 
     def _apply_names(self, _: str, _old_names: list[str] | None, names: list[str] | None) -> None:
         self._peers.set_live_names(self._peers.node_names if names is None else names)

@@ -1,0 +1,37 @@
+"""Nodes exchange evidence through their API ports."""
+
+import pytest
+
+from tests.api.harness import create_headers, serve_api
+from tests.api.sample_map import FLEET
+from vantra.api.credentials import Role
+from vantra.api.peer_client import PEER_PATH
+from vantra.api.server import ITEM_STORE_FILE
+from vantra.detection.receiver import open_pairs
+from vantra.store.items import ItemStore
+
+
+async def test_evidence_is_copied_to_a_peer_and_fetched_after_the_loss_of_a_file(
+    empty_server, store, tmp_path
+):
+    await empty_server.operator.put("/v1/fleet", FLEET)
+    state = open_pairs((await empty_server.coordinator.fleets.load_current()).topology, "b", None, 1)
+    options = {"node_name": "node-1", "peer_names": ("node-0",), "peer_urls": (empty_server.url,)}
+    async with serve_api(tmp_path / "node-1", store, **options) as server:
+        receivers = server.coordinator.receivers
+        await receivers.save_receiver(await receivers.load_receiver("b"), state, None)
+        paths = [tmp_path / name / ITEM_STORE_FILE for name in ("node-0", "node-1")]
+        assert [len(ItemStore(path).list_records()) for path in paths] == [1, 1]
+        for path in paths[1].parent.iterdir():
+            path.unlink()
+        stored = await receivers.load_receiver("b")
+        assert stored.base.bundle
+        assert stored.state == state
+
+
+@pytest.mark.parametrize(("method", "status"), [("read_bundles", 400), ("unknown", 404)])
+async def test_invalid_peer_request_names_its_method(http, method, status):
+    options = {"params": {"method": method}, "data": b"\xc1", "headers": create_headers(Role.NODE)}
+    async with http.post(PEER_PATH, **options) as response:
+        assert response.status == status
+        assert method in (await response.json())["message"]
