@@ -1,0 +1,61 @@
+# Evidence outside etcd
+
+## Problem
+
+At e847266, each analysis rewrote its receiver's channel models in etcd and added the hold's readings. At 40,000 loops and 68% of
+the pairs, etcd had 5.2 of its 8 GiB in use, and the p99 of saves was 5 s. Stored evidence peaked at 33 KB a loop on the default
+fleet, and at 247 KB on varied ones. A full store stalled a sweep for good, because a cancellation is a write too.
+
+An earlier prototype replayed recorded saves twice, at 300 a second against three members, without the cost of another store:
+
+| in etcd | log per save | p99 grant, ms | p99 save, ms |
+| --- | --- | --- | --- |
+| Everything | 27 KB | 150, 97 | 155, 162 |
+| No readings | 23 KB | 86, 49 | 87, 86 |
+| No readings and no channel models | 10 KB | 45, 29 | 62, 42 |
+
+So the models had to move too. A save now writes about 5 to 6 KB to etcd and 20 KB to each of two item stores (100 loops, rounds 3 and 6).
+
+## Decisions
+
+**SQLite.** It is in the standard library, several processes can write it, and `:memory:` lets the simulator run the very same code.
+Four processes that each wrote 93 bundles of 30 KB a second took 1.2 ms per batch of four at the median, and 14 to 19 ms at p99.
+That is over twice a node's need, so LMDB was not tried. Items are not compressed: hashing, extracting the durable
+part and encoding together cost under 1 ms of a 25 ms analysis.
+
+**What stays in etcd** is derived from the evidence at each save (`detection/durable.py`), so the detector keeps one state and does not
+know of the split. It is 3.4 KB compressed for 60 senders. Only the budgets would have been 0.5 KB, but then a pair cleared before a
+loss could not be reopened by a stricter lag policy, and a diagnosis after a restore would lack the noise units and lags.
+
+**Deletion needs no clock and no grace period.** A bundle is written with the revision that its compare-and-swap expects. Once
+that key has another revision and another root, no write can ever publish the bundle. Each save applies that rule to its own key,
+so a receiver has at most its last two bundles and those of concurrent attempts. Our first version kept one row per save of
+unchanged evidence; a test that counts the rows found it.
+
+**Either replica analyses.** With one fixed node per receiver, the analysis processes were 57% busy at 40,000 loops. We first blamed
+the gaps between batches, and a second batch in flight changed nothing. Machines can differ in speed by a factor of 2, and equal shares wait
+for the slowest. Both replicas have the evidence, so a waiting observation now takes the first free slot of either. In a
+model with speeds 4:4:4:2:1, all nodes finish within 3% of the ideal time (`tests/coordinator/test_node_slots.py`).
+
+**Trial logs** do not touch etcd at all: readers ask the two nodes of the log's key. A key per log in etcd would have cost 40,000 writes
+and deletions a round, and up to as many reads per worker. A receiver's readings keep only excerpts of the logs that move its channels.
+
+**One write path during an upgrade.** New nodes always use the item stores. Their record in etcd looks to e847266 like a state with
+budgets and no channels, which it already knew from f012e28, so the channel models can change freely. Only trial logs have two paths. The cost
+is that a receiver's open tests start again whenever the other release saves it: the upgraded sweep of 16 loops took 26 rounds, and the one before it 15.
+
+**A full store accepts only deletions.** The control record is written with a copy and a marker, and the first of the three keys
+that exists is both the state and the guard, so deleting one pauses the sweep and deleting two cancels it. We rejected a
+ballast key, because etcd resumes only below 90% of its quota, and a request that a job applies later, because the planner could meanwhile
+take the deleted demands for a completed sweep. With 2,000 loops in 16 MiB, the store stayed full in the first round. Pause and cancel were
+accepted at once, and the cancellation completed within about a minute.
+
+## The cost of a loss
+
+`IdealSweep` on 40 fleets of 10 loops with white noise, 1,080 couplings of exactly `min_effect`. Every receiver loses its evidence after the listed rounds.
+
+| losses | cleared wrongly | false detections | held hours |
+| --- | --- | --- | --- |
+| none | 44 | 0 | 923 |
+| after round 2 | 46 | 0 | 1,231 |
+| after rounds 1, 2, 3, 4, 6 and 8 | 48 | 0 | 1,819 |
