@@ -16,8 +16,8 @@ from vantra.simulation.scenario import Scenario, load_scenario
 from vantra.simulation.virtual.deployment import SWEEP_INTERVAL_SECONDS
 from vantra.simulation.virtual.runner import SimulationResult, run_simulation
 from vantra.simulation.virtual.snapshot import StoreSnapshot
+from vantra.store import receivers
 from vantra.store.alerts import Alert, AlertKind, Pair
-from vantra.store.receivers import ReceiverRepository
 
 MAX_NOTIFIED_FRACTION = 0.01
 
@@ -26,14 +26,14 @@ def record_sweep(
     scenario: Scenario, seed: int, previous: StoreSnapshot | None
 ) -> tuple[SimulationResult, list[Verdict]]:
     """Return the result, and every verdict that the sweep saved, provisional ones included."""
-    verdicts, save_receiver = [], ReceiverRepository.save_receiver
+    verdicts, check_verdict_order = [], receivers.check_verdict_order
 
-    async def save_and_record(repository, stored, state, *arguments, **options):
-        if result := await save_receiver(repository, stored, state, *arguments, **options):
-            verdicts.extend(x for x in state.verdicts if x.version == state.version)
-        return result
+    def check_and_record(old_verdicts, new_verdicts):
+        check_verdict_order(old_verdicts, new_verdicts)
+        versions = {verdict.sender: verdict.version for verdict in old_verdicts}
+        verdicts.extend(x for x in new_verdicts if x.version != versions.get(x.sender))
 
-    with patch.object(ReceiverRepository, "save_receiver", save_and_record):
+    with patch.object(receivers, "check_verdict_order", check_and_record):  # Every save calls it.
         return run_simulation(scenario, seed, previous=previous), verdicts
 
 
