@@ -22,6 +22,7 @@ from pathlib import Path
 
 import msgspec
 import numpy as np
+from fair_bound import compute_fair_bound
 from fixed_blocks import compute_rooflines, measure_fixed_blocks
 
 from vantra.experiment.round_index import RoundIndex
@@ -174,6 +175,7 @@ def measure_fleet(arguments, seed, min_effect):
     estimate = build_sweep_plan(topology, estimate_sweep(topology))
     first |= {"planned_loop_hours": estimate.held_loop_hours, "planned_sweep_hours": estimate.sweep_hours}
     first["largest_resource"] = max(map(len, topology.senders_by_resource.values()))
+    first["fair_bound"] = compute_fair_bound(scenario)
     results = {"first sweep": first | compute_rooflines(topology)}
     if arguments.later:
         results["later sweep"], _ = measure_sweep(

@@ -40,7 +40,7 @@ def generate_scenario(options: GeneratorOptions) -> Scenario:
     """Return the scenario that `options` determine, or raise `DocumentError`."""
     options.validate_fields()
     rng = random.Random(options.seed)
-    traces = _load_traces(options.trace_directory)
+    traces = load_traces(options.trace_directory)
     fleet, channel_models = _generate_fleet(rng, options)
     variations.add_crowded_resources(fleet, options)
     couplings = _generate_couplings(rng, fleet["loops"], channel_models, options)
@@ -53,7 +53,7 @@ def generate_scenario(options: GeneratorOptions) -> Scenario:
     return variations.rescale_marginal_effects(scenario) if options.exact_effects else scenario
 
 
-def _load_traces(directory: Path | None) -> dict[str, list[float]]:
+def load_traces(directory: Path | None) -> dict[str, list[float]]:
     if directory is None:
         return {}
     traces = {f"traces/{path.name}": load_trace(path) for path in sorted(directory.glob("*.dat"))}
