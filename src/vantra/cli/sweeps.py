@@ -51,6 +51,11 @@ def _print_status(status: dict[str, Any]) -> None:
             "next round": format_time(status.get("next_round_at")),
         }
     )
+    if status.get("is_store_full"):
+        print(
+            "\nerror: the store is full, so no experiment starts and no result is saved."
+            "\nRaise etcd's quota or free disk space. `vantra sweep cancel` also frees some space."
+        )
     if sweep:
         _print_obstacles(sweep)
     if faults := status.get("misbehaving_loops"):

@@ -53,7 +53,7 @@ export function createSweepFields(loadScope) {
     cost,
     deadlineField,
     createElement(
-      "div.controls",
+      "div.heading",
       {},
       createInputField("Measure only from", { name: "start", type: "time" }),
       createInputField("Until", { name: "end", type: "time" }),

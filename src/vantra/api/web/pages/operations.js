@@ -153,7 +153,16 @@ function createSweepCard(status) {
       : "No sweep yet",
     sweep ? createProgress(status) : createElement("p", {}, "Nothing moves until a sweep starts."),
     // One element, so that a notice that appears does not replace the focused button below it.
-    createElement("div.stack", {}, sweep && createSweepNotices(status)),
+    createElement(
+      "div.stack",
+      {},
+      status.is_store_full &&
+        createNotice(
+          "danger",
+          "The store is full, so no experiment starts and no result is saved. Raise etcd's quota or free disk space.",
+        ),
+      sweep && createSweepNotices(status),
+    ),
     waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),
     sweep?.progress.blocking_loop_count > 0 && createBlockingLoopsTable(sweep.progress),
     blackoutUntil !== null &&
