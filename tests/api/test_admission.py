@@ -99,6 +99,25 @@ async def test_operator_is_admitted_before_waiting_readers():
 
 
 @use_virtual_time
+async def test_reads_share_only_a_result_that_is_computed_after_they_arrive():
+    control, start_times = ReadAdmission(), []
+    control.read_limit = 1
+
+    async def read_body():
+        start_times.append(start_time := asyncio.get_running_loop().time())
+        await asyncio.sleep(0.1)
+        return start_time
+
+    async def read_later(delay_seconds):
+        await asyncio.sleep(delay_seconds)
+        arrival_time = asyncio.get_running_loop().time()
+        assert await control.share_read(Priority.READ, "/v1/loop?id=a", read_body) >= arrival_time
+
+    await asyncio.gather(*(read_later(0.013 * index) for index in range(20)))
+    assert len(start_times) == 4
+
+
+@use_virtual_time
 async def test_cancelled_waiter_returns_its_slot():
     control = ReadAdmission()
     control.read_limit = 1

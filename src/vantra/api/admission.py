@@ -6,8 +6,8 @@ The signals of congestion are a late event loop and a slow grant.
 
 import asyncio
 from collections import deque
-from collections.abc import AsyncIterator
-from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, nullcontext
 from enum import Enum, auto
 
 from vantra.api.errors import ApiError
@@ -45,6 +45,7 @@ class ReadAdmission:
         self._read_count = 0
         self._export_count = 0
         self._waiters: deque[asyncio.Future[bool]] = deque()
+        self._waiting_reads: dict[tuple[Priority, str], asyncio.Task[bytes]] = {}
         self._has_slow_grant = False
         self._is_limited = asyncio.Event()
 
@@ -57,6 +58,27 @@ class ReadAdmission:
         if priority is Priority.CONTROL:
             return nullcontext()
         return self._admit_export() if priority is Priority.EXPORT else self._admit_read(priority)
+
+    async def share_read(
+        self, priority: Priority, url: str, read_body: Callable[[], Awaitable[bytes]]
+    ) -> bytes:
+        """Admit a read, or join a waiting one of the same `url`. That starts later, so P4 holds."""
+        if self._read_count < self.read_limit:
+            async with self._admit_read(priority):
+                return await read_body()
+        key = priority, url
+
+        async def run_read() -> bytes:
+            async with AsyncExitStack() as slot:
+                try:
+                    await slot.enter_async_context(self._admit_read(priority))
+                finally:
+                    del self._waiting_reads[key]
+                return await read_body()
+
+        if key not in self._waiting_reads:
+            self._waiting_reads[key] = asyncio.create_task(run_read())
+        return await asyncio.shield(self._waiting_reads[key])
 
     @asynccontextmanager
     async def _admit_read(self, priority: Priority) -> AsyncIterator[None]:

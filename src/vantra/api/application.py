@@ -10,6 +10,7 @@ from aiohttp import web
 from numpy.linalg import LinAlgError
 
 from vantra.api import agent_socket
+from vantra.api.admission import Priority
 from vantra.api.credentials import Principal, Role
 from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
@@ -103,12 +104,7 @@ async def _handle_request(services: Services, route: Route, request: web.Request
             principal = services.access.authenticate_header(request.headers.get("Authorization", ""))
             await _authorize_request(services, route, principal)
         arguments = await decode_arguments(route, request)
-        async with services.admission.admit_request(route.get_priority(principal.role)):
-            result = await route.handler(RequestContext(services, request, principal), *arguments)
-        if isinstance(result, web.StreamResponse):
-            response = result
-        else:
-            response = web.Response(body=msgspec.json.encode(result), content_type="application/json")
+        response = await _run_handler(route, RequestContext(services, request, principal), arguments)
     except Exception as error:
         response = _build_error_response(_convert_error(error))
     seconds = time.perf_counter() - start
@@ -117,6 +113,25 @@ async def _handle_request(services: Services, route: Route, request: web.Request
         fields = {"actor": principal.subject, "status": response.status, "seconds": round(seconds, 4)}
         logger.info("%s %s", route.method, route.path, extra=fields)
     return response
+
+
+async def _run_handler(
+    route: Route, context: RequestContext, arguments: tuple[object, ...]
+) -> web.StreamResponse:
+    admission, priority = context.services.admission, route.get_priority(context.principal.role)
+
+    async def read_body() -> bytes:
+        return msgspec.json.encode(await route.handler(context, *arguments))
+
+    if route.output_type is web.StreamResponse:
+        async with admission.admit_request(priority):
+            response: web.StreamResponse = await route.handler(context, *arguments)
+            return response
+    if priority is Priority.CONTROL:
+        body = await read_body()
+    else:  # The result of a read depends only on its URL.
+        body = await admission.share_read(priority, context.request.raw_path, read_body)
+    return web.Response(body=body, content_type="application/json")
 
 
 async def _authorize_request(services: Services, route: Route, principal: Principal) -> None:
