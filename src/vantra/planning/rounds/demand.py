@@ -1,5 +1,6 @@
 """Collect the receivers' requests that the loops' constraints allow in this round."""
 
+import copy
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from vantra.experiment import demand
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
+from vantra.fleet.validation import MAX_PROBES_PER_LOOP
 from vantra.planning.rounds.arrays import IntArray, RaggedArray, gather_rows, group_values, round_nearest
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
@@ -18,6 +20,15 @@ MAX_CELLS = 1e6
 MAX_HOLD_SLACK_FRACTION = 0.025
 BATCH_SIZE = 500_000  # Bounds the temporary arrays, which take hundreds of bytes per request.
 LATE_FRACTION = 0.75  # Of the time to the deadline; with less left, a sweep starts to hurry.
+# Carried pairs have no current verdict, so they come first. This last part of the time to the deadline is
+# shared, so that pairs that never finish cannot keep all others from being measured.
+SHARED_DEADLINE_FRACTION = 1 / 4
+# A round is at most this long unless a job needs more, so that results guide the next one.
+MAX_ROUND_CELLS = 480
+PROBE_KEY_COUNT = MAX_PROBES_PER_LOOP
+# A response is within 5% of its end after this many lags, and a wider pulse then mainly averages noise.
+SATURATING_LAG_COUNT = 3
+AVERAGING_CELLS = 8  # About as long as that pays under drift.
 
 
 class Requests(NamedTuple):
@@ -40,6 +51,12 @@ class Requests(NamedTuple):
     gain_rows: IntArray  # In `RoundDemand.gains`.
     cells: FloatArray  # About how long it takes if it is served alone.
     resources: IntArray  # One through which the sender reaches the channel.
+    is_carried: NDArray[np.bool_]  # An earlier sweep left the pair open, and it comes first.
+
+    @property
+    def probe_keys(self) -> IntArray:
+        """Equal for the requests of one sender and probe."""
+        return np.asarray(self.senders.astype(np.int64) * PROBE_KEY_COUNT + self.probes)
 
     def select_rows(self, selection: NDArray[np.bool_]) -> "Requests":
         return self if selection.all() else Requests._make(column[selection] for column in self)
@@ -83,6 +100,26 @@ class RoundDemand:
         self._read_constraints(request)
         self._read_payloads(request)
 
+    def estimate_pulse_cells(self, requests: Requests) -> FloatArray:
+        """Return the width of one useful pulse for each request, however many pulses it needs."""
+        widths = SATURATING_LAG_COUNT * self.lag_cells + AVERAGING_CELLS
+        return np.asarray(np.minimum(requests.cells, widths[requests.channels]))
+
+    def restrict_holds(
+        self, requests: Requests, is_restricted: NDArray[np.bool_], may_hold: NDArray[np.bool_]
+    ) -> "RoundDemand":
+        """Return a copy for a round that serves only `requests`.
+
+        The channels that `is_restricted` marks do without the noisy neighbors that `may_hold` does not.
+        """
+        restricted, loops = copy.copy(self), self._fleet.channel_loops
+        channels, noisy = gather_rows(self.noisy_neighbors, np.arange(len(loops)))
+        is_held = may_hold[noisy] | ~is_restricted[channels]
+        restricted.noisy_neighbors = group_values(channels[is_held], noisy[is_held], len(loops))
+        cells = np.bincount(requests.channels, requests.cells, len(loops))
+        restricted.hold_shares = cells / np.bincount(loops, cells + 1e-9)[loops]
+        return restricted
+
     def list_unavailable_neighbors(self, loops: IntArray) -> dict[int, tuple[str, ...]]:
         """Return `Hold.unavailable_loops` by loop index, for those of `loops` that have any."""
         owners, senders = gather_rows(self._fleet.senders, loops)
@@ -109,6 +146,7 @@ class RoundDemand:
         slack = np.minimum(request.hold_slack_seconds, MAX_HOLD_SLACK_FRACTION * fleet.max_hold_seconds)
         seconds = np.maximum(np.minimum(fleet.max_hold_seconds - slack, budgets) - margins, 0.0)
         self.cap_cells: IntArray = (seconds / fleet.cell_seconds + 1e-9).astype(np.int64) * is_available
+        self.round_cells = min(int(self.cap_cells.max(initial=0)), MAX_ROUND_CELLS)
         self.pulse_limits = np.array(
             [
                 (UNLIMITED_PULSES if c.remaining_pulses is None else c.remaining_pulses) * c.can_send
@@ -125,6 +163,7 @@ class RoundDemand:
     def _read_payloads(self, request: RoundRequest) -> None:
         fleet = self._fleet
         indexes, payloads = [], []
+        is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
             if summary and summary.open_count and summary.sweep_id == request.sweep_id:
@@ -132,6 +171,8 @@ class RoundDemand:
                 if payload.layout_checksum == fleet.checksums[index]:
                     indexes.append(index)
                     payloads.append(payload)
+                    if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
+                        is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)
         channel_count = int(fleet.channel_offsets[-1])
         has_payload = np.repeat(
@@ -213,6 +254,7 @@ class RoundDemand:
             gain_rows,
             cells,
             _find_shared_resources(fleet.locks, fleet.channel_resources, senders, channels),
+            is_carried[fleet.senders.offsets[receivers] + rows["sender"]],
         )
 
     def _describe_channels(self) -> None:

@@ -18,6 +18,7 @@ class FleetArrays:
         locks = [topology.list_locks(loop.id) for loop in loops]
         self.lock_indexes = {lock: i for i, lock in enumerate(sorted({x for row in locks for x in row}))}
         self.locks = build_ragged_array([[self.lock_indexes[lock] for lock in row] for row in locks])
+        self.member_counts = np.bincount(self.locks.values, minlength=len(self.lock_indexes))
         senders = [topology.list_senders(loop.id) for loop in loops]
         self.senders = build_ragged_array([[self.loop_indexes[s] for s in row] for row in senders])
         self.checksums = [
@@ -32,6 +33,7 @@ class FleetArrays:
                 for channel in loop.channels
             ]
         )
+        self.is_mixed = np.diff(self.channel_resources.offsets) > 1  # By channel.
         self.channel_loops = np.repeat(np.arange(len(loops)), np.diff(self.channel_offsets))
         self.trial_seconds = np.array([loop.get_trial_seconds(settings) for loop in loops], float)
         self.max_hold_seconds = np.array([loop.get_max_hold_seconds(settings) for loop in loops], float)

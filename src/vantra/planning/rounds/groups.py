@@ -4,9 +4,9 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.planning.rounds.arrays import IntArray, reduce_groups
-from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.demand import PROBE_KEY_COUNT, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
-from vantra.planning.rounds.jobs import PROBE_KEY_COUNT, compute_lock_loads
+from vantra.planning.rounds.jobs import compute_lock_loads
 
 # A sender's trains wait for its retests, whose suspects could share them, until at most this many
 # are left, or this many per neighbor.
@@ -33,12 +33,17 @@ def select_due_requests(fleet: FleetArrays, requests: Requests, lateness: float 
     can_confirm = sender_counts <= MAX_SCREENING_SENDERS
     return requests.select_rows(
         np.where(has_many_retests[requests.senders], is_screening, can_confirm[requests.senders])
+        | requests.is_carried
     )
 
 
-def _classify_needs(fleet: FleetArrays, requests: Requests, is_first_pass: NDArray[np.bool_]) -> IntArray:
+def _classify_needs(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, is_first_pass: NDArray[np.bool_]
+) -> IntArray:
     """Return 0 for each sender's easiest requests, and 1 or 2 for those that need much longer pulses."""
-    logarithms = np.log(requests.cells + 2)
+    # Screening can stop after any pulse, so requests that differ only in their pulse counts share pulses.
+    cells = np.where(requests.cell_counts > 0, requests.cells, demand.estimate_pulse_cells(requests))
+    logarithms = np.log(cells + 2)
     # In a first pass, the members of a resource hold for each other anyway.
     sums, counts = (
         np.bincount(requests.resources, x * is_first_pass * ~requests.is_partial) for x in (logarithms, 1.0)
@@ -59,10 +64,10 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) 
     Keys that differ only modulo `PROBE_KEY_COUNT`, which is the probe, may share an experiment.
     """
     senders, is_train = requests.senders.astype(np.int64), requests.cell_counts > 0
-    probe_keys = senders * PROBE_KEY_COUNT + requests.probes
+    probe_keys = requests.probe_keys
     is_first_pass = (2 * np.bincount(probe_keys, requests.is_first) > np.bincount(probe_keys))[probe_keys]
     is_first_pass &= ~is_train
-    classes = _classify_needs(fleet, requests, is_first_pass)
+    classes = _classify_needs(fleet, demand, requests, is_first_pass)
     # A train also serves the retests of its probe, if its cells are wide enough for them.
     shortest = is_train & (classes == 0)
     widths = reduce_groups(

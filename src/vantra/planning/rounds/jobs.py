@@ -7,13 +7,14 @@ from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT
-from vantra.fleet.validation import MAX_PROBES_PER_LOOP
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
-from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.demand import PROBE_KEY_COUNT, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.pulses import choose_pulses
 
-PROBE_KEY_COUNT = MAX_PROBES_PER_LOOP
+# On a saturated lock, a block's pulses and gaps last at most this long, or one pulse. Other senders' pulses
+# then replace the gaps, and each result can end the test.
+MAX_SATURATED_BLOCK_CELLS = 16
 # Probes share an experiment up to this fraction of a hold. Longer jobs leave more of a hold unused.
 MAX_JOB_FRACTION = 0.28
 
@@ -151,6 +152,16 @@ def sum_lock_lengths(jobs: IntArray, locks: IntArray, lengths: IntArray, job_cou
     return reduce_groups(np.maximum, jobs, np.bincount(locks, lengths)[locks], np.zeros(job_count))
 
 
+def _shorten_saturated_blocks(
+    fleet: FleetArrays, demand: RoundDemand, senders: IntArray, blocks: Blocks
+) -> Blocks:
+    """Defer the repeated screening pulses of the senders whose locks have more work than fits a hold."""
+    is_saturated = compute_lock_loads(fleet, senders, blocks.lengths) > demand.cap_cells[senders]
+    max_counts = np.maximum((MAX_SATURATED_BLOCK_CELLS // blocks.width_cells + 1) // 2, 1)
+    is_shortened = is_saturated & (blocks.train_cell_counts == 0) & (blocks.pulse_counts > max_counts)
+    return blocks._replace(pulse_counts=np.where(is_shortened, max_counts, blocks.pulse_counts))
+
+
 def _assign_jobs(keys: IntArray, blocks: Blocks, limits: _Limits, max_lengths: FloatArray) -> IntArray:
     """Return each block's job. Consecutive blocks with equal `keys` share one as far as they fit."""
     jobs, job, last_key, total_length, total_count = [], -1, None, 0, 0
@@ -170,7 +181,8 @@ def shape_jobs(
     keys, first_rows, request_blocks = np.unique(keys, return_index=True, return_inverse=True)
     senders, probes = requests.senders[first_rows], requests.probes[first_rows]
     limits = _compute_limits(fleet, demand, requests, request_blocks, senders)
-    blocks = undivided = _shape_blocks(demand, requests, request_blocks, probes, limits)
+    blocks = _shape_blocks(demand, requests, request_blocks, probes, limits)
+    blocks = undivided = _shorten_saturated_blocks(fleet, demand, senders, blocks)
     max_lengths = np.minimum(
         np.maximum(MAX_JOB_FRACTION * limits.total_cells, 2 * PART_CELLS), limits.total_cells
     )

@@ -8,12 +8,13 @@ import numpy as np
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.fleet.topology import Topology
+from vantra.planning.rounds.admission import admit_requests
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
-from vantra.planning.rounds.cohorts import select_cohort
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.experiments import assign_experiment_ids, build_experiments, shift_round
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import group_requests, select_due_requests
+from vantra.planning.rounds.held_limit import mark_fitting_requests
 from vantra.planning.rounds.jobs import shape_jobs
 from vantra.planning.rounds.problem import build_problem
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
@@ -40,19 +41,21 @@ class RoundPlanner:
 
     def plan_round(self, request: RoundRequest) -> RoundPlan | None:
         """Return the next round, or None if the constraints allow no experiment."""
-        demand = RoundDemand(self._fleet, request)
-        due_requests = select_due_requests(self._fleet, demand.requests, demand.lateness)
-        plan = self._plan_requests(request, demand, due_requests)
-        if plan is None and due_requests is not demand.requests:
+        fleet, rng = self._fleet, np.random.default_rng(request.seed)
+        demand = RoundDemand(fleet, request)
+        due_requests = select_due_requests(fleet, demand.requests, demand.lateness)
+        admitted_demand, requests = admit_requests(fleet, demand, due_requests, rng)
+        plan = self._plan_requests(request, admitted_demand, requests, rng)
+        if plan is None and requests is not demand.requests:
             # The other requests would wait for work that is not feasible.
-            return self._plan_requests(request, demand, demand.requests)
+            requests = demand.requests.select_rows(mark_fitting_requests(fleet, demand, demand.requests))
+            return self._plan_requests(request, demand, requests, rng)
         return plan
 
     def _plan_requests(
-        self, request: RoundRequest, demand: RoundDemand, requests: Requests
+        self, request: RoundRequest, demand: RoundDemand, requests: Requests, rng: np.random.Generator
     ) -> RoundPlan | None:
-        fleet, rng = self._fleet, np.random.default_rng(request.seed)
-        requests = select_cohort(fleet, demand, requests, rng)
+        fleet = self._fleet
         if not len(requests.senders):
             return None
         jobs, request_jobs = shape_jobs(fleet, demand, requests, group_requests(fleet, demand, requests))

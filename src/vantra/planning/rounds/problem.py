@@ -11,7 +11,7 @@ from vantra.planning.rounds.arrays import (
     reduce_groups,
     round_up,
 )
-from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.demand import MAX_ROUND_CELLS, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import MAX_PLAIN_VOID_FRACTION, Jobs, sum_lock_lengths
 from vantra.planning.rounds.participants import Participants, list_participants
@@ -28,8 +28,6 @@ LATE_URGENCY = 4.0  # At the deadline, for all jobs and again for trains.
 CROWDED_MEMBER_COUNT = 150
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
-# A round is at most this long unless a job needs more, so that results guide the next one.
-MAX_ROUND_CELLS = 480
 # While faults are frequent: a crashed loop leaves its locks idle for the rest of the round.
 FAULTY_ROUND_CELLS = 200
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
@@ -49,7 +47,7 @@ def _list_quiet_resources(
     values: NDArray[np.float64],
 ) -> tuple[RaggedArray, NDArray[np.float64]]:
     """Return the other resources of each job's mixed channels, and the cost of a collision on each."""
-    mixed = np.flatnonzero((np.diff(fleet.channel_resources.offsets) > 1)[requests.channels])
+    mixed = np.flatnonzero(fleet.is_mixed[requests.channels])
     owners, resources = gather_rows(fleet.channel_resources, requests.channels[mixed])
     rows, lock_count = mixed[owners], len(fleet.lock_indexes)
     keys, inverse = np.unique(request_jobs[rows] * lock_count + resources, return_inverse=True)
@@ -103,8 +101,7 @@ def build_problem(
     costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
-    lock_member_counts = np.bincount(fleet.locks.values)
-    member_counts = reduce_groups(np.maximum, lock_jobs, lock_member_counts[locks], np.zeros(job_count))
+    member_counts = reduce_groups(np.maximum, lock_jobs, fleet.member_counts[locks], np.zeros(job_count))
     # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.
     is_uncrowded = member_counts <= CROWDED_MEMBER_COUNT
     is_counted = ((costs > 0) & is_uncrowded)[lock_jobs]
@@ -114,6 +111,10 @@ def build_problem(
     urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO + LATE_URGENCY * demand.lateness**2, 1.0)
     urgencies *= 1 + LATE_URGENCY * demand.lateness
     urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)
+    if requests.is_carried.any():  # No other job is worth more of a lock's time.
+        max_rate = ((costs + urgencies) / jobs.lengths.clip(min=1)).max()
+        is_carried = (np.bincount(request_jobs, requests.is_carried, job_count) > 0) & (costs > 0)
+        urgencies += max_rate * jobs.lengths * is_carried
     is_first = np.bincount(request_jobs, requests.is_first, job_count) > 1
     is_sparse = is_first[is_uncrowded | ~is_uncrowded.any()].mean() <= SPARSE_ROUND_FRACTION
     earliest_starts, latest_starts, horizon = _compute_start_ranges(

@@ -35,11 +35,12 @@ def search_schedule(problem: Problem, resources: IntArray, rng: np.random.Genera
     schedule = create_schedule(problem)
     jobs = np.flatnonzero((problem.values > 0) & (problem.earliest_starts <= problem.latest_starts))
     by_urgency = rng.permutation(jobs)
-    shared = reduce_groups(np.maximum, resources, problem.delay_costs, np.zeros(problem.lock_count + 1))
-    urgencies = np.where(resources < 0, problem.delay_costs, shared[resources])
-    by_urgency = by_urgency[
-        np.lexsort((-problem.delay_costs[by_urgency], resources[by_urgency], -urgencies[by_urgency]))
-    ]
+    # Smith's rule. A long job for few receivers would otherwise block many short ones, above all on mixed
+    # channels, where annealing does not displace it.
+    rates = problem.delay_costs / np.maximum(problem.lengths, 1)
+    shared = reduce_groups(np.maximum, resources, rates, np.zeros(problem.lock_count + 1))
+    urgencies = np.where(resources < 0, rates, shared[resources])
+    by_urgency = by_urgency[np.lexsort((-rates[by_urgency], resources[by_urgency], -urgencies[by_urgency]))]
     insert_jobs(problem, schedule, by_urgency)
     moved = np.zeros((MAX_DISPLACED_JOBS + 2, 2), np.int64)
     pass_count = _count_passes(problem, len(jobs), int((schedule.starts != UNSCHEDULED).sum()))

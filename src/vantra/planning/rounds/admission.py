@@ -1,0 +1,118 @@
+"""Choose the requests of a round when not all receivers can be measured at once.
+
+A pulse is cheap only if many of its receivers hold, and a hold only if it spans many pulses. So a round
+admits whole cohorts, as many as `max_held_fraction` allows and as rarely collide on mixed channels. Requests
+that few others share use the remaining capacity.
+"""
+
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.experiment.lag import FloatArray
+from vantra.planning.rounds.arrays import gather_rows, group_values
+from vantra.planning.rounds.cohorts import SENDER_SLOT_COUNT, Cohorts, assign_cohorts, estimate_collisions
+from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.held_limit import mark_fitting_requests
+
+# Fraction of a cohort's requests that admitting it may contaminate. At about this fraction, repeating them
+# costs what the simultaneous cohorts save by sharing senders. See journal/round-cohorts.md.
+MAX_COLLISION_FRACTION = 0.15
+# A request through another resource joins a cohort's pulses if it needs at most this multiple of them.
+MAX_JOINING_RATIO = 1.5
+
+
+class _Choice(NamedTuple):
+    is_chosen: NDArray[np.bool_]  # By cohort.
+    is_member: NDArray[np.bool_]  # By loop: the chosen cohorts reserve capacity for it.
+    free_count: int  # Loops that may hold beside them.
+
+
+def _rank_cohorts(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, cohorts: Cohorts, rng: np.random.Generator
+) -> FloatArray:
+    """Return each cohort's priority: its work, if it is dense and its receivers have rested."""
+    indexes, count = cohorts.request_cohorts, len(cohorts.resources)
+    ready_at = demand.ready_at[requests.receivers]
+    is_rested = ready_at <= ready_at.min(initial=np.inf) + fleet.settings.min_rest_seconds / 4
+    rested_fractions = np.bincount(indexes, is_rested, count) / np.bincount(indexes, None, count).clip(min=1)
+    work = np.bincount(indexes, requests.cells, count) * cohorts.is_dense
+    if (carried_work := np.bincount(indexes, requests.cells * requests.is_carried, count)).any():
+        work *= 1 + count * (carried_work > 0)
+    # A pulse waits for its last receiver, so a few that rest delay the whole cohort.
+    return np.asarray(work * (0.01 + rested_fractions**4) * rng.uniform(0.5, 1.0, count))
+
+
+def _choose_cohorts(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, cohorts: Cohorts, rng: np.random.Generator
+) -> _Choice:
+    """Admit dense cohorts by priority. `requests` are all for screening."""
+    priorities, count = _rank_cohorts(fleet, demand, requests, cohorts, rng), len(cohorts.resources)
+    rows = group_values(cohorts.request_cohorts, np.arange(len(requests.senders)), count)
+    collisions, losses = estimate_collisions(fleet, requests, cohorts), np.zeros(count)
+    max_loss = MAX_COLLISION_FRACTION / max(1 - demand.lateness, 1e-9)
+    is_chosen, is_member = np.zeros(count, bool), np.zeros(len(fleet.loop_ids), bool)
+    free_count = fleet.held_limit
+    busy_resources: set[int] = set()
+    for cohort in np.argsort(-priorities)[: np.count_nonzero(priorities)].tolist():
+        if losses[cohort] > max_loss or cohorts.resources[cohort] in busy_resources:
+            continue
+        indexes = rows.values[rows.offsets[cohort] : rows.offsets[cohort + 1]]
+        loops, slot_count = np.unique(requests.receivers[indexes]), SENDER_SLOT_COUNT
+        if not cohorts.is_partial[cohort]:
+            loops, slot_count = np.union1d(loops, requests.senders[indexes]), 0
+        size = int(np.count_nonzero(~is_member[loops])) + slot_count
+        if size > free_count and busy_resources:
+            continue
+        is_chosen[cohort] = is_member[loops] = True
+        busy_resources.add(cohorts.resources[cohort])
+        free_count = max(free_count - size, 0)
+        noisy = gather_rows(demand.noisy_neighbors, np.unique(requests.channels[indexes]))[1]
+        noisy, channel_counts = np.unique(noisy[~is_member[noisy]], return_counts=True)
+        is_member[noisy[np.argsort(-channel_counts, kind="stable")[:free_count]]] = True
+        free_count = max(free_count - len(noisy), 0)
+        entries = slice(collisions.indptr[cohort], collisions.indptr[cohort + 1])
+        losses[collisions.indices[entries]] += collisions.data[entries]
+    return _Choice(is_chosen, is_member, free_count)
+
+
+def _mark_cohort_requests(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, cohorts: Cohorts, choice: _Choice
+) -> NDArray[np.bool_]:
+    """Mark the screening requests of the chosen cohorts, and others that the same pulses serve."""
+    channels, noisy = gather_rows(demand.noisy_neighbors, np.arange(len(fleet.channel_loops)))
+    is_exposed = np.bincount(channels, ~choice.is_member[noisy], len(fleet.channel_loops)) > 0
+    # A first look may do without its noisy neighbors, but a retest is likely to have failed because of them.
+    is_possible = choice.is_member[requests.receivers] & (requests.cell_counts == 0)
+    is_possible &= requests.is_first | ~is_exposed[requests.channels]
+    is_own, keys = is_possible & choice.is_chosen[cohorts.request_cohorts], requests.probe_keys
+    mean_cells = np.bincount(keys, requests.cells * is_own) / np.bincount(keys, is_own).clip(min=1)
+    is_possible &= requests.cells <= MAX_JOINING_RATIO * mean_cells[keys]
+    return np.asarray(is_own | is_possible)
+
+
+def admit_requests(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, rng: np.random.Generator
+) -> tuple[RoundDemand, Requests]:
+    """Return the round's requests, whose jobs each fit `fleet.held_limit`, and `demand` as they see it."""
+    loop_count = len(fleet.loop_ids)
+    is_limited, is_screening = fleet.held_limit < loop_count, requests.cell_counts == 0
+    if not (len(requests.senders) and (is_limited or fleet.is_mixed[requests.channels].any())):
+        return demand, requests
+    cohorts = assign_cohorts(fleet, demand, requests)
+    screening_cohorts = cohorts._replace(request_cohorts=cohorts.request_cohorts[is_screening])
+    choice = _choose_cohorts(fleet, demand, requests.select_rows(is_screening), screening_cohorts, rng)
+    is_admitted = _mark_cohort_requests(fleet, demand, requests, cohorts, choice)
+    is_other = ~is_admitted
+    if is_admitted.any():
+        # Other requests are shared by more later, so they only run if half of the capacity is free.
+        is_other &= ~(cohorts.is_dense[cohorts.request_cohorts] & is_screening)
+        is_other &= requests.is_carried | (2 * choice.free_count >= fleet.held_limit)
+    if is_limited:  # Further receivers would make the jobs of a cohort's senders too large.
+        is_other &= (np.bincount(requests.senders, is_admitted, loop_count) == 0)[requests.senders]
+    is_subtracting = np.bincount(requests.channels, is_admitted, len(fleet.channel_loops)) > 0
+    is_admitted[is_other] = mark_fitting_requests(fleet, demand, requests.select_rows(is_other))
+    requests = requests.select_rows(is_admitted)
+    return demand.restrict_holds(requests, is_subtracting, choice.is_member), requests
