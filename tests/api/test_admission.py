@@ -20,6 +20,7 @@ from vantra.coordinator.statistics import LEASE_GRANT
 async def occupy_slots(server, slots, monkeypatch):
     control = server.services.admission
     monkeypatch.setattr(admission, "INCREASE_COUNT", 0)
+    monkeypatch.setattr(admission, "LONG_QUEUE_LENGTH", 0)
     for priority, count in (
         (Priority.READ, control.read_limit),
         (Priority.EXPORT, admission.MAX_EXPORT_COUNT),
@@ -115,6 +116,13 @@ async def test_reads_share_only_a_result_that_is_computed_after_they_arrive():
 
     await asyncio.gather(*(read_later(0.013 * index) for index in range(20)))
     assert len(start_times) == 4
+
+
+@use_virtual_time
+async def test_few_readers_are_not_refused_during_an_election():
+    control, election = ReadAdmission(), asyncio.create_task(asyncio.sleep(2, b"map"))
+    reads = [control.share_read(Priority.READ, f"/v1/loop?id={x}", lambda: election) for x in range(30)]
+    assert await asyncio.gather(*reads) == [b"map"] * 30
 
 
 @use_virtual_time

@@ -7,7 +7,7 @@ The signals of congestion are a late event loop and a slow grant.
 import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, nullcontext
+from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, nullcontext, suppress
 from enum import Enum, auto
 
 from vantra.api.errors import ApiError
@@ -18,8 +18,11 @@ MIN_READ_COUNT = 2
 INITIAL_READ_COUNT = 8
 MAX_READ_COUNT = 256
 MAX_EXPORT_COUNT = 4
-# Below the delay after which a client also asks another node.
+# In a long queue, a read waits less than the delay after which a client also asks another node. A short
+# queue means a stalled store, as in an election, where a refusal would only add `Retry-After` to the stall.
+LONG_QUEUE_LENGTH = 32
 MAX_WAIT_SECONDS = 0.4
+SHORT_QUEUE_WAIT_SECONDS = 4.0
 CONTROL_INTERVAL_SECONDS = 0.05
 INCREASE_COUNT = 1
 DECREASE_FACTOR = 0.7
@@ -126,8 +129,10 @@ class ReadAdmission:
         else:
             self._waiters.append(waiter)
         self._is_limited.set()
+        is_long = len(self._waiters) > LONG_QUEUE_LENGTH
+        wait_seconds = MAX_WAIT_SECONDS if is_long else SHORT_QUEUE_WAIT_SECONDS
         timer = event_loop.call_later(
-            MAX_WAIT_SECONDS, lambda: None if waiter.done() else waiter.set_result(False)
+            wait_seconds, lambda: None if waiter.done() else waiter.set_result(False)
         )
         try:
             if not await waiter:
@@ -138,8 +143,9 @@ class ReadAdmission:
             raise
         finally:
             timer.cancel()
-            while self._waiters and self._waiters[0].done():
-                self._waiters.popleft()
+            if waiter.cancelled() or not waiter.result():
+                with suppress(ValueError):
+                    self._waiters.remove(waiter)
 
     def _release_slot(self) -> None:
         self._read_count -= 1
