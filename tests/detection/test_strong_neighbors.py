@@ -25,11 +25,10 @@ def test_strong_neighbors_distort_neither_the_noise_unit_nor_the_lag(model):
     assert len(verdicts) == 18 * 17
     assert all(verdicts[coupling.sender, coupling.receiver].coupled for coupling in scenario.plant.couplings)
     cleared = [verdict for verdict in verdicts.values() if not verdict.coupled]
-    assert max(verdict.ruled_out_effect for verdict in cleared) < 1.5 * Settings().min_effect
+    assert max(verdict.ruled_out_effect for verdict in cleared) < 1.25 * Settings().min_effect
     lag_seconds = model.time_constant_seconds + model.delay_seconds
     assert min(verdict.ruled_out_lag_seconds for verdict in cleared) > 0.8 * lag_seconds
-    channels = [summarize_channels(sweep.states[x.id], x, Settings())["load"] for x in scenario.fleet.loops]
-    imprecise_count = sum(abs(x.own_lag.total_seconds / lag_seconds - 1) > 0.2 for x in channels)
-    if imprecise_count > 3 and model.own_gain < 100:
-        pytest.xfail(f"{imprecise_count} own lags are imprecise beside neighbors above own_gain")
-    assert imprecise_count <= 3
+    for loop in scenario.fleet.loops:
+        lag = summarize_channels(sweep.states[loop.id], loop, Settings())["load"].own_lag
+        assert lag.time_constant == pytest.approx(model.time_constant_seconds, rel=0.2)
+        assert lag.delay == pytest.approx(model.delay_seconds, abs=7.5)

@@ -77,7 +77,7 @@ class Segment(msgspec.Struct, array_like=True):
     logs: list[ParameterLog]
     # The largest variance that the explorers add: as expected from their sizes, and as fitted.
     exposure: tuple[float, float] | None = None
-    is_surveyed: bool = False  # `logs` has only those that may show a response.
+    is_fitted: bool = False  # The model has learned from it, and `logs` has only those that may matter.
 
     @property
     def reading_count(self) -> int:
@@ -124,13 +124,15 @@ class NoiseModel(msgspec.Struct, array_like=True):
     placebo_factor: float = 1.0  # On variances, from pulses that did not take place.
     is_exposed: bool = False  # Most changes behind `unit` are from times when some neighbor optimized.
     is_unexplained: bool = False  # A hold was noisier than any known neighbor explains.
+    # The last unit, of any sweep, that was measured while the coupled neighbors held.
+    reference_unit: float = 0.0
 
 
 class ChannelModel(msgspec.Struct, array_like=True):
     id: str
     tests: bytes = b""
     segments: list[Segment] = []
-    exposures: list[tuple[float, float] | None] = []  # Stored apart from the segments, because they change.
+    exposures: list[tuple[float, float] | None] = []  # Unused. It keeps the position of the later fields.
     neighbors: dict[int, Neighbor] = {}
     noise: NoiseModel = msgspec.field(default_factory=NoiseModel)
     own_lag: OwnLag = msgspec.field(default_factory=OwnLag)
@@ -201,8 +203,7 @@ def decode_evidence(state: ReceiverState) -> Evidence:
         return Evidence([], [PairEvidence(*pair[:3]) for pair in pairs], pool)
     for item in state.hold_evidence:
         for channel, segment in _decode_hold(item):
-            model = evidence.channels[channel]
-            model.segments.append(replace(segment, exposure=model.exposures[len(model.segments)]))
+            evidence.channels[channel].segments.append(segment)
     return evidence
 
 
@@ -210,9 +211,8 @@ def store_evidence(state: ReceiverState, evidence: Evidence) -> ReceiverState:
     """Return `state` with `evidence`. Each hold's segments are one item, which the store writes once."""
     holds: dict[float, list[tuple[int, Segment]]] = {}
     for channel, model in enumerate(evidence.channels):
-        model.exposures = [segment.exposure for segment in model.segments]
         for segment in model.segments:
-            holds.setdefault(segment.start, []).append((channel, replace(segment, exposure=None)))
+            holds.setdefault(segment.start, []).append((channel, segment))
     rest = replace(evidence, channels=[replace(model, segments=[]) for model in evidence.channels])
     items = tuple(msgspec.msgpack.encode(holds[start]) for start in sorted(holds))
     return replace(state, evidence=msgspec.msgpack.encode(rest), hold_evidence=items)

@@ -12,6 +12,7 @@ from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.budget import compute_next_level
 from vantra.detection.inference.calibration import MIN_DIFFERENCE_COUNT
+from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal import kalman
@@ -31,8 +32,6 @@ MAX_OPEN_FRACTION = 0.1
 MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
 # After this many time constants, the rest of the loop's own transient is fitted.
 SETTLING_TIME_CONSTANTS = 1.5
-# Readings from which the survey of all neighbors' logs is precise enough for the noise unit.
-MAX_SURVEY_COUNT = 400
 # Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
 MAX_RELATIVE_ERROR = 0.11
 MAX_SIZING_COUNT = 3
@@ -110,6 +109,7 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         spectrum, sampling, factor = _describe_sampling(channel)
         # A suspect was selected for its large estimate, which therefore exceeds its effect.
         size = max(abs(effect) * (1 - 0.5 / score) / channel.min_effect, 0.5)
+        size = max(size / 2 ** int(test["failure_count"]), min(size, 1.0))
         gains = factor * size**2 * compute_cell_gains(spectrum, lag.time_constant, sampling) + 1e-9
         if test["is_variance"]:  # However large it is, a deviation is as noisy as its mean.
             gains = np.minimum(gains, PULSE_CELLS * cell_seconds / channel.period_seconds / 2)
@@ -165,7 +165,7 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     rows["is_required"] = rows["is_surveyed"] = ledger.mark_required_senders(channel)
     # The members of one resource hold together as its receivers, which usually calibrates their channels.
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
-    is_exposed = model.noise.is_exposed and model.noise.difference_count < MAX_SURVEY_COUNT
+    is_exposed = channel.is_calibrated and is_survey_due(channel)
     if is_uncalibrated or is_exposed or model.noise.is_unexplained:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):
@@ -175,7 +175,8 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
                 rows["is_covariate"][sender] = model.noise.is_unexplained
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
-            rows["is_noisy"][sender] |= neighbor.must_hold or ledger.pairs[sender].is_silent
+            must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
+            rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
@@ -186,7 +187,9 @@ def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
     # A loop that could not push may still have a transient, which no term of the model describes.
     lag = Lag(0.0 if own.was_missed else bound) if own.is_absent else channel.own_lag
     settling_seconds = lag.delay + SETTLING_TIME_CONSTANTS * lag.time_constant
-    delays = (x.lag.delay for x in channel.model.neighbors.values() if x.size and x.lag)
+    # A lag that only one look suggests may be that of a disturbance.
+    proven = (x for x in channel.model.neighbors.values() if x.is_confirmed or x.curves or x.previous_effects)
+    delays = (x.lag.delay for x in proven if x.size and x.lag)
     settling_seconds = max([settling_seconds, *delays])
     if not channel.is_calibrated and len(channel.model.segments) > 1:
         settling_seconds += MIN_DIFFERENCE_COUNT * channel.period_seconds / 2

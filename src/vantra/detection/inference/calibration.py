@@ -28,6 +28,10 @@ HOLDS_PER_FALLBACK = 4
 MAX_CHANGE_RATIOS = (2.5, 1.5)
 # The largest fraction of the squared noise unit that is put down to responses too weak to be fitted.
 MAX_HIDDEN_FRACTION = 0.6
+# In scales. The misfit of a smaller response stays below the noise.
+MAX_EXACT_ACTIVITY = 5.0
+MISFIT_SCORE = 2.0
+MAX_UNIT_RATIO = 1.25  # To an earlier unit, of two estimates of the same noise.
 
 
 def _adopt_sharp_lags(channel: ChannelState, fit: SegmentFit, adopted: set[int]) -> bool:
@@ -91,9 +95,60 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     )
 
 
-def _compute_upper_change(differences: FloatArray) -> float:
-    """Return the size that a tenth of `differences` exceed."""
-    return float(np.sort(np.abs(differences))[-1 - len(differences) // 10])
+def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
+    """Return, by reading, the size of the neighbors' recent responses, to which a misfit is proportional."""
+    design, count = fit.design, len(fit.design.looks)
+    sizes = (
+        np.abs(fit.coefficients * fit.is_selected)[:count][design.pulses[:, 0].astype(int)]
+        if count
+        else np.zeros(0)
+    )
+    rows = [(*pulse[1:3], size) for pulse, size in zip(design.pulses.tolist(), sizes.tolist(), strict=True)]
+    holds = {sender: (start, end) for sender, start, end, *_ in design.explorers.tolist()}
+    for sender, neighbor in channel.model.neighbors.items():
+        start, end = holds.get(sender, (0.0, math.inf))
+        size = neighbor.largest_size / design.scale
+        rows += [(-math.inf, start, size), (end, math.inf, size)]
+    starts, ends, sizes = np.array(
+        [(0.0, 0.0, 0.0), *(row for row in rows if row[2] > MAX_EXACT_ACTIVITY)]
+    ).T[..., None]
+    # The lag may be twice as long as it seems.
+    seconds = 2 * channel.own_lag.total_seconds + channel.trial_seconds
+    return np.asarray(
+        (sizes * (design.times > starts) * np.exp(-np.maximum(design.times - ends, 0.0) / seconds)).max(
+            axis=0
+        )
+    )
+
+
+def _drop_misfits(changes: FloatArray) -> FloatArray:
+    """Return the columns of `changes` without those beside large responses, if those are clearly larger."""
+    differences, _, activities = changes
+    order = np.argsort(activities, kind="stable")
+    count = max(int((activities <= MAX_EXACT_ACTIVITY).sum()), MIN_DIFFERENCE_COUNT)
+    if count + 3 > len(order):
+        return changes
+    # A misfit lifts many changes. Bursts of noise, which can pass for responses, lift few.
+    calm, active = (np.abs(differences[x]) for x in (order[:count], order[count:]))
+    pair_count = len(calm) * len(active)
+    excess = np.sort(calm).searchsorted(active).sum() - pair_count / 2  # Of Mann and Whitney's statistic.
+    is_lifted = excess > MISFIT_SCORE * math.sqrt(pair_count * len(order) / 12)
+    return changes[:, order[:count]] if is_lifted else changes
+
+
+def _summarize_changes(differences: FloatArray) -> FloatArray:
+    """Return the sizes that half, a tenth and two of `differences` exceed."""
+    count = len(differences)
+    return np.asarray(np.sort(np.abs(differences))[[count // 2, -1 - count // 10, -min(3, count)]])
+
+
+def _is_consistent(differences: FloatArray, limits: FloatArray, has_logs: bool) -> bool:
+    """Return whether `differences` are free of a hidden neighbor, given the `limits` on their summary.
+
+    A burst lifts few changes. A neighbor that does so too would show in its log.
+    """
+    median, upper, _ = _summarize_changes(differences)
+    return bool(upper <= limits[1] or (median <= limits[0] and (has_logs or upper <= limits[2])))
 
 
 def _compute_hidden_variances(fit: SegmentFit, variances: dict[int, float]) -> FloatArray:
@@ -123,7 +178,8 @@ def _collect_differences(
         is_quiet = _mark_quiet_readings(channel, fit, unscreened)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances)[1:]
-        changes.append(np.array([residuals[1:] - residuals[:-1], hidden])[:, is_usable])
+        activities = _compute_activity(channel, fit)[1:]
+        changes.append(np.array([residuals[1:] - residuals[:-1], hidden, activities])[:, is_usable])
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:
             values = design.values + design.subtracted
@@ -138,15 +194,28 @@ def _collect_differences(
     row = int((counts >= MIN_DIFFERENCE_COUNT).argmax())
     selected = [x[:, is_quiet[row]] for x, is_quiet in zip(changes, marks, strict=True)]
     for index, ratio in list(enumerate(MAX_CHANGE_RATIOS))[row:]:
-        limit = (
-            ratio * _compute_upper_change(np.concatenate(selected, axis=1)[0]) + channel.model.sensor.quantum
+        limits = (
+            ratio * _summarize_changes(np.concatenate(selected, axis=1)[0]) + channel.model.sensor.quantum
         )
         further = (x[:, rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
-        selected += [x for x in further if x.size and _compute_upper_change(x[0]) <= limit]
-    differences, hidden = np.concatenate(selected, axis=1)
+        selected += [x for x in further if x.size and _is_consistent(x[0], limits, not index)]
+    differences, hidden, _ = _drop_misfits(np.concatenate(selected, axis=1))
     channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
     fraction = hidden.mean() / (differences @ differences / len(differences) / 2 + 1e-300)
     return differences * math.sqrt(1 - min(max(fraction, 0.0), MAX_HIDDEN_FRACTION)), series, True
+
+
+def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit]) -> int:
+    """Return the number of readings during which every neighbor with a known response held."""
+    senders = {sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size}
+    count = 0
+    for fit in fits:
+        explorers = fit.design.explorers.tolist()
+        is_known = [
+            x in senders and (has_log or not is_unavailable) for x, _, _, has_log, is_unavailable in explorers
+        ]
+        count += int((~fit.is_exploring[:, is_known].any(axis=1)).sum())
+    return count
 
 
 def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
@@ -154,6 +223,14 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     noise, sensor_model = channel.model.noise, channel.model.sensor
     differences, series, is_calibrated = _collect_differences(channel, fits)
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
+    if is_calibrated and _count_reference_readings(channel, fits) >= MIN_DIFFERENCE_COUNT:
+        noise.reference_unit = noise.unit
+    elif noise.reference_unit and noise.unit > MAX_UNIT_RATIO * noise.reference_unit:
+        # Only readings during the coupled neighbors' holds tell more noise from their misfit.
+        noise.unit, noise.difference_count = (
+            noise.reference_unit,
+            0 if len(fits) < HOLDS_PER_FALLBACK else noise.difference_count,
+        )
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:

@@ -1,22 +1,33 @@
-"""Fit a channel's stored readings: its noise, its neighbors' responses and each segment."""
+"""Fit a channel's stored readings: its noise, its neighbors' responses and each segment.
 
+The model learns from each segment once, in their order, and marks it as fitted. So the fit of a history is
+the same whether it is computed at once, after every segment, or any number of times.
+"""
+
+import copy
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import LOOK_DTYPE, Segment
+from vantra.detection.evidence import LOOK_DTYPE, ChannelModel, Segment
 from vantra.detection.inference import calibration, neighbors
 from vantra.detection.signal.lines import find_lines
+from vantra.detection.signal.noise import is_red
 from vantra.detection.signal.regression import SegmentFit, share_lines
 
 # The noise is fitted again, and every test with it, whenever the readings have grown by this factor.
 REFIT_GROWTH = 3.3
+# The noise is fitted until its scale changes by less than this factor, or this many times.
+MAX_SCALE_RATIO = 1.35
+MAX_NOISE_PASS_COUNT = 3
 
 
 class ChannelFit(NamedTuple):
+    model: ChannelModel
     segment_fits: list[SegmentFit]  # Of every segment with a valid look at one of `senders`, oldest first.
     senders: list[int]  # Sorted. Their tests are outdated.
     is_refit: bool  # The noise model has changed.
@@ -26,52 +37,122 @@ def _list_senders(segment: Segment) -> set[int]:
     return {sender for sender, _, is_valid in np.frombuffer(segment.looks, LOOK_DTYPE).tolist() if is_valid}
 
 
-def update_fit(channel: ChannelState, senders: set[int] | None) -> ChannelFit:
-    """Fit the segments with looks at `senders`, or all if `senders` is None or the model has changed."""
-    segments, noise = channel.model.segments, channel.model.noise
-    if not noise.scale:
-        calibration.initialize_noise(channel, segments[-1])
+class _Fitter:
+    """Owns a copy of the prior's model, to which it adds segments."""
 
-    def fit_segments(selected: Sequence[Segment]) -> list[SegmentFit]:
-        model = channel.build_signal_model()
-        # The newest comes first, because it can reveal lags.
-        fits = [calibration.fit_segment(channel, x, model, x is segments[-1]) for x in reversed(selected)]
-        return [fit for fit in reversed(fits) if fit]
+    def __init__(self, prior: ChannelState) -> None:
+        self.channel, model = copy.copy(prior), prior.model
+        self.model = self.channel.model = replace(
+            model,
+            segments=[],
+            neighbors={sender: replace(neighbor) for sender, neighbor in model.neighbors.items()},
+            noise=replace(model.noise),
+            sensor=replace(model.sensor),
+        )
+        self.is_refit = False
+        self._fits: dict[int, SegmentFit | None] = {}  # By the identity of a segment, under `_fitted_state`.
+        self._fitted_state: object = None
 
-    if segments[-1].logs and not segments[-1].is_surveyed and (fits := fit_segments(segments[-1:])):
-        if neighbors.update_curves(channel, fits[0], fit_segments):
-            senders = None
-        segments[-1].is_surveyed = True
-    counts = np.cumsum([len(segment.times) // 4 for segment in reversed(segments)])
-    recent = segments[-1 - min(int(counts.searchsorted(calibration.MAX_SPECTRUM_COUNT)), len(counts) - 1) :]
-    is_doubtful = noise.is_stale or noise.is_unexplained or not channel.is_calibrated
-    is_due = counts[-1] >= REFIT_GROWTH ** (0.25 if is_doubtful else 1) * noise.fitted_count
-    is_due |= not channel.is_calibrated and np.isfinite(channel.tests["error"]).all()
-    line_count = len(noise.lines)
-    if is_due or noise.lines:  # A frequency must fit the newest hold too.
-        noise.lines = find_lines(recent, channel.period_seconds, noise.unit)
-    if senders is None or is_due or len(noise.lines) > 2 * line_count:
-        noise.is_stale = False
-        for _ in range(3):
+    def fit_segments(self, segments: Sequence[Segment]) -> list[SegmentFit]:
+        model = self.channel.build_signal_model()
+        state = model.lines, neighbors.list_curves(self.channel)
+        if state != self._fitted_state:
+            self._fits, self._fitted_state = {}, state
+        for segment in reversed(segments):
+            if id(segment) not in self._fits:
+                is_new = segment is self.model.segments[-1]
+                self._fits[id(segment)] = calibration.fit_segment(self.channel, segment, model, is_new)
+        return [fit for segment in segments if (fit := self._fits[id(segment)])]
+
+    def add_segment(self, segment: Segment) -> None:
+        if segment.is_fitted:
+            self.model.segments.append(segment)
+            return
+        channel, noise, segment = self.channel, self.model.noise, replace(segment, is_fitted=True)
+        self.model.segments.append(segment)
+        if not noise.scale:
+            calibration.initialize_noise(channel, segment)
+        is_due = False
+        if segment.logs and (fits := self.fit_segments([segment])):
+            is_due = neighbors.update_curves(channel, fits[0], self.fit_segments)
+        is_due = is_due or self._is_noise_due()
+        line_count = len(noise.lines)
+        if is_due or noise.lines:  # A frequency must fit the newest hold too.
+            self._find_lines()
+        if is_due or len(noise.lines) > 2 * line_count:
+            self.fit_noise()
+        for fit in self.fit_segments([segment]):
+            neighbors.update_holds(channel, fit)
+
+    def _count_readings(self) -> int:
+        return sum(segment.reading_count for segment in self.model.segments)
+
+    def _is_noise_due(self) -> bool:
+        channel, noise = self.channel, self.model.noise
+        if not channel.is_calibrated and np.isfinite(channel.tests["error"]).all():
+            return True
+        for fit in self.fit_segments(self.model.segments[-1:]) if noise.fitted_count else ():
+            changes = np.diff(fit.residuals) * fit.design.scale
+            # These readings alone would raise the noise unit by a fifth.
+            noise.is_stale |= bool(
+                changes @ changes / 2 > (len(changes) + noise.fitted_count / 2) * noise.unit**2
+            )
+        growth = REFIT_GROWTH
+        if noise.is_stale or noise.is_unexplained or not channel.is_calibrated:
+            growth **= 1 / 4
+        elif noise.placebo_factor > 1 or is_red(channel.build_spectrum()):
+            growth **= 1 / 2  # Its tests are expensive, and a few readings often make them seem more so.
+        return self._count_readings() >= growth * noise.fitted_count
+
+    def _find_lines(self) -> None:
+        segments = self.model.segments
+        self.model.noise.lines = find_lines(segments, self.channel.period_seconds, self.model.noise.unit)
+
+    def fit_noise(self) -> None:
+        noise = self.model.noise
+        if not noise.scale:
+            calibration.initialize_noise(self.channel, self.model.segments[-1])
+        for _ in range(MAX_NOISE_PASS_COUNT):
             previous = noise.scale
-            if fits := fit_segments(segments):
-                calibration.update_noise(channel, fits)
-            if abs(math.log(noise.scale / previous)) < 0.3:
+            if fits := self.fit_segments(self.model.segments):
+                calibration.update_noise(self.channel, fits)
+                self._fits = {}
+            if abs(math.log(noise.scale / previous)) < math.log(MAX_SCALE_RATIO):
                 break
-            for segment in segments:
-                segment.exposure = None
-        noise.fitted_count, selected, is_refit = int(counts[-1]), segments, True
-        senders = set().union(*map(_list_senders, segments))
-    else:
-        selected, is_refit = [x for x in segments if not senders.isdisjoint(_list_senders(x))], False
-    senders = senders.intersection(channel.tests["sender"].tolist())
-    fits = fit_segments(selected) if senders else []
+        noise.fitted_count, noise.is_stale, self.is_refit = self._count_readings(), False, True
+
+
+def fit_channel(
+    segments: Sequence[Segment], prior: ChannelState, senders: Collection[int] | None = None
+) -> ChannelFit:
+    """Return the fit of `segments`, and change no argument.
+
+    `prior` has the own lag, the responses that tests have shown, and what the model has learned from
+    earlier sweeps and from the segments that are marked as fitted. Unless the noise model changes, only the
+    segments with looks at `senders` are fitted. None selects all.
+    """
+    fitter = _Fitter(prior)
+    for segment in segments:
+        fitter.add_segment(segment)
+    if segments and not fitter.model.noise.fitted_count:
+        fitter.fit_noise()
+    looks = [_list_senders(segment) for segment in fitter.model.segments]
+    selected = set().union(*looks) if senders is None or fitter.is_refit else set(senders)
+    selected.intersection_update(prior.tests["sender"].tolist())
+    fits = fitter.fit_segments([x for x, y in zip(fitter.model.segments, looks, strict=True) if y & selected])
     share_lines(fits)
-    return ChannelFit(fits, sorted(senders), is_refit)
+    return ChannelFit(fitter.model, fits, sorted(selected), fitter.is_refit)
+
+
+def update_fit(channel: ChannelState, senders: Collection[int] | None) -> ChannelFit:
+    """Store what the newest segment shows. `senders` is None if a new own lag outdates the noise model."""
+    if senders is None:
+        channel.model.noise.fitted_count = 0
+    fit = fit_channel(channel.model.segments, channel, senders)
+    for name in ChannelModel.__struct_fields__:
+        setattr(channel.model, name, getattr(fit.model, name))
+    return fit
 
 
 def review_neighbors(channel: ChannelState, fit: ChannelFit) -> None:
-    """Decide which neighbors hold, once the tests are updated."""
-    segments, fits = channel.model.segments, fit.segment_fits
-    if fits and fits[-1].segment is segments[-1]:
-        neighbors.update_holds(channel, fits[-1])
+    """Unused."""

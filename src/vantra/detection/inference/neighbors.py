@@ -2,19 +2,17 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 
-import numpy as np
-
-from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, LogKey, Neighbor, Segment
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import LogKey, Neighbor, Segment
 from vantra.detection.signal import survey
 from vantra.detection.signal.curve_search import CurveStart, StackedReadings, fit_curves
 from vantra.detection.signal.curves import Curve
 from vantra.detection.signal.regression import SegmentFit
 
 # The log-likelihood that a curve must gain, if its sender's pulses have shown a response and otherwise.
-EXPECTED_CURVE_PENALTY = -math.log(1e-2)
+EXPECTED_CURVE_PENALTY = -math.log(1e-3)
 CURVE_PENALTY = -math.log(1e-5)
 # A survey's shapes and lags gain at least this fraction of what a fitted curve does.
 SURVEY_EFFICIENCY = 0.65
@@ -25,6 +23,9 @@ MAX_PASS_COUNT = 4
 # A curve is fitted again when its readings have grown by the first factor, or after a misfit by the second.
 CURVE_GROWTH = 2.0
 MISFIT_GROWTH = 1.1
+SEARCH_GROWTH = 1.4  # The same for a search that has found no curve.
+# Readings from which the survey of all neighbors' logs is precise enough for the noise unit.
+MAX_SURVEY_COUNT = 400
 MAX_CURVE_READING_COUNT = 1000
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
 MAX_EXPOSURE_LOSS = 1.9
@@ -46,122 +47,147 @@ def _store_curves(channel: ChannelState, curves: dict[LogKey, Curve]) -> None:
         channel.model.neighbors.setdefault(sender, Neighbor()).curves[name] = curve
 
 
-def _get_penalty(channel: ChannelState, key: LogKey) -> float:
-    neighbor = channel.model.neighbors.get(key[0])
-    if neighbor and neighbor.curves:
-        return CURVE_PENALTY
-    # Unavailable loops are few, and a needless curve cannot make them hold.
-    explorers = np.frombuffer(channel.model.segments[-1].explorers, EXPLORER_DTYPE).tolist()
-    is_unavailable = any(row[0] == key[0] and row[-1] for row in explorers)
-    return EXPECTED_CURVE_PENALTY if is_unavailable or (neighbor and neighbor.size) else CURVE_PENALTY
-
-
-def _survey_logs(channel: ChannelState, readings: StackedReadings) -> dict[LogKey, tuple[float, CurveStart]]:
-    """Survey the parameters without a curve."""
-    model, curves = readings.fits[0].model, list_curves(channel)
-    keys = sorted({log.key for fit in readings.fits for log in fit.segment.logs} - curves.keys())
-    return survey.survey_logs(readings, {key: model.get_lag(key[0]) for key in keys})
+def is_survey_due(channel: ChannelState) -> bool:
+    """Return whether any neighbor may be hidden in the noise unit."""
+    noise = channel.model.noise
+    return not channel.is_calibrated or (noise.is_exposed and noise.difference_count < MAX_SURVEY_COUNT)
 
 
 def _has_misfit(fit: SegmentFit) -> bool:
-    limit = 2 * fit.model.disturbance_rate * len(fit.trials) + 1
-    return bool(fit.disturbance_count > limit or fit.compute_exposure_loss() > MAX_EXPOSURE_LOSS**0.5)
+    is_wrong = fit.design.is_curve_error & (
+        fit.coefficients**2 > VISIBLE_SCORE**2 * fit.covariance.diagonal()
+    )
+    return bool(
+        fit.disturbance_count > 2 * fit.model.disturbance_rate * len(fit.trials) + 1
+        or is_wrong.any()
+        or fit.compute_exposure_loss() > MAX_EXPOSURE_LOSS**0.5
+    )
 
 
-def _list_outdated_curves(channel: ChannelState, fit: SegmentFit) -> list[LogKey]:
-    """Return the curves that the newest segment's `fit` gives reason to fit again."""
-    if not (keys := [log.key for log in fit.design.covariates]):
-        return []
-    counts: dict[LogKey, int] = defaultdict(int)
-    for segment in channel.model.segments:
-        for log in segment.logs:
-            counts[log.key] += segment.reading_count
-    curves, count = list_curves(channel), fit.segment.reading_count
-    growth = MISFIT_GROWTH if _has_misfit(fit) else CURVE_GROWTH
-    # The readings have grown by `growth` whenever their logarithm to that base passes an integer.
-    return [
-        key
-        for key in keys
-        if int(math.log(counts[key], growth)) > int(math.log(max(counts[key] - count, 1), growth))
-        and (growth < CURVE_GROWTH or curves[key].reading_count < min(counts[key], MAX_CURVE_READING_COUNT))
-    ]
+class _CurveLearner:
+    """Learns from the logs of a channel's newest segment."""
 
+    def __init__(self, channel: ChannelState, newest: SegmentFit, fit_segments: FitSegments) -> None:
+        self.channel, self.newest, self.fit_segments = channel, newest, fit_segments
+        self.curves, self.has_misfit = list_curves(channel), _has_misfit(newest)
+        self.reading_counts: dict[LogKey, int] = defaultdict(int)
+        for segment in channel.model.segments:
+            for log in segment.logs:
+                self.reading_counts[log.key] += segment.reading_count
+        # Unavailable loops are few, and a needless curve cannot make them hold.
+        explorers = newest.design.explorers
+        self.expected_senders = {*explorers["sender"][explorers["is_unavailable"]].tolist()}
+        self.expected_senders.update(x for x, neighbor in channel.model.neighbors.items() if neighbor.size)
+        self.expected_senders -= self.list_explained_senders()
 
-def _select_segments(segments: Sequence[Segment], keys: set[LogKey]) -> list[Segment]:
-    """Return the newest segments that have a log of one of `keys`."""
-    selected, count = [], 0
-    for segment in reversed(segments):
-        if count < MAX_CURVE_READING_COUNT and any(log.key in keys for log in segment.logs):
-            selected.append(segment)
-            count += segment.reading_count
-    return selected[::-1]
+    def list_explained_senders(self) -> set[int]:
+        """Return the senders with a curve that is too clear to belong to another of their parameters."""
+        return {
+            sender for (sender, _), curve in self.curves.items() if curve.score**2 / 2 > 2 * CURVE_PENALTY
+        }
 
+    def get_penalty(self, key: LogKey) -> float:
+        return EXPECTED_CURVE_PENALTY if key[0] in self.expected_senders else CURVE_PENALTY
 
-def _search_curves(channel: ChannelState, readings: StackedReadings, outdated: Sequence[LogKey]) -> float:
-    """Fit the `outdated` curves and new ones. Return the factor by which the explained variance has grown."""
-    curves, get_lag = list_curves(channel), readings.fits[0].model.get_lag
-    ranked = sorted(_survey_logs(channel, readings).items(), key=lambda item: -item[1][0])
-    starts = {
-        key: start._replace(penalty=_get_penalty(channel, key))
-        for key, (gain, start) in ranked[:MAX_START_COUNT]
-        if gain > SURVEY_EFFICIENCY * _get_penalty(channel, key)
-    }
-    logged = {log.key for fit in readings.fits for log in fit.segment.logs}
-    for key in sorted(logged.intersection(outdated, curves), key=lambda key: (-curves[key].variance, key)):
-        curve = curves[key]
-        starts[key] = CurveStart(curve.get_terms(), curve.lag, get_lag(key[0]), EXPECTED_CURVE_PENALTY, True)
-    if not starts:
-        return 1.0
-    curves, ratio = fit_curves(readings, curves, starts)
-    _store_curves(channel, curves)
-    return ratio
+    def has_grown(self, key: LogKey, factor: float) -> bool:
+        """Return whether the newest segment took the readings with this log past a power of `factor`."""
+        count = self.reading_counts[key]
+        previous = max(count - self.newest.segment.reading_count, 1)
+        return int(math.log(count, factor)) > int(math.log(previous, factor))
+
+    def list_outdated_curves(self) -> list[LogKey]:
+        keys = [log.key for log in self.newest.design.covariates]
+        if self.has_misfit:
+            return [key for key in keys if self.has_grown(key, MISFIT_GROWTH)]
+        return [
+            key
+            for key in keys
+            if self.has_grown(key, CURVE_GROWTH)
+            and self.curves[key].reading_count < min(self.reading_counts[key], MAX_CURVE_READING_COUNT / 2)
+        ]
+
+    def survey_newest(self, keys: Sequence[LogKey], table: bytes) -> tuple[dict[LogKey, float], list[LogKey]]:
+        """Return about what a curve would gain for each of `keys`, and the keys that are worth a search."""
+        gains = dict(zip(keys, survey.compute_pooled_gains(table, keys).tolist(), strict=True))
+        is_due, certain = self.has_misfit or is_survey_due(self.channel), set()
+        if searched := [key for key in keys if is_due or key[0] in self.expected_senders]:
+            lags = {key: self.newest.model.get_lag(key[0]) for key in searched}
+            for key, (gain, _) in survey.survey_logs(StackedReadings([self.newest]), lags).items():
+                gains[key] = max(gains[key], gain - STORED_LOG_GAIN / 2)
+                certain |= {key} if gain > CURVE_PENALTY else set()
+        return gains, [
+            key
+            for key in keys
+            if key in certain
+            or (gains[key] > SURVEY_EFFICIENCY * self.get_penalty(key) and self.has_grown(key, SEARCH_GROWTH))
+        ]
+
+    def list_starts(
+        self, readings: StackedReadings, candidates: Iterable[LogKey], outdated: Iterable[LogKey]
+    ) -> dict[LogKey, CurveStart]:
+        """Return the searches in their order: the best `candidates`, then the largest `outdated` curves."""
+        get_lag = self.newest.model.get_lag
+        results = survey.survey_logs(readings, {key: get_lag(key[0]) for key in sorted(candidates)})
+        starts = {
+            key: start._replace(penalty=self.get_penalty(key))
+            for key, (gain, start) in sorted(results.items(), key=lambda item: -item[1][0])[:MAX_START_COUNT]
+            if gain > SURVEY_EFFICIENCY * self.get_penalty(key)
+        }
+        for key in sorted(outdated, key=lambda key: (-self.curves[key].variance, key)):
+            terms, lag = self.curves[key].get_terms(), self.curves[key].lag
+            starts[key] = CurveStart(terms, lag, get_lag(key[0]), EXPECTED_CURVE_PENALTY, True)
+        return starts
+
+    def search_curves(self, candidates: Sequence[LogKey], outdated: Sequence[LogKey]) -> float:
+        """Fit the curves in passes. Return the factor by which they have lowered the residual variance."""
+        segments: list[Segment] = []
+        count, keys, total_ratio = 0, {*candidates, *outdated}, 1.0
+        for segment in reversed(self.channel.model.segments):
+            if count < MAX_CURVE_READING_COUNT and any(log.key in keys for log in segment.logs):
+                segments.insert(0, segment)
+                count += segment.reading_count
+        for _ in range(MAX_PASS_COUNT if segments else 0):
+            readings = StackedReadings(self.fit_segments(segments))
+            logged = {log.key for fit in readings.fits for log in fit.segment.logs}
+            starts = self.list_starts(
+                readings, logged.intersection(candidates), logged.intersection(outdated)
+            )
+            curves, ratio = fit_curves(readings, self.curves, starts) if starts else (self.curves, 1.0)
+            if curves == self.curves:
+                break
+            self.curves, total_ratio = curves, total_ratio * ratio
+            _store_curves(self.channel, curves)
+            if ratio < MAX_EXPOSURE_LOSS**0.5:
+                break
+            # The weights were those of a much larger noise, which hid detail and weaker responses.
+            candidates, limit = sorted(logged - curves.keys()), self.channel.model.noise.scale**2 / 4
+            outdated = [key for key, curve in curves.items() if curve.variance > limit]
+        return total_ratio
 
 
 def update_curves(channel: ChannelState, newest: SegmentFit, fit_segments: FitSegments) -> bool:
     """Learn from the logs of the `newest` segment, and drop those that show nothing.
 
-    Returns whether that has explained much of what passed for noise.
+    Returns whether new curves explain much of what passed for noise.
     """
-    model, segment, known = channel.model, newest.segment, list_curves(channel)
-    outdated, readings = _list_outdated_curves(channel, newest), None
-    gains: dict[LogKey, float] = {}
-    if surveyed := [log for log in segment.logs if log.key not in known]:
-        readings, keys = StackedReadings([newest]), [log.key for log in surveyed]
-        results, pooled = _survey_logs(channel, readings), survey.add_segment(model.survey, newest, surveyed)
-        pooled_gains = survey.compute_pooled_gains(pooled, keys).tolist()
-        gains = {
-            x: max(results[x][0] - STORED_LOG_GAIN / 2, y) for x, y in zip(keys, pooled_gains, strict=True)
-        }
-    promising = [key for key, gain in gains.items() if gain > SURVEY_EFFICIENCY * _get_penalty(channel, key)]
-    selected, total_ratio = _select_segments(model.segments, {*outdated, *promising}), 1.0
-    for index in range(MAX_PASS_COUNT if selected else 0):
-        if index or readings is None or len(selected) > 1:
-            readings = StackedReadings([*fit_segments(selected[:-1]), newest])
-        before = list_curves(channel)
-        ratio = _search_curves(channel, readings, outdated)
-        curves, total_ratio = list_curves(channel), total_ratio * ratio
-        if curves == before:
-            break
-        for changed in selected:
-            changed.exposure = None
-        newest = fit_segments([segment])[0]
-        if ratio < MAX_EXPOSURE_LOSS**0.5:
-            break
-        # The weights were those of a much larger noise, so the curves have more detail to resolve.
-        outdated = [key for key, curve in curves.items() if curve.variance > model.noise.scale**2 / 4]
-    curves = list_curves(channel)
-    if surveyed:
-        remaining = [log for log in surveyed if log.key not in curves]
-        model.survey = pooled if curves == known else survey.add_segment(model.survey, newest, remaining)
+    learner, model, segment = _CurveLearner(channel, newest, fit_segments), channel.model, newest.segment
+    known = learner.curves
+    logs = [log for log in segment.logs if log.key not in known]
+    table = survey.add_segment(model.survey, newest, logs)
+    gains, candidates = learner.survey_newest([log.key for log in logs], table)
+    ratio = learner.search_curves(candidates, learner.list_outdated_curves())
+    if logs and ratio > MAX_EXPOSURE_LOSS**0.25:
+        logs = [log for log in logs if log.key not in learner.curves]
+        table = survey.add_segment(model.survey, fit_segments([segment])[0], logs)
+    model.survey = table
     # A response that pulses have shown may need many readings to show in the logs.
+    expected = learner.expected_senders - learner.list_explained_senders()
     segment.logs = [
         log
         for log in segment.logs
-        if log.key in curves
-        or gains.get(log.key, 0.0) > STORED_LOG_GAIN
-        or _get_penalty(channel, log.key) < CURVE_PENALTY
+        if log.key in learner.curves or gains.get(log.key, 0.0) > STORED_LOG_GAIN or log.sender in expected
     ]
-    return total_ratio > MAX_EXPOSURE_LOSS**0.25 and bool(curves.keys() - known.keys())
+    return ratio > MAX_EXPOSURE_LOSS**0.25 and bool(learner.curves.keys() - known.keys())
 
 
 def update_holds(channel: ChannelState, fit: SegmentFit) -> None:

@@ -210,7 +210,7 @@ class _Search:
             factor = np.linalg.cholesky(products + np.diag(1e-10 * products.diagonal() + 1e-30))
             self.basis = solve_triangular(factor, others.T, lower=True, check_finite=False).T
         self.values = self._project_series(readings.values)
-        self.null_sum = float(self.values**2 @ trials.is_logged) + 1e-30
+        self.null_sum: float = float(self.values**2 @ trials.is_logged) + 1e-30
         logged_basis = self.basis[trials.is_logged]
         self.freedoms = readings.count_freedoms(trials.is_logged) - float((logged_basis**2).sum())
         self.sides = [np.sort(x[x > 0]) for x in (trials.positions, -trials.positions)]
@@ -233,12 +233,15 @@ class _Search:
         )
 
     def search_lag(self, terms: FloatArray, start: Lag, expected: Lag, step: float) -> Lag:
-        """Return the best lag on a grid around `start` that narrows from `step`, or else `expected`."""
+        """Return the best lag on a grid around `start` that narrows from `step`, or else `expected`.
+
+        The delay is negative if the tuner reports its trials late.
+        """
         trial_seconds, floor = self.readings.trial_seconds, self.readings.trial_seconds / 3
         best, limits = _to_rows(start)[0], 4 * _TIME_CONSTANT_TRIALS[-1] * trial_seconds
         for _ in range(4 * MAX_ITERATION_COUNT):
             lags = best + step * _LAG_OFFSETS * [best[0] + floor, trial_seconds]
-            lags = np.vstack([lags.clip(0.0, limits), _to_rows(expected)])
+            lags = np.vstack([lags.clip((0.0, -trial_seconds), limits), _to_rows(expected)])
             gains = self.score_lags(terms, lags)
             index = int((gains[:-1] > gains[:-1].max() - 0.05).argmax())
             best = lags[index]
@@ -250,7 +253,9 @@ class _Search:
 
     def search_wide_lags(self, start: CurveStart) -> Lag:
         trial_seconds = self.readings.trial_seconds
-        delays = np.unique(np.maximum(start.lag.delay + trial_seconds * np.arange(-1.5, 0.6, 0.5), 0.0))
+        delays = np.unique(
+            np.maximum(start.lag.delay + trial_seconds * np.arange(-1.5, 0.6, 0.5), -trial_seconds)
+        )
         grid = [
             (trials * trial_seconds, delay) for trials in _TIME_CONSTANT_TRIALS for delay in delays.tolist()
         ]
@@ -265,7 +270,8 @@ class _Search:
         products = np.empty((len(candidates) + 1,) * 2)
         products[:-1, :-1], products[-1, -1] = columns.T @ columns, self.null_sum
         products[-1, :-1] = products[:-1, -1] = self.values @ columns
-        max_count = min(max(int(self.freedoms / MIN_READINGS_PER_TERM), 1), MAX_TERM_COUNT)
+        count = min(self.freedoms, int(self.mark_active_readings(lag).sum()))
+        max_count = min(max(int(count / MIN_READINGS_PER_TERM), 1), MAX_TERM_COUNT)
         penalties = TERM_PENALTY + KNEE_PENALTY * (candidates[:, KNEE] > 0)
         is_selected = select_columns(products, penalties, len(terms), self.freedoms, max_count)
         candidates[:, HIGH:] *= products[:-1, -1:]
@@ -273,7 +279,7 @@ class _Search:
 
     def fit_curve(self, start: CurveStart) -> Curve | None:
         """Alternate between the terms and the lag. Return None if the curve does not gain its penalty."""
-        if self.freedoms < MIN_READINGS_PER_TERM:
+        if min(self.freedoms, int(self.mark_active_readings(start.lag).sum())) < MIN_READINGS_PER_TERM:
             return None
         terms, lag, step, gain = start.terms, start.lag, 0.15, -math.inf
         if not start.is_lag_known:
@@ -287,16 +293,27 @@ class _Search:
             # A response below the noise has no detail to resolve.
             if gain < previous + 1 or (not iteration and 2 * explained < self.null_sum):
                 break
-        penalty = (
-            start.penalty + TERM_PENALTY * (len(terms) - 1) + KNEE_PENALTY * np.count_nonzero(terms[:, KNEE])
-        )
-        if gain < penalty + LAG_PENALTY * (lag != start.expected_lag):
+        # A few trials can match a large residual by chance, however calm the other readings are.
+        is_active = self.mark_active_readings(lag)
+        values = self.values[is_active]
+        residuals = values - self.compute_columns(terms, _to_rows(lag))[is_active, 0]
+        freedoms = len(values) * self.freedoms / self.trials.is_logged.sum() - len(terms)
+        ratio = (values @ values) / max(residuals @ residuals, 1e-9 * (values @ values), 1e-300)
+        gain = min(gain, freedoms / 2 * math.log(max(ratio, 1.0)))
+        penalty = start.penalty + TERM_PENALTY * (len(terms) - 1) + LAG_PENALTY * (lag != start.expected_lag)
+        if freedoms < MIN_READINGS_PER_TERM or gain < penalty + KNEE_PENALTY * np.count_nonzero(
+            terms[:, KNEE]
+        ):
             return None
         targets = evaluate_terms(self.trials.positions, terms).sum(axis=1)[self.trials.positions != 0]
         variance = float(targets.var()) / (1 + 2 * lag.time_constant / self.readings.trial_seconds)
-        score = math.sqrt(self.freedoms * math.expm1(2 * gain / self.freedoms))
-        count = int(self.trials.is_logged.sum())
-        return Curve(lag, terms.tobytes(), float(np.abs(targets).max()), variance, score, count)
+        score = math.sqrt(freedoms * math.expm1(2 * gain / freedoms))
+        return Curve(lag, terms.tobytes(), float(np.abs(targets).max()), variance, score, len(values))
+
+    def mark_active_readings(self, lag: Lag) -> NDArray[np.bool_]:
+        """Mark the readings at which a trial away from neutral has arrived after the delay of `lag`."""
+        indexes = self.trials.starts.searchsorted(self.readings.times - lag.delay) - 1
+        return np.asarray(self.trials.positions[indexes] != 0)
 
     def is_better(self, new: Curve | None, old: Curve) -> bool:
         """Return whether these readings refute `old`, which rests on more of them, in favor of `new`."""

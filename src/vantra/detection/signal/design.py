@@ -136,7 +136,8 @@ def _add_explorer_terms(
             continue
         lag, level_deviation = model.get_lag(sender), size / 2
         logs = [log for log in covariates if log.sender == sender]
-        variances[index] = _compute_exploration_variance(model, sender, size)
+        variances[index] = sum(curve.variance for curve in neighbor.curves.values()) / scale**2
+        variances[index] = variances[index] or _compute_exploration_variance(model, sender, size)
         if logs and len(logs) == len(neighbor.curves):
             curve = max(neighbor.curves.values(), key=lambda curve: curve.variance)
             # Each fitted coefficient or knee adds the variance of one reading, spread over all readings.
@@ -163,15 +164,14 @@ def _compute_delayed_variances(
     """Return the variance from unknown trials whose effect arrives after a hold or a log has begun."""
     variances = np.zeros(len(times))
     for sender, neighbor in model.neighbors.items():
-        lag, size = neighbor.lag, neighbor.size
-        if neighbor.curves:
-            curve = max(neighbor.curves.values(), key=lambda curve: curve.variance)
-            lag, size = curve.lag if curve.lag != model.own_lag else None, curve.size
-        if size and lag and lag.delay:
+        if neighbor.size and neighbor.lag and all(log.sender != sender for log in covariates):
             start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
-            start = next((np.frombuffer(x.times, "<f4")[0] for x in covariates if x.sender == sender), start)
-            is_exposed = (times > start) & (times < start + lag.delay)
-            variances += is_exposed * _compute_exploration_variance(model, sender, size / scale)
+            is_exposed = (times > start) & (times < start + neighbor.lag.delay)
+            variances += is_exposed * _compute_exploration_variance(model, sender, neighbor.size / scale)
+    for log in covariates:
+        curve = model.neighbors[log.sender].curves[log.parameter]
+        if times[0] < (end := np.frombuffer(log.times, "<f4")[0] + curve.lag.delay):
+            variances += (times < end) * curve.variance / scale**2
     return variances
 
 

@@ -31,6 +31,7 @@ _SHAPES = np.array(
         (0.1, 25, 3),
     ]
 )
+MIN_REFINED_COUNT = 300  # Readings that resolve a spectrum more finely than `_SHAPES`.
 INITIAL_SPECTRUM = (0.98, 0.008, 0.1, 5.0, 0.0, 0.0, 1.0)
 
 
@@ -62,11 +63,13 @@ def _score_spectra(holds: Sequence[Residuals], spectra: FloatArray) -> FloatArra
     return total
 
 
-def _average_shapes(holds: Sequence[Residuals], spectrum: FloatArray) -> tuple[FloatArray, float]:
-    """Return the posterior mean of the shapes beside the peak of `spectrum`, and the best log-likelihood."""
-    spectra = np.tile(spectrum, (len(_SHAPES), 1))
+def _average_shapes(
+    holds: Sequence[Residuals], spectrum: FloatArray, shapes: FloatArray = _SHAPES
+) -> tuple[FloatArray, float]:
+    """Return the posterior mean of `shapes` beside the peak of `spectrum`, and the best log-likelihood."""
+    spectra = np.tile(spectrum, (len(shapes), 1))
     spectra[:, PEAK] /= spectrum[WHITE]
-    spectra[:, WHITE], spectra[:, WALK:PEAK] = 1.0, _SHAPES
+    spectra[:, WHITE], spectra[:, WALK:PEAK] = 1.0, shapes
     scores = _score_spectra(holds, _normalize_spectra(spectra))
     weights = np.exp(scores - scores.max())
     mean = weights @ spectra / weights.sum()
@@ -106,6 +109,28 @@ def _fit_peak(holds: Sequence[Residuals], spectrum: FloatArray, frequency: float
     return _average_shapes(holds, spectrum)
 
 
+def is_red(spectrum: FloatArray) -> bool:
+    """Return whether slow noise is strong enough to make long pulses much less informative."""
+    return bool(spectrum[WHITE] < 0.92)
+
+
+def _list_nearby_shapes(spectrum: FloatArray) -> FloatArray:
+    """Return shapes around that of `spectrum`. Some have a slow correlated term in place of its walk."""
+    walk, variance, trials = (spectrum[WALK:PEAK] / (spectrum[WHITE], spectrum[WHITE], 1.0)).tolist()
+    rate = walk + 2 * variance / trials  # The variance that both add in one trial.
+    shapes = [
+        (fraction * rate * factor, (1 - fraction) * rate * factor * time / 2, time)
+        for factor in (0.7, 1.0, 1.4)
+        for fraction, time in (
+            *itertools.product([0.01], [2, 3.3, 5.5, 9, 15, 25]),
+            (0.2, 3.3),
+            (0.2, 9),
+            (1, 1),
+        )
+    ]
+    return np.array([(walk, variance, trials), *shapes])
+
+
 def fit_spectrum(holds: Sequence[Residuals], previous: FloatArray) -> FloatArray:
     """Return a spectrum with a noise unit of 1. The peak of the `previous` one is tried too."""
     plain = previous.copy()
@@ -113,14 +138,19 @@ def fit_spectrum(holds: Sequence[Residuals], previous: FloatArray) -> FloatArray
     plain, score = _average_shapes(holds, plain)
     frequency, gain = _find_peak(holds, plain)
     # A slow cycle passes for correlated noise, and then leaves little power.
-    is_red = plain[WHITE] < 0.92
-    frequencies = [frequency] * bool(gain > PEAK_PENALTY or (is_red and gain > PEAK_PENALTY / 3))
+    frequencies = [frequency] * bool(gain > PEAK_PENALTY or (is_red(plain) and gain > PEAK_PENALTY / 3))
     if previous[PEAK] and not any(
         math.isclose(x, previous[PEAK_FREQUENCY], rel_tol=0.05) for x in frequencies
     ):
         frequencies.append(previous[PEAK_FREQUENCY])
     options = [(plain, score + PEAK_PENALTY), *(_fit_peak(holds, plain, x) for x in frequencies)]
-    return max(options, key=lambda option: option[1])[0]
+    spectrum = max(options, key=lambda option: option[1])[0]
+    is_resolved = sum(len(hold.trials) for hold in holds) >= MIN_REFINED_COUNT
+    return (
+        _average_shapes(holds, spectrum, _list_nearby_shapes(spectrum))[0]
+        if is_resolved and is_red(spectrum)
+        else spectrum
+    )
 
 
 def add_white_noise(spectrum: FloatArray, fraction: float) -> FloatArray:

@@ -184,6 +184,18 @@ def _fit_beside_neighbors(transients: _Transients, pulses: FloatArray, trial_sec
     return transients.fit_grid(*np.array([[fit.lag.time_constant], [fit.lag.delay]]))
 
 
+def _pool_lags(one: OwnLag, two: OwnLag, trial_seconds: float) -> OwnLag | None:
+    """Return the weighted mean of two independent estimates, if they agree."""
+    if not (one.lag and two.lag) or min(one.lag.time_constant, two.lag.time_constant) < trial_seconds:
+        return None
+    error, weight = math.hypot(one.error, two.error), one.error**2 / (one.error**2 + two.error**2)
+    ratio, offset = two.lag.time_constant / one.lag.time_constant, two.lag.delay - one.lag.delay
+    if max(abs(math.log(ratio)), abs(offset) / one.lag.time_constant) > 3 * error:
+        return None
+    lag = Lag(one.lag.time_constant * ratio**weight, one.lag.delay + weight * offset)
+    return OwnLag(lag, one.error * two.error / error, is_verified=True)
+
+
 def learn_own_lag(
     known: OwnLag,
     times: FloatArray,
@@ -226,4 +238,6 @@ def learn_own_lag(
     if is_current and is_shorter and 2 * error > known.error:
         return known  # Of two poor fits that disagree, the longer lag clears less.
     result = OwnLag(fit.lag, error, is_verified=len(pulses) > 0)
+    if is_current and result.is_verified and (pooled := _pool_lags(known, result, trial_seconds)):
+        return pooled
     return result if (result.is_verified, known.error) > (is_current, result.error) else known

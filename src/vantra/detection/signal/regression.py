@@ -12,12 +12,15 @@ import numpy as np
 from vantra.detection.evidence import Segment
 from vantra.detection.signal import kalman
 from vantra.detection.signal.design import LINE_COUNT, Design, SignalModel
+from vantra.detection.signal.lines import MAX_SPAN_TRIALS
 from vantra.detection.signal.noise import Residuals
 from vantra.experiment.lag import FloatArray
 
 # Lower bounds on prior probabilities: of a visible response, and of a spike or a level shift at a reading.
 MIN_RESPONSE_RATE = 0.02
 MIN_DISTURBANCE_RATE = 0.001
+# A smaller variance of the explorers is not worth estimating, unless the readings contradict it.
+NEGLIGIBLE_EXPOSURE = 0.25
 
 
 class SegmentFit:
@@ -32,10 +35,6 @@ class SegmentFit:
         self.profile = self.is_exploring @ design.explorer_variances
         self.exposure = self._expected = float(self.profile.max())
         self.profile /= self.exposure or 1.0
-        expected, fitted = (x / design.scale**2 for x in segment.exposure or (math.inf, 0.0))
-        self.is_exposure_fitted = expected / 3 <= self.exposure <= 3 * expected
-        if self.is_exposure_fitted:
-            self.exposure = fitted
         self._fit_terms()
 
     def _fit_terms(self) -> None:
@@ -84,7 +83,8 @@ class SegmentFit:
 
     def fit_exposure(self) -> None:
         """Estimate the variance that the explorers add, and fit again if it is not what was assumed."""
-        if self.is_exposure_fitted or not self._expected:
+        is_plausible = self.variance_factor == 1 and self.disturbance_count < 2
+        if not self._expected or (is_plausible and self._expected < NEGLIGIBLE_EXPOSURE):
             return
         largest = max(4 * self._expected, float(self.residuals.var()) * 8, 1.0)
         exposures = np.append(0.0, 4.0 ** np.arange(-2, math.log(largest, 4)))
@@ -99,7 +99,6 @@ class SegmentFit:
                 break
             self.exposure = exposure
             self._fit_terms()
-        self.segment.exposure = self._expected * self.design.scale**2, self.exposure * self.design.scale**2
 
     def compute_lines(self) -> FloatArray:
         lines = slice(len(self.coefficients) - 2 * LINE_COUNT * bool(self.model.lines), None)
@@ -125,7 +124,7 @@ class SegmentFit:
 
     def compute_exposure_loss(self) -> float:
         """Return the factor by which explorers and excess noise raise the variance of the looks."""
-        if not self.exposure:
+        if self.exposure < NEGLIGIBLE_EXPOSURE / 10:
             return self.variance_factor
         extras, count = self.extras.copy(), len(self.design.looks)
         extras[kalman.EXPOSURE] = 0.0
@@ -153,8 +152,14 @@ class SegmentFit:
 def share_lines(fits: Sequence[SegmentFit]) -> None:
     """Solve each fit again with what all the others show of the spectral lines."""
     fits = [fit for fit in fits if fit.model.lines and fit.design.scale == fit.model.scale]
-    if len(fits) < 2:
-        return
+    while fits:
+        # A frequency fits the newest span. Over a longer time, its error shifts the phase.
+        start = fits[-1].segment.start - MAX_SPAN_TRIALS * fits[-1].model.trial_seconds
+        _share_phases([fit for fit in fits if fit.segment.start >= start])
+        fits = [fit for fit in fits if fit.segment.start < start]
+
+
+def _share_phases(fits: Sequence[SegmentFit]) -> None:
     size, parts = 2 * LINE_COUNT + 1, []
     for fit in fits:
         count, products = len(fit.products) - size, fit.products.copy()

@@ -94,7 +94,7 @@ def survey_logs(
         middle = len(trials.starts) // 2
         step = min(readings.trial_seconds, trials.starts[middle] - trials.starts[middle - 1])
         step = max(step, readings.trial_seconds / 4)
-        delays = step * np.arange(-1.0, MAX_LONG_DELAY_TRIALS + 1)
+        delays = step * np.arange(-2.0, MAX_LONG_DELAY_TRIALS + 1)
         delays[0], times = lag.delay, readings.times[trials.is_logged]
         shapes = evaluate_terms(trials.positions, _SHAPES)
         fractions = _correlate_trials(times, residuals[trials.is_logged], trials.starts, shapes, delays)
