@@ -298,7 +298,8 @@ class _Search:
         values = self.values[is_active]
         residuals = values - self.compute_columns(terms, _to_rows(lag))[is_active, 0]
         freedoms = len(values) * self.freedoms / self.trials.is_logged.sum() - len(terms)
-        ratio = (values @ values) / max(residuals @ residuals, 1e-9 * (values @ values), 1e-300)
+        total = float(values @ values)
+        ratio = total / max(float(residuals @ residuals), 1e-9 * total, 1e-300)
         gain = min(gain, freedoms / 2 * math.log(max(ratio, 1.0)))
         penalty = start.penalty + TERM_PENALTY * (len(terms) - 1) + LAG_PENALTY * (lag != start.expected_lag)
         if freedoms < MIN_READINGS_PER_TERM or gain < penalty + KNEE_PENALTY * np.count_nonzero(
