@@ -1,12 +1,15 @@
 """A worker frees its closed connections."""
 
+import asyncio
 import gc
 import weakref
 from collections import deque
+from types import SimpleNamespace
 
 import aiohttp
 from aiohttp import web
 
+from tests.agent.harness import use_virtual_time
 from tests.api.harness import create_headers, serve_api, wait_until
 from vantra.api import memory
 from vantra.api.credentials import Role
@@ -42,3 +45,22 @@ async def test_other_cycles_are_freed_periodically(tmp_path, monkeypatch, reques
         reference = weakref.ref(cycle)
         del cycle
         await wait_until(lambda: reference() is None)
+
+
+@use_virtual_time
+async def test_collection_waits_for_the_end_of_a_round(monkeypatch):
+    collection_times, event_loop = [], asyncio.get_running_loop()
+    monkeypatch.setattr(gc, "collect", lambda: collection_times.append(event_loop.time()))
+    monkeypatch.setattr(memory.ctypes, "CDLL", lambda _: None)
+    plan = SimpleNamespace(start=event_loop.time(), end=event_loop.time() + memory.MAX_DELAY_SECONDS + 100)
+    coordinator = SimpleNamespace(
+        service_clock=SimpleNamespace(get_time=event_loop.time, speed=1.0),
+        rounds=SimpleNamespace(rounds={1: SimpleNamespace(index=SimpleNamespace(plan=plan))}),
+    )
+    metrics = SimpleNamespace(closed_socket_count=0)
+    task = asyncio.create_task(memory.MemoryReclaimer(metrics, coordinator, is_serving=True).run())
+    await asyncio.sleep(1)
+    metrics.closed_socket_count = memory.MAX_UNCOLLECTED_SOCKETS
+    await asyncio.sleep(plan.end + 20 - event_loop.time())
+    task.cancel()
+    assert len(collection_times) == 1 and collection_times[0] > plan.end

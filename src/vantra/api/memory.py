@@ -19,9 +19,9 @@ MAX_UNCOLLECTED_SOCKETS = 1000
 # The mean intervals between other full collections.
 SERVER_COLLECTION_SECONDS = 900.0
 PLANNER_COLLECTION_SECONDS = 60.0
-# A collection blocks the worker, so it waits until no round is this close, but no longer than the maximum.
+# A collection blocks the worker for 0.1 s per 2,000 connections, so it keeps this distance from a round.
 ROUND_MARGIN_SECONDS = 2.0
-MAX_DELAY_SECONDS = 600.0
+MAX_DELAY_SECONDS = 400.0
 
 
 class MemoryReclaimer:
@@ -39,12 +39,21 @@ class MemoryReclaimer:
             due_time = event_loop.time() + interval_seconds * random.uniform(0.5, 1.5)
             while metrics.closed_socket_count < due_count and event_loop.time() < due_time:
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS)
-            latest_time = event_loop.time() + MAX_DELAY_SECONDS
-            while self._is_serving and self._is_round_near() and event_loop.time() < latest_time:
-                await asyncio.sleep(CHECK_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
+            if self._is_serving:
+                await self._wait_for_gap()
             gc.collect()
             if trim_heap:
                 await asyncio.to_thread(trim_heap, 0)
+
+    async def _wait_for_gap(self) -> None:
+        """Wait until there is no round, or else until no round is in its holds, or else for the maximum.
+
+        A round's plan and waiting observations make a collection several times longer.
+        """
+        for is_busy in (lambda: bool(self._coordinator.rounds.rounds), self._is_round_near):
+            latest_time = asyncio.get_running_loop().time() + MAX_DELAY_SECONDS
+            while is_busy() and asyncio.get_running_loop().time() < latest_time:
+                await asyncio.sleep(CHECK_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
 
     def _is_round_near(self) -> bool:
         clock = self._coordinator.service_clock
