@@ -50,10 +50,13 @@ class MemoryReclaimer:
 
         A round's plan and waiting observations make a collection several times longer.
         """
-        for is_busy in (lambda: bool(self._coordinator.rounds.rounds), self._is_round_near):
+        for is_busy in (self._has_round, self._is_round_near):
             latest_time = asyncio.get_running_loop().time() + MAX_DELAY_SECONDS
             while is_busy() and asyncio.get_running_loop().time() < latest_time:
                 await asyncio.sleep(CHECK_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
+
+    def _has_round(self) -> bool:
+        return bool(self._coordinator.rounds.rounds)
 
     def _is_round_near(self) -> bool:
         clock = self._coordinator.service_clock
