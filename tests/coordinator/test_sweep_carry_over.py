@@ -82,12 +82,17 @@ def test_evidence_outlasts_the_arrival_of_a_neighbor():
 
 
 def test_next_sweep_takes_the_unfinished_pairs_first():
-    harness = build_harness()
+    harness = SweepHarness([*map(build_loop, "abcdefghijklmnop")], max_hold_seconds=600.0)
 
     @harness.run_script
     async def run_test():
-        unfinished, _ = await run_unfinished_sweep(harness)
-        await harness.finish_sweep()
-        verdicts = await harness.read_verdicts()
-        others = verdicts.keys() - unfinished
-        assert max(verdicts[x].decided_at for x in unfinished) < min(verdicts[x].decided_at for x in others)
+        retest = await harness.call_service("sweeps.retest_pairs", PairScope(pairs=(("k", "c"), ("p", "e"))))
+        await asyncio.sleep(10)
+        await harness.call_service("sweeps.cancel_sweep")
+        await harness.finish_sweep(retest)
+        assert (await harness.read_reasons()).keys() == {"kc", "pe"}
+        row_count = len(harness.actuations)
+        await harness.start_sweep()
+        await asyncio.sleep(2 * HOUR)
+        senders = dict.fromkeys(row.loop for row in harness.actuations[row_count:] if row.mode == "push")
+        assert set(list(senders)[:2]) == {"k", "p"}

@@ -10,6 +10,7 @@ from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.fleet.model import Channel
 from vantra.protocol.sweeps import Blackout, ConflictError, PairScope, SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.simulation.virtual.deployment import FIRST_UNIX_TIME
 from vantra.store.interface import Put
 from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
 
@@ -137,13 +138,9 @@ def test_demand_with_an_unusable_payload_is_rebuilt():
         await harness.assert_complete_map()
 
 
-def test_sweep_that_will_miss_its_deadline_warns_early_and_the_named_deadline_fits():
-    def build_harness():
-        channels = (Channel("draw", min_effect_absolute=0.4),)
-        return SweepHarness([*map(build_loop, "abc"), build_loop("d", channels=channels)])
-
-    harness, unlimited = build_harness(), build_harness()
-    unlimited.run_script(unlimited.finish_sweep)
+def test_sweep_that_will_miss_its_deadline_warns_early_and_names_the_channel():
+    channels = (Channel("draw", min_effect_absolute=0.4),)
+    harness = SweepHarness([*map(build_loop, "abc"), build_loop("d", channels=channels)])
 
     @harness.run_script
     async def run_test():
@@ -153,9 +150,25 @@ def test_sweep_that_will_miss_its_deadline_warns_early_and_the_named_deadline_fi
         warning = progress.deadline_warning
         assert progress.expected_end_at > progress.deadline_at == pytest.approx(sweep.started_at + 6 * HOUR)
         assert (warning.loop, warning.channel, warning.setting) == ("d", "draw", "min_effect_absolute")
-        assert 1 / 2 < warning.required_deadline_seconds / unlimited.event_loop.now < 2
         sweep = await harness.finish_sweep(sweep)
         assert (sweep.outcome, sweep.progress.deadline_warning.loop) == ("unfinished", "d")
+
+
+def test_expected_remaining_time_is_within_a_factor_of_two_after_a_quarter_of_the_sweep():
+    channels = (Channel("draw", min_effect_absolute=1.5),)
+    harness, forecasts = SweepHarness([build_loop(x, channels=channels) for x in "abcdefghijklmnop"]), {}
+
+    def record_forecast(now, sweep):
+        forecasts[FIRST_UNIX_TIME + now] = sweep.progress.expected_end_at
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.wait_for_sweep(await harness.start_sweep(), 7 * DAY, record_forecast)
+        duration = sweep.finished_at - sweep.started_at
+        assert duration > 8 * HOUR
+        for fraction in (0.25, 0.5):
+            now = min(time for time in forecasts if time > sweep.started_at + fraction * duration)
+            assert 1 / 2 < (forecasts[now] - now) / (sweep.finished_at - now) < 2
 
 
 def test_estimate_of_a_retest_is_a_part_of_the_last_sweep():

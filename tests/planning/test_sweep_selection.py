@@ -8,12 +8,11 @@ from tests.coordinator.sweep_harness import DAY, HOUR, build_fleet, build_loop
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.experiment.demand import REQUEST_DTYPE, decode_payload
 from vantra.fleet.topology import Topology
-from vantra.planning.sweeps.selection import prioritize_carried_pairs, select_due_demands
+from vantra.planning.sweeps.selection import select_due_demands
 
 
-def open_demands(**settings):
-    loops = [*map(build_loop, "abc"), build_loop("x", "other"), build_loop("y", "other")]
-    topology = Topology(build_fleet(loops, **settings))
+def open_demands():
+    topology = Topology(build_fleet([*map(build_loop, "abc")]))
     return topology, {x: summarize_demand(topology, open_pairs(topology, x, None, 1)) for x in topology.loops}
 
 
@@ -45,19 +44,3 @@ def test_pair_waits_for_its_time_of_day(interval_hours, expected_hour):
     assert all_pairs - list_requested_pairs(topology, due.demands) == (set() if is_due else {"ab"})
     assert due.next_start == (math.inf if is_due else 100 * DAY + expected_hour * HOUR)
     assert due.unreachable_senders == ({"b": ["a"]} if expected_hour == math.inf else {})
-
-
-@pytest.mark.parametrize(
-    ("settings", "expected"),
-    [
-        ({}, {"ab", "xy", "yx"}),
-        ({"max_held_fraction": 0.8}, {"ab"}),
-        ({"exclusion_groups": (("feed", "other"),)}, {"ab"}),
-    ],
-)
-def test_only_requests_that_compete_with_a_carried_pair_wait(settings, expected):
-    topology, demands = open_demands(**settings)
-    assert prioritize_carried_pairs(topology, demands, 1.0) is None
-    demands["b"] = replace(demands["b"], carried_senders=(0,))
-    assert list_requested_pairs(topology, prioritize_carried_pairs(topology, demands, 1.0)) == expected
-    assert prioritize_carried_pairs(topology, demands, 0.1) is None

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from vantra.coordinator.sweeps.component_timing import ComponentTiming
 from vantra.coordinator.sweeps.progress import ComponentProgress
 from vantra.detection.receiver import summarize_channels
+from vantra.planning.sweeps.deadline import count_active_seconds
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import DurationBounds, compute_duration_bounds, forecast_completion
 from vantra.planning.sweeps.overrun import Overrun, explain_channel, explain_limit
@@ -18,6 +19,7 @@ from vantra.planning.sweeps.projections import (
 )
 from vantra.planning.sweeps.rules import SweepRules
 from vantra.planning.sweeps.workload import Workload
+from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.sweeps import DeadlineWarning
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 
@@ -51,6 +53,17 @@ class ComponentForecaster:
                 workload, bounds, Overrun(required_seconds, deadline_seconds, *means)
             )
         progress.deadline_warning = warning
+
+    def include_round(self, progress: ComponentProgress, plan: RoundPlan) -> None:
+        """The sweep ends no sooner than a round that is planned, whose rest may exceed its requests."""
+        if progress.end_seconds is not None:
+            timing = self.timing
+            seconds = count_active_seconds(
+                timing.context.calendar, timing.cluster.service_clock.get_time(), plan.end
+            )
+            progress.end_seconds = max(
+                progress.end_seconds, timing.publisher.compute_active_seconds() + seconds
+            )
 
     async def select_infeasible_pairs(
         self, demands: Mapping[str, ReceiverDemand], workload: Workload, effort: ComponentEffort

@@ -35,7 +35,6 @@ from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRul
 from vantra.planning.sweeps.scope import list_neighborhood
 from vantra.planning.sweeps.selection import (
     limit_failing_senders,
-    prioritize_carried_pairs,
     select_due_demands,
 )
 from vantra.planning.sweeps.workload import Workload
@@ -228,18 +227,15 @@ class ComponentRunner:
         constraints: RoundConstraints,
         window: tuple[float, float],
     ) -> RoundPlan | None:
-        """Plan the narrowest selection of the requests for which a round is feasible."""
-        topology, run_blocking, selections = self.component.topology, self.cluster.run_blocking, [demands]
+        """Plan a single retry of each failing sender, unless only its other requests are feasible."""
         if (counts := constraints.failure_counts) and not self.publisher.sweep.diagnosis:
             available = {x: demand for x, demand in demands.items() if constraints.loops[x].is_available}
-            selections.append(await run_blocking(limit_failing_senders, topology, available, counts))
-        fraction = self._timing.compute_remaining_fraction()
-        if carried := await run_blocking(prioritize_carried_pairs, topology, selections[-1], fraction):
-            selections.append(carried)
-        for selection in reversed(selections):
-            if plan := await self._plan_round(selection, constraints, window):
+            limited = await self.cluster.run_blocking(
+                limit_failing_senders, self.component.topology, available, counts
+            )
+            if plan := await self._plan_round(limited, constraints, window):
                 return plan
-        return None
+        return await self._plan_round(demands, constraints, window)
 
     async def _plan_round(
         self,
@@ -276,6 +272,7 @@ class ComponentRunner:
         active_round = await self.rounds.save_round(self.context, plan)
         self._round_id, self._open_pairs = 0, None
         self._rebuilt_receivers.clear()
+        self._forecaster.include_round(self._progress, plan)
         self._publish_wait(())
         logger.info(
             "Planned round %d of sweep %d: hold_count=%d experiment_count=%d open_count=%d",

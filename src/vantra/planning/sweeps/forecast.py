@@ -23,7 +23,7 @@ class DurationBounds(NamedTuple):
     """The remaining active time under each of the limits by itself."""
 
     resource_seconds: float  # One sender at a time pushes on the busiest resource, and not during rests.
-    fleet_seconds: float  # As many senders push at a time as so far.
+    fleet_seconds: float  # Under a fleet-wide limit, as many senders push at a time as so far.
     daily_limit_seconds: float  # Under `max_pushes_per_day`.
 
 
@@ -33,9 +33,11 @@ def compute_duration_bounds(
     if (load := workload.push_load) is None:
         return DurationBounds(_extrapolate(active_seconds, workload, effort), 0.0, 0.0)
     duty_cycle = settings.max_hold_seconds / (settings.max_hold_seconds + settings.min_rest_seconds)
+    is_limited = (settings.max_held_fraction < 1 or settings.max_concurrent_pushes) and effort.push_seconds
+    push_count = effort.push_seconds / active_seconds if is_limited and active_seconds else math.inf
     return DurationBounds(
         REQUESTS_PER_TEST * load.resource_seconds / duty_cycle,
-        load.total_seconds * active_seconds / effort.push_seconds if effort.push_seconds else 0.0,
+        REQUESTS_PER_TEST * load.total_seconds / push_count,
         math.floor(REQUESTS_PER_TEST * load.day_count) * DAY_SECONDS,
     )
 

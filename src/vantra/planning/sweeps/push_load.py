@@ -56,6 +56,9 @@ class PushLoadModel:
             keys, request_seconds, request_pulse_counts = self._measure_requests(batch)
             np.maximum.at(seconds, keys, request_seconds)
             np.maximum.at(pulse_counts, keys, request_pulse_counts)
+        # The largest projections are mostly overestimates, which each hold corrects. So a request for several
+        # holds counts with the geometric mean of its length and one hold.
+        seconds = np.sqrt(seconds * seconds.clip(max=self._topology.settings.max_hold_seconds))
         sender_seconds = seconds.reshape(self._shape).sum(axis=1)
         resource_seconds, resource = max(
             ((float(sender_seconds[senders].sum()), x) for x, senders in self._members.items()),

@@ -1,4 +1,4 @@
-"""Which of the receivers' requests the next round may serve, and which of those come first."""
+"""Which of the receivers' requests the next round may serve."""
 
 import itertools
 import math
@@ -10,15 +10,12 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from vantra.experiment.demand import REQUEST_DTYPE, compute_held_limit, decode_payload
+from vantra.experiment.demand import REQUEST_DTYPE, decode_payload
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import DAY_SECONDS, ReceiverDemand, TimeSpan
 
 # A round starts before this last part of a required window, which leaves time for its pulses to start in it.
 WINDOW_MARGIN_FRACTION = 1 / 3
-# Carried pairs have no current verdict, so they come first. This last part of the time to the deadline is
-# shared, so that pairs that never finish cannot keep all others from being measured.
-SHARED_DEADLINE_FRACTION = 1 / 4
 
 Interval = tuple[float, float]
 
@@ -47,40 +44,8 @@ def select_due_demands(
                 is_due[index], next_start = False, min(next_start, start)
                 if start == math.inf:
                     unreachable_senders.setdefault(demand.receiver, []).append(sender)
-        due_demands[demand.receiver] = _select_senders(demand, is_due)
+        due_demands[demand.receiver] = _select_requests(demand, is_due[_decode_requests(demand)["sender"]])
     return DueDemands(due_demands, next_start, unreachable_senders)
-
-
-def prioritize_carried_pairs(
-    topology: Topology, demands: Mapping[str, ReceiverDemand], remaining_fraction: float
-) -> Mapping[str, ReceiverDemand] | None:
-    """Return `demands` without the requests that compete with a carried pair's; None if none comes first."""
-    if remaining_fraction <= SHARED_DEADLINE_FRACTION:
-        return None
-    busy_resources: set[str] = set()
-    for demand in demands.values():
-        if demand.carried_senders:
-            senders = topology.list_senders(demand.receiver)
-            for index in np.intersect1d(_decode_requests(demand)["sender"], demand.carried_senders).tolist():
-                busy_resources.update(topology.loops[senders[index]].resources)
-    if not busy_resources:
-        return None
-    settings = topology.settings
-    busy_resources.update(*(x for x in settings.exclusion_groups if not busy_resources.isdisjoint(x)))
-    has_shared_limit = compute_held_limit(topology) < len(topology.loops) or settings.max_concurrent_pushes
-    free_loops = {
-        loop.id
-        for loop in (() if has_shared_limit else topology.loops.values())
-        if busy_resources.isdisjoint(loop.resources)
-    }
-    selected_demands = {}
-    for receiver, demand in demands.items():
-        senders = topology.list_senders(receiver)
-        is_selected = np.fromiter(map(free_loops.__contains__, senders), bool, len(senders))
-        is_selected[list(demand.carried_senders)] = True
-        if is_selected.any():
-            selected_demands[receiver] = _select_senders(demand, is_selected)
-    return selected_demands
 
 
 def limit_failing_senders(
@@ -118,13 +83,6 @@ def _find_start(windows: Sequence[TimeSpan], intervals: Sequence[Interval]) -> f
 
 def _decode_requests(demand: ReceiverDemand) -> NDArray[np.void]:
     return np.frombuffer(decode_payload(demand.payload).requests, REQUEST_DTYPE)
-
-
-def _select_senders(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
-    """Keep the requests of the senders that `is_selected` marks by index."""
-    if is_selected.all():
-        return demand
-    return _select_requests(demand, is_selected[_decode_requests(demand)["sender"]])
 
 
 def _select_requests(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
