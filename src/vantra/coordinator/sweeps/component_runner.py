@@ -31,6 +31,7 @@ from vantra.planning.sweeps.blocking import (
 )
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.ledger import RoundUsage
+from vantra.planning.sweeps.overrun import select_largest_overrun
 from vantra.planning.sweeps.rules import FleetStatus, RoundConstraints, SweepRules
 from vantra.planning.sweeps.scope import list_neighborhood
 from vantra.planning.sweeps.selection import (
@@ -357,7 +358,7 @@ class ComponentRunner:
     async def _save_reasons(self, reasons: dict[str, dict[str, UndecidedReason]]) -> None:
         # The count comes first, so that a failover cannot make an unfinished sweep look completed.
         if count := sum(x is UndecidedReason.DEADLINE for row in reasons.values() for x in row.values()):
-            warning = self._progress.deadline_warning or self.effort.deadline_warning
+            warning = select_largest_overrun([self._progress.deadline_warning, self.effort.deadline_warning])
             count += self.effort.overdue_count
             await self._save_effort(replace(self.effort, overdue_count=count, deadline_warning=warning))
         await self.receivers.abandon_pairs(self.component.topology, reasons)

@@ -14,6 +14,7 @@ from vantra.planning.sweeps.deadline import add_active_seconds, count_active_sec
 from vantra.planning.sweeps.effort import ComponentEffort
 from vantra.planning.sweeps.forecast import Forecast
 from vantra.planning.sweeps.ledger import SweepLedger
+from vantra.planning.sweeps.overrun import select_largest_overrun
 from vantra.protocol.sweeps import BlockingLoop, DeadlineWarning, Sweep, SweepCost, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.interface import StoreError
@@ -162,9 +163,7 @@ class ProgressPublisher:
         warnings += (x.deadline_warning for x in self.efforts.values())
         return replace(
             progress,
-            deadline_warning=max(
-                filter(None, warnings), key=lambda x: x.required_deadline_seconds, default=None
-            ),
+            deadline_warning=select_largest_overrun(warnings),
             overdue_count=min(sum(x.overdue_count for x in self.efforts.values()), progress.undecided_count),
             not_measured_count=self._not_measured_count,
             blocking_loops=tuple(loops[:MAX_LISTED_COUNT]) if self.components else stored.blocking_loops,

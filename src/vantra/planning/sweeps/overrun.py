@@ -1,6 +1,7 @@
 """What drives the duration of a sweep that will miss its deadline, and which setting would make it fit."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from vantra.experiment.demand import compute_held_limit
@@ -85,6 +86,10 @@ def explain_channel(
         )
     value = _round_up(factor * topology.settings.min_effect)
     return overrun.build_warning(cause + " Others need nearly as many.", "min_effect", value, loop, channel)
+
+
+def select_largest_overrun(warnings: Iterable[DeadlineWarning | None]) -> DeadlineWarning | None:
+    return max(filter(None, warnings), key=lambda warning: warning.required_deadline_seconds, default=None)
 
 
 def _round_up(value: float) -> float:
