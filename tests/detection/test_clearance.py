@@ -6,8 +6,16 @@ from msgspec.structs import replace
 from scipy.signal import lfilter
 
 from tests.detection.sweeps import build_scenario
-from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Neighbor, NoiseModel, Segment
-from vantra.detection.inference.estimation import update_tests
+from vantra.detection.evidence import (
+    EXPLORER_DTYPE,
+    LOOK_DTYPE,
+    PULSE_DTYPE,
+    Neighbor,
+    NoiseModel,
+    PairEvidence,
+    Segment,
+)
+from vantra.detection.inference.estimation import PairContext, update_tests
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import open_pairs
 from vantra.detection.signal.noise import estimate_unit
@@ -65,7 +73,8 @@ class Hold:
         segments.append(
             Segment(1e4 * len(segments), 100.0, *(x.tobytes() for x in tables), [0.0], explorers, [])
         )
-        update_tests(channel, set(senders))
+        pairs = [PairEvidence(str(x), 0.0) for x in range(1 + channel.tests["sender"].max())]
+        update_tests(channel, set(senders), PairContext(pairs, {}, senders, ()))
         return not channel.mark_uncleared(channel.planned_ranges)[0]
 
 
@@ -131,17 +140,12 @@ def test_precise_estimate_is_cleared_only_a_quarter_below_its_size():
     assert estimate == pytest.approx(3.0, abs=0.05)
 
 
-@pytest.mark.parametrize("previous_effect", [1.0, 5.0])
-def test_earlier_coupling_is_resolved_by_a_stricter_bound_below_its_effect(previous_effect):
-    def build_coupled_channel():
-        channel = build_channel()
-        channel.model.neighbors[0] = Neighbor(previous_effects={0: previous_effect})
-        return channel
-
-    resolved, cleared = (
-        find_largest_cleared_estimate(x, Hold(14)) for x in (build_coupled_channel, build_channel)
-    )
-    assert 0 < resolved < min(cleared - 0.1, previous_effect / 2)
+@pytest.mark.parametrize("previous_effect", [0.5, 1.0, 5.0])
+def test_earlier_coupling_is_resolved_only_by_a_bound_below_its_effect(previous_effect):
+    channel = build_channel()
+    channel.model.neighbors[0] = Neighbor(previous_effects={0: previous_effect})
+    assert any(Hold(14).is_cleared(channel, 0.0) for _ in range(20))
+    assert channel.tests["bound"][0] <= min(previous_effect, MIN_EFFECT)
 
 
 def test_clearly_nonzero_response_is_not_cleared_because_of_the_noise_unit():

@@ -34,4 +34,4 @@ def compute_worst_miss_probability(first_deflection, miss_rate):
 @pytest.mark.parametrize("miss_rate", [0.5, 0.1, 0.05, 0.01, 1e-3, 1e-6])
 def test_looks_together_stay_within_the_miss_budget(miss_rate):
     probability = max(compute_worst_miss_probability(x, miss_rate) for x in (MIN_DEFLECTION, 3.3, 5.0, 8.0))
-    assert 0.6 * miss_rate < probability <= miss_rate
+    assert 0.8 * miss_rate < probability <= miss_rate

@@ -7,11 +7,11 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.decisions import Decisions
+from vantra.detection.decisions import Decisions, merge_spans
 from vantra.detection.evidence import LOOK_DTYPE, Neighbor, Segment
 from vantra.detection.inference import budget, phases
 from vantra.detection.inference.confirmation import confirm_suspect
-from vantra.detection.inference.estimation import update_tests
+from vantra.detection.inference.estimation import PairContext, update_tests
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.kernels import compile_detector
@@ -63,15 +63,17 @@ class _HoldAnalyzer:
         self.empty_senders: set[int] = set()
         self.measured_senders: set[int] = set()
         self.empty_reason = UndecidedReason.MISSING_READINGS
+        train_ids = (context.round_index.experiments[x].sender for x in self.hold.confirmations)
+        self.train_senders = {ledger.sender_indexes[x] for x in train_ids if x in ledger.sender_indexes}
+        verdicts = {verdict.sender: verdict for verdict in state.verdicts}
+        self.pair_context = PairContext(ledger.pairs, verdicts, self.measured_senders, self.train_senders)
 
     def analyze_channels(self) -> None:
-        ledger, experiments = self.ledger, self.context.round_index.experiments
+        ledger = self.ledger
         # A suspect that waits for its confirmation is not charged for the experiments of other pairs.
-        confirmed = {ledger.sender_indexes.get(experiments[x].sender) for x in self.hold.confirmations}
-        waiting = self.suspects.keys() - confirmed
-        for sender in confirmed:
-            if sender is not None:
-                ledger.pairs[sender].sizing_count += ledger.pairs[sender].is_confirmed
+        waiting = self.suspects.keys() - self.train_senders
+        for sender in self.train_senders:
+            ledger.pairs[sender].sizing_count += ledger.pairs[sender].is_confirmed
         self._forfeit_aborted_trains()
         self._void_interrupted_experiments()
         self._close_attenuated_couplings()
@@ -154,7 +156,7 @@ class _HoldAnalyzer:
             model.segments.append(validated.segment)
             model.baseline = validated.segment.baseline
         if model.segments and (is_stored or has_new_lag):
-            update_tests(channel, None if has_new_lag else senders)
+            update_tests(channel, None if has_new_lag else senders, self.pair_context)
 
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment
@@ -164,7 +166,7 @@ class _HoldAnalyzer:
         )
         unavailable = self._list_unavailable_loops(channel)
         looks = np.frombuffer(segment.looks, LOOK_DTYPE).tolist()
-        for (sender, _, is_valid), push in zip(looks, validated.pushes, strict=True):
+        for (sender, probe, is_valid), push in zip(looks, validated.pushes, strict=True):
             pair = ledger.pairs[sender]
             if not is_valid:
                 continue
@@ -174,9 +176,12 @@ class _HoldAnalyzer:
                     other.reset_tests(
                         (other.tests["sender"] == sender) & other.mark_uncleared(other.planned_ranges)
                     )
-                pair.amplitude, pair.attempt = push.experiment.amplitude, None
+                pair.amplitude, pair.attempt, pair.push_seconds = push.experiment.amplitude, None, {}
             if push.token not in pair.tokens:
                 pair.tokens.append(push.token)
+                pair.spans = merge_spans([*pair.spans, (push.start, push.end)])
+            width = max(x.end - x.start for x in push.experiment.pulses if x.probe_index == probe)
+            pair.push_seconds[probe] = max(pair.push_seconds.get(probe, 0.0), round(width, 3))
             if unavailable:
                 pair.unheld_loops = sorted({*pair.unheld_loops, *unavailable})
             if sender in pending:
@@ -207,7 +212,7 @@ class _HoldAnalyzer:
                 self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
                 continue
             if result := confirm_suspect(
-                ledger, suspect, self._cut_later_trains(segment, push, train), look, push, train
+                ledger, suspect, self._cut_later_trains(validated, train), look, push, train
             ):
                 earlier = pair.unheld_loops if len(result[1]) > 1 else ()  # Of the attempt's other trains.
                 pair.unheld_loops = sorted({*earlier, *self._list_unavailable_loops(channel)})
@@ -216,11 +221,13 @@ class _HoldAnalyzer:
             if pair.attempt is None:
                 del self.suspects[sender]
 
-    def _cut_later_trains(self, segment: Segment, push: CompletedPush, train: TrainDesign) -> Segment:
+    def _cut_later_trains(self, validated: ValidatedSegment, train: TrainDesign) -> Segment:
         """The level of a later train must not depend on its own draw, so its readings are left out."""
         experiments = map(self.context.round_index.experiments.__getitem__, self.hold.confirmations)
-        starts = (x.train.start for x in experiments if x.train and x.sender == push.sender)
+        reaching_ids = {push.experiment.id for push in validated.pushes}
+        starts = (x.train.start for x in experiments if x.train and x.id in reaching_ids)
         end = min((start for start in starts if start > train.start), default=math.inf)
+        segment = validated.segment
         return segment.select_readings(segment.get_readings()[0] < end - segment.start)
 
     def _are_required_loops_held(

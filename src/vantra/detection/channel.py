@@ -32,11 +32,9 @@ class ChannelState:
         settings: Settings,
         policy: LagPolicy,
         list_probe_factors: Callable[[int], tuple[float, ...]],
-        can_hold_together: bool,
     ) -> None:
         self.model, self.configuration, self.settings, self.policy = model, configuration, settings, policy
         self.list_probe_factors = list_probe_factors  # By sender index.
-        self.can_hold_together = can_hold_together  # The senders of each of its resources.
         self.trial_seconds = loop.get_trial_seconds(settings)
         self.max_hold_seconds = loop.get_max_hold_seconds(settings)
         self.tests: Table = np.frombuffer(bytearray(model.tests), TEST_DTYPE)
@@ -47,6 +45,11 @@ class ChannelState:
         keys = looks["sender"].astype(np.int64) << 16 | looks["probe"]
         indexes = np.minimum(self._keys.searchsorted(keys), len(self._keys) - 1)
         return indexes, self._keys[indexes] == keys
+
+    def get_probe_factor(self, sender: int, probe: int) -> float:
+        """Return the multiple of `min_effect` to exclude; 1 for a probe that the sender no longer has."""
+        factors = self.list_probe_factors(sender)
+        return factors[probe] if probe < len(factors) else 1.0
 
     @property
     def is_calibrated(self) -> bool:

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -12,14 +12,18 @@ from numpy.typing import NDArray
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.inference.budget import transfer_unused_budget
 from vantra.detection.inference.cfar import EdgeResult
+from vantra.detection.inference.measurement import CERTAIN_SCORE
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.requests import estimate_hold_count, select_unsized_tests, update_gains
 from vantra.experiment.demand import compute_held_limit
 from vantra.protocol.verdicts import (
+    TIME_OF_DAY_TOLERANCE_SECONDS,
     ChannelBound,
     Effect,
     EvidenceTrace,
+    PairEstimate,
     ReceiverState,
+    TimeSpan,
     UndecidedReason,
     Verdict,
 )
@@ -38,6 +42,54 @@ def _join_traces(traces: Sequence[EvidenceTrace]) -> EvidenceTrace:
     return replace(traces[-1], train_start_indexes=list(starts), **fields)
 
 
+def merge_spans(spans: Iterable[tuple[float, float]]) -> list[TimeSpan]:
+    """Return `spans` in the form of `Verdict.evidence_spans`."""
+    merged: list[TimeSpan] = []
+    for start, end in sorted(spans):
+        if merged and start - merged[-1][1] < TIME_OF_DAY_TOLERANCE_SECONDS:
+            merged[-1] = merged[-1][0], max(merged[-1][1], math.ceil(end))
+        else:
+            merged.append((math.floor(start), math.ceil(end)))
+    return merged
+
+
+def list_required_windows(ledger: Ledger) -> dict[str, tuple[TimeSpan, ...]]:
+    """Return `ReceiverDemand.required_windows`."""
+    return {
+        pair.sender: tuple(sorted({x for windows in pair.required_windows.values() for x in windows}))
+        for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
+        if is_open and pair.required_windows
+    }
+
+
+def _list_estimates(ledger: Ledger, is_selected: NDArray[np.bool_]) -> dict[str, PairEstimate]:
+    """Return, by selected sender with evidence, its strongest response, or else its weakest bound."""
+    ranked: dict[int, tuple[tuple[bool, float, float], ChannelState, int]] = {}
+    for channel in ledger.channels:
+        tests = channel.tests
+        rows = (is_selected[tests["sender"]] & np.isfinite(tests["bound"] + tests["error"])).nonzero()[0]
+        columns = (tests[x][rows].tolist() for x in ("sender", "probe", "is_suspect", "score", "bound"))
+        for row, sender, probe, is_suspect, score, bound in zip(rows.tolist(), *columns, strict=True):
+            size = channel.min_effect * channel.get_probe_factor(sender, probe)
+            rank = is_suspect, score * (score > VISIBLE_SCORE), bound / size if size else 0.0
+            if sender not in ranked or rank > ranked[sender][0]:
+                ranked[sender] = rank, channel, row
+    estimates = {}
+    for sender, ((is_suspect, score, _), channel, row) in sorted(ranked.items()):
+        test = channel.tests[row]
+        estimates[ledger.pairs[sender].sender] = PairEstimate(
+            channel.model.id,
+            int(test["probe"]),
+            float(test["effect"]),
+            float(test["error"]),
+            float(test["bound"]),
+            channel.model.baseline,
+            is_suspect or score > CERTAIN_SCORE,
+            "variance" if test["is_variance"] else "mean",
+        )
+    return estimates
+
+
 def list_bounds(
     ledger: Ledger, is_selected: NDArray[np.bool_]
 ) -> dict[int, list[tuple[ChannelBound, Suspect]]]:
@@ -49,11 +101,9 @@ def list_bounds(
             continue
         lag_seconds = channel.compute_lag_bound(channel.planned_ranges)
         weakest: dict[int, tuple[float, int]] = {}
-        for row, (sender, probe, _, _, _, bound, *_) in zip(
-            rows.tolist(), channel.tests[rows].tolist(), strict=True
-        ):
-            factors = channel.list_probe_factors(sender)
-            bound /= factors[probe] if probe < len(factors) else 1.0
+        columns = (channel.tests[x][rows].tolist() for x in ("sender", "probe", "bound"))
+        for row, sender, probe, bound in zip(rows.tolist(), *columns, strict=True):
+            bound /= channel.get_probe_factor(sender, probe)
             weakest[sender] = max(weakest.get(sender, (0.0, row)), (bound, row))
         for sender, (bound, row) in weakest.items():
             if bound < math.inf:
@@ -77,8 +127,11 @@ class Decisions:
 
     def _add_verdict(self, suspect: Suspect, tokens: Sequence[int], **fields: object) -> None:
         channel = self._ledger.channels[suspect.channel]
-        sender, probe, effect, error = channel.tests[suspect.test].item()[:4]
-        pair = self._ledger.pairs[sender]
+        sender, probe, effect, error = channel.tests[["sender", "probe", "effect", "error"]][
+            suspect.test
+        ].item()
+        pair, factors = self._ledger.pairs[sender], channel.list_probe_factors(sender)
+        widths = [x for index, x in pair.push_seconds.items() if factors[index : index + 1] == (1.0,)]
         verdict = Verdict(
             pair.sender,
             self._ledger.loop.id,
@@ -98,8 +151,10 @@ class Decisions:
             version=self._state.version + 1,
             sweep_id=self._state.sweep_id,
             decided_at=self._time,
-            probe_count=len(channel.list_probe_factors(sender)),
+            probe_count=len(factors),
             unheld_loops=tuple(pair.unheld_loops),
+            evidence_spans=tuple(pair.spans),
+            longest_push_seconds=min(widths, default=None),
         )
         self.verdicts[pair.sender] = replace(verdict, **fields)
 
@@ -108,7 +163,9 @@ class Decisions:
         trace = _join_traces(traces)
         self.traces.append(trace)
         pair = self._ledger.pairs[self._ledger.sender_indexes[trace.sender]]
-        pair.is_confirmed = True
+        pair.is_confirmed, earlier = True, self._known.get(pair.sender)
+        # An earlier train of the attempt may have missed the response, so only the last one dates it.
+        spans = [*traces[-1].push_windows, *((x.time, x.time) for x in pair.observed_responses)]
         self._add_verdict(
             suspect,
             [x.token for x in traces],
@@ -118,6 +175,8 @@ class Decisions:
             threshold=edges.threshold,
             p_value=edges.p_value,
             baseline=traces[-1].fitted_readings[0],
+            evidence_spans=tuple(merge_spans(spans)),
+            earlier_bounds=earlier.bounds if earlier and earlier.sweep_id != self._state.sweep_id else (),
         )
 
     def _list_effects(self, sender: int, verdict: Verdict) -> list[Effect]:
@@ -126,7 +185,7 @@ class Decisions:
         for channel in self._ledger.channels:
             model, tests = channel.model, channel.tests
             for test in tests[(tests["sender"] == sender) & (tests["score"] > VISIBLE_SCORE)]:
-                _, probe, effect, error = test.item()[:4]
+                probe, effect, error = int(test["probe"]), float(test["effect"]), float(test["error"])
                 baseline = verdict.baseline if model.id == verdict.channel else model.baseline
                 lag_seconds = channel.build_signal_model().get_lag(sender).total_seconds
                 effects[model.id, probe] = Effect(
@@ -137,6 +196,8 @@ class Decisions:
                     baseline,
                     lag_seconds,
                     "variance" if test["is_variance"] else "mean",
+                    self._ledger.pairs[sender].push_seconds.get(probe),
+                    channel.min_effect,
                 )
         return list(effects.values())
 
@@ -154,6 +215,8 @@ class Decisions:
                 effects=tuple(effects),
                 bounds=tuple(x for x, _ in bounds[sender] if all(x.channel != y.channel for y in effects)),
                 version=self._state.version + 1,
+                is_provisional=bool(self._ledger.is_open[sender]),
+                revised_at=self._time,
             )
 
     def update_pairs(self) -> None:
@@ -170,11 +233,14 @@ class Decisions:
             verdict = self._known.get(ledger.pairs[sender].sender)
             is_cleared = verdict and not verdict.coupled and verdict.sweep_id == self._state.sweep_id
             if verdict and is_cleared and verdict.sender not in self._state.undecided:
-                ledger.is_open[sender], ledger.pairs[sender].tokens = True, list(verdict.tokens)
+                pair, ledger.is_open[sender] = ledger.pairs[sender], True
+                pair.tokens, pair.spans = list(verdict.tokens), list(verdict.evidence_spans)
         is_closed = ledger.is_open & ~is_pending & ~is_waiting
         for sender, bounds in list_bounds(ledger, is_closed & ~is_confirmed).items():
             self._add_clearance(sender, bounds)
         ledger.is_open &= ~is_closed
+        for sender in is_closed.nonzero()[0].tolist():
+            ledger.pairs[sender].observed_responses = []
         is_closed[[ledger.sender_indexes[trace.sender] for trace in self.traces]] = True
         self._complete_couplings(is_closed & is_confirmed)
 
@@ -201,7 +267,7 @@ class Decisions:
             ruled_out_lag_seconds=weakest.lag_seconds,
             bounds=tuple(by_channel.values()),
         )
-        pair.tokens = []
+        pair.tokens, pair.spans = [], []
         transfer_unused_budget(ledger.evidence, pair)
 
     def abandon_pair(self, sender: int, reason: UndecidedReason) -> None:
@@ -268,12 +334,18 @@ class Decisions:
             bounds |= {
                 ledger.pairs[sender].sender: tuple(x for x, _ in rows) for sender, rows in reached.items()
             }
+        undecided = state.undecided | self.undecided
+        is_unfinished = [
+            x.sender in undecided or (y and not x.is_confirmed)
+            for x, y in zip(ledger.pairs, ledger.is_open, strict=True)
+        ]
         state = replace(
             state,
             version=state.version + 1,
             verdicts=tuple(verdicts[sender] for sender in sorted(verdicts)),
             open_senders=ledger.list_open_senders(),
-            undecided=state.undecided | self.undecided,
+            undecided=undecided,
             undecided_bounds=bounds,
+            estimates=_list_estimates(ledger, np.array(is_unfinished, bool)),
         )
         return ledger.store_evidence(state)

@@ -6,7 +6,7 @@ from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, P
 from vantra.detection.signal.curve_search import StackedReadings, fit_curves
 from vantra.detection.signal.design import SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
-from vantra.detection.signal.pooling import LookPool
+from vantra.detection.signal.pooling import LookEquations
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.spread import measure_spreads
 from vantra.detection.signal.survey import survey_logs
@@ -27,4 +27,5 @@ def compile_detector() -> None:
         readings = StackedReadings([fit])
         fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
         measure_spreads(fit, 1.0)
-        LookPool([fit], [1.0], [0]).estimate_effects([0], np.zeros((1, 1, 2)), np.ones((1, 1, 1)), True)
+        equations = LookEquations([fit], [1.0], [0], np.zeros((1, 1, 1, 2)), 1)
+        equations.estimate_effects(equations.sum_equations(np.ones((1, 1))), np.ones((1, 1, 1)))

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Evidence, decode_evidence, store_evidence
 from vantra.detection.signal.responses import LagRange
-from vantra.experiment.demand import LagPolicy, compute_held_limit, list_probe_factors
+from vantra.experiment.demand import LagPolicy, list_probe_factors
 from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology
 from vantra.protocol.reasons import UNFINISHED_REASONS
@@ -47,7 +47,6 @@ class Ledger:
                 self.settings,
                 self._combine_policies(x),
                 list_factors,
-                self._can_hold_together(x),
             )
             for model, x in zip(self.evidence.channels, self.loop.channels, strict=False)
         ]
@@ -58,10 +57,6 @@ class Ledger:
         if sender is not None:
             resources.intersection_update(self.topology.loops[self.pairs[sender].sender].resources)
         return {self.topology.resource_kinds[resource] for resource in resources}
-
-    def _can_hold_together(self, channel: Channel) -> bool:
-        senders, held_limit = self.topology.senders_by_resource, compute_held_limit(self.topology)
-        return all(len(senders[x]) <= held_limit for x in self.loop.get_channel_resources(channel))
 
     def _combine_policies(self, channel: Channel) -> LagPolicy:
         policies = [self.evidence.lag_policies.get(x, LagPolicy()) for x in self.list_resource_kinds(channel)]

@@ -115,6 +115,7 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_provisional: bool = False  # The coupled pair is still open, so `effects` may be incomplete.
     # If coupled, the `bounds` of the earlier sweep's verdict that this one replaced.
     earlier_bounds: tuple[ChannelBound, ...] = ()
+    revised_at: float | None = None  # If coupled, the service time at which `effects` were last computed.
 
     def list_effects(self) -> tuple[Effect, ...]:
         """Return `effects`, or the single effect of a coupled verdict of format 1."""

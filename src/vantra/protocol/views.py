@@ -88,6 +88,7 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     unheld_loops: tuple[str, ...]
     longest_push_seconds: float | None
     is_provisional: bool
+    revised_at: float | None
     evidence_spans: tuple[TimeSpan, ...]
     effects: Sequence[EffectRow]
     bounds: Sequence[BoundRow]

@@ -28,6 +28,7 @@ from vantra.protocol.verdicts import EvidenceTrace
 
 # An attempt fails when its level falls to this fraction of the initial one.
 MIN_LEVEL_FRACTION = 0.3
+MAX_TRAIN_COUNT = 8  # Or after this many trains, so that the next attempt has longer ones.
 # Parameters follow a train if they share this fraction of its variance.
 MIN_RELAYED_FRACTION = 0.4
 
@@ -57,7 +58,7 @@ def _fit_without_draw(
     # A covariate can react to the draw, so only loops that the verdict names as possible relays are
     # subtracted. If their parameters follow the draw and explain the response, nothing is left to detect.
     logs = [log for log in segment.logs if log.sender in explorers["sender"][explorers["is_unavailable"]]]
-    segment = replace(segment, logs=logs, exposure=None)
+    segment = replace(segment, logs=logs)
     if not (design := channel.build_design(segment, model, look)):
         return None
     steps = model.get_lag(sender).compute_step_responses(design.times, boundaries).T
@@ -182,7 +183,10 @@ def confirm_suspect(
         if len(attempt.traces) > 1:  # The last train's own p-value ignores the earlier trains.
             edges = edges._replace(p_value=attempt.initial_level)
         return edges, attempt.traces
-    if edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level:
+    if (
+        edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level
+        and len(attempt.traces) < MAX_TRAIN_COUNT
+    ):
         attempt.level, pair.attempt = edges.next_level, attempt
     else:
         channel.tests["failure_count"][suspect.test] += 1

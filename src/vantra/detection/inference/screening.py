@@ -13,11 +13,18 @@ from vantra.experiment.lag import FloatArray
 MIN_DEFLECTION = 2.2
 # The share of the miss budget that the first look spends. It would be 1/2 if the looks were continuous.
 FIRST_MISS_SHARE = 0.55
-# Standard errors by which a later margin may exceed the first, so that a weak effect is cleared in the end.
-MAX_ADDED_MARGIN = 0.81
+# Margins stop growing at this linear function of the first one, so that a weak effect is cleared in the end.
+# It spends over 80% of any miss budget under the worst sizes of the looks; see test_miss_budget.py.
+LAST_MARGIN_OFFSET, LAST_MARGIN_SLOPE = 0.89, 0.945
+# Of the size to exclude. It keeps a long sequence of looks at the last margin from adding up to a miss.
+MIN_MARGIN_FRACTION = 0.25
 # Standard deviations by which an uncoupled test should pass its next look.
 PASS_MARGIN = 1.5
 _ADDED = np.geomspace(1.5, 24.0, 16)[:, None]
+
+
+def compute_first_margin(miss_rate: float) -> float:
+    return float(-ndtri(FIRST_MISS_SHARE * miss_rate))
 
 
 def compute_margins(deflections: FloatArray, first_deflections: FloatArray, miss_rate: float) -> FloatArray:
@@ -27,15 +34,15 @@ def compute_margins(deflections: FloatArray, first_deflections: FloatArray, miss
     in their variance. By the reflection principle, they ever cross the threshold with at most twice the
     probability that the first one does, however the later looks are sized.
     """
-    first = -ndtri(FIRST_MISS_SHARE * miss_rate)
-    margins = np.minimum(first * np.maximum(deflections / first_deflections, 1.0), first + MAX_ADDED_MARGIN)
-    # A quarter of the size is left for responses between the members of the lag family.
-    return np.asarray(np.maximum(margins, deflections / 4))
+    first = compute_first_margin(miss_rate)
+    last = LAST_MARGIN_OFFSET + LAST_MARGIN_SLOPE * first
+    margins = np.minimum(first * np.maximum(deflections / first_deflections, 1.0), last)
+    return np.asarray(np.maximum(margins, MIN_MARGIN_FRACTION * deflections))
 
 
 def compute_first_deficit(miss_rate: float) -> float:
     """Return the squared deflection to request for a test without evidence."""
-    return float(max(PASS_MARGIN - ndtri(FIRST_MISS_SHARE * miss_rate), MIN_DEFLECTION + 0.5) ** 2)
+    return float(max(PASS_MARGIN + compute_first_margin(miss_rate), MIN_DEFLECTION + 0.5) ** 2)
 
 
 def compute_deficits(

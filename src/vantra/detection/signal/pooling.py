@@ -17,8 +17,8 @@ from vantra.detection.signal.responses import compute_responses
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
-# A look that is more standard errors than this from its test's median met a disturbance.
-OUTLIER_SCORE = 3.0
+# Prior deviation of a tuner's mean effect, relative to that of its probes.
+TUNER_MEAN_FRACTION = 0.5
 IndexArray = NDArray[np.int64]
 
 
@@ -44,9 +44,9 @@ def _add_equations(
 ) -> None:
     """Add one segment to each sender's normal `equations`, with all other terms integrated out.
 
-    Each row of `inputs` is (sender, its index in `equations`, probe), sorted by sender. `whitened` are the
+    Each row of `inputs` is (sender, its index in `equations`, unknown), sorted by sender. `whitened` are the
     responses, `products` their products with the design and the readings, and `fitted` their regression
-    on the design. `weights` scale each sender's information and scores.
+    on the design. `weights` scale the information and the scores.
     """
     lag_count, first = equations.shape[1], 0
     while first < len(inputs):
@@ -80,7 +80,7 @@ def _add_equations(
                     score -= products[term, left + lag] * coefficients[term]
                 for term in range(len(own)):
                     score += restored[term, left - offset + lag] * restored[term, width]
-                equations[row, lag, inputs[one, 2], -1] += weights[row, 1] * score
+                equations[row, lag, inputs[one, 2], -1] += weights[1] * score
             for two in range(first, one + 1):
                 right = two * lag_count
                 sums.fill(0.0)
@@ -88,9 +88,9 @@ def _add_equations(
                 _add_products(sums, fitted, left, products, right, -1.0)
                 _add_products(sums, restored, left - offset, restored, right - offset, 1.0)
                 for lag in range(lag_count):
-                    equations[row, lag, inputs[one, 2], inputs[two, 2]] += weights[row, 0] * sums[lag]
+                    equations[row, lag, inputs[one, 2], inputs[two, 2]] += weights[0] * sums[lag]
                     equations[row, lag, inputs[two, 2], inputs[one, 2]] += (
-                        weights[row, 0] * sums[lag] * (two < one)
+                        weights[0] * sums[lag] * (two < one)
                     )
         first = end
 
@@ -155,98 +155,77 @@ def _solve_equations(
     return effects, errors, gains
 
 
-class LookPool:
-    """The valid looks at `senders` in `fits`. `fractions` are the parts of an effect that each fit shows."""
+class LookEquations:
+    """Each segment's normal equations for the valid looks at the sorted `senders`, in units of `scale`.
+
+    `lags` are by sender, group and component. A response is the sum of its group's components, and each has
+    one unknown per probe. The last unknown is the tuner's mean effect. `fractions` are the parts of an
+    effect that each fit shows.
+    """
 
     def __init__(
-        self, fits: Sequence[SegmentFit], fractions: Sequence[float], senders: Sequence[int]
+        self,
+        fits: Sequence[SegmentFit],
+        fractions: Sequence[float],
+        senders: Sequence[int],
+        lags: FloatArray,
+        probe_count: int,
     ) -> None:
-        self.fits, self.fractions = fits, fractions
-        self.weights: list[dict[int, float]] = [{} for _ in fits]  # By sender, if below 1.
-        self.consistent_counts: dict[tuple[int, int], int] = {}  # By sender and probe.
-        self._weigh_looks(set(senders))
-
-    def _weigh_looks(self, senders: set[int]) -> None:
-        looks = defaultdict(list)
-        for index, fit in enumerate(self.fits):
-            count = len(fit.design.looks)
-            precisions = 1 / fit.covariance.diagonal()[:count]
-            priors = fit.products.diagonal()[:count] - (fit.whitened[:, :count] ** 2).sum(axis=0)
-            informations = np.maximum(precisions - priors, 1e-9)
-            effects = fit.coefficients[:count] * precisions / informations * fit.design.scale
-            informations *= (self.fractions[index] / fit.design.scale) ** 2 / fit.variance_factor
-            for (sender, probe, is_valid), *look in zip(
-                fit.design.looks.tolist(), effects.tolist(), informations.tolist(), strict=True
-            ):
-                if is_valid and sender in senders and look[1] > 0:
-                    looks[sender, probe].append((*look, index))
-        for (sender, probe), rows in looks.items():
-            self.consistent_counts[sender, probe] = len(rows)
-            if len(rows) == 1:
+        self.scale, rows = fits[0].model.scale, {sender: row for row, sender in enumerate(senders)}
+        size = lags.shape[2] * probe_count + 1
+        self._shape = (len(senders), lags.shape[1], size, size + 1)
+        # By fit: the rows of its senders, and their equations by group.
+        self.parts: list[tuple[IndexArray, FloatArray]] = []
+        for fit, fraction in zip(fits, fractions, strict=True):
+            inputs, pulses = _list_inputs(fit, rows, lags.shape[2], probe_count)
+            input_lags = lags[inputs[:, 1], :, inputs[:, 2] % (size - 1) // probe_count]
+            present = inputs[inputs[:, 2] == size - 1, 1]
+            inputs[:, 1] = present.searchsorted(inputs[:, 1])
+            equations = np.zeros((len(present), *self._shape[1:]))
+            self.parts.append((present, equations))
+            if not len(present):
                 continue
-            # The first look may be why the others were taken, so it counts for less.
-            votes = sorted((x, y**0.5 / (1 + (z == rows[0][2])), y) for x, y, z in rows)
-            remaining = sum(vote for _, vote, _ in votes) / 2
-            median, median_information = next(
-                (x, y) for x, vote, y in votes if (remaining := remaining - vote) <= 0
-            )
-            for effect, information, index in rows:
-                # A wrong lag changes an estimate in proportion.
-                variance = 1 / information + 1 / median_information + max(effect * median, 0.0) / 25
-                ratio = (effect - median) ** 2 / variance / OUTLIER_SCORE**2
-                if ratio > 1:
-                    self.consistent_counts[sender, probe] -= 1
-                    self.weights[index][sender] = min(self.weights[index].get(sender, 1.0), ratio**-2)
-
-    def estimate_effects(
-        self, senders: Sequence[int], lags: FloatArray, deviations: FloatArray, is_worst_case: bool
-    ) -> Estimates:
-        """`lags` are by sender and lag, and the prior `deviations` by sender, lag and probe."""
-        scale, rows = self.fits[0].model.scale, {sender: row for row, sender in enumerate(senders)}
-        deviations = np.concatenate([deviations, deviations[..., :1] / 2], axis=2) / scale
-        equations, tuner_slot = (
-            np.zeros((*deviations.shape, deviations.shape[2] + 1)),
-            deviations.shape[2] - 1,
-        )
-        for fit, fraction, reduced in zip(self.fits, self.fractions, self.weights, strict=True):
-            inputs, pulses = _list_inputs(fit, rows, tuner_slot)
-            if not len(inputs):
-                continue
-            responses = compute_responses(
-                fit.design.times, pulses, lags[inputs[:, 1]].transpose(1, 0, 2).copy()
-            )
+            responses = compute_responses(fit.design.times, pulses, input_lags.transpose(1, 0, 2).copy())
             whitened = kalman.whiten_series(fit.rows, responses)
             products = fit.whitened.T @ whitened
-            height = (fraction if is_worst_case else 1.0) * scale / fit.design.scale
-            weights = np.full(
-                (len(senders), 2), (height**2 / fit.variance_factor, height / fit.variance_factor)
-            )
-            for sender in reduced.keys() & rows.keys():
-                weights[rows[sender]] *= reduced[sender]
-            fitted, owners = fit.covariance @ products[:-1], fit.design.owners
+            height = fraction * self.scale / fit.design.scale
             _add_equations(
                 equations,
                 inputs,
-                weights,
+                np.array([height**2, height]) / fit.variance_factor,
                 whitened,
                 products,
-                fitted,
+                fit.covariance @ products[:-1],
                 fit.covariance,
                 fit.coefficients,
-                owners,
+                fit.design.owners,
             )
-        effects, errors, gains = _solve_equations(equations, deviations)
-        return Estimates(effects[..., :-1] * scale, errors[..., :-1] * scale, gains)
+
+    def sum_equations(self, weights: FloatArray) -> FloatArray:
+        """Return the equations by sender and group. `weights` are by fit and sender."""
+        total = np.zeros(self._shape)
+        for (rows, equations), fit_weights in zip(self.parts, weights, strict=True):
+            total[rows] += fit_weights[rows, None, None, None] * equations
+        return total
+
+    def estimate_effects(self, equations: FloatArray, deviations: FloatArray) -> Estimates:
+        """Solve `equations` of one component. The prior `deviations` are by sender, group and probe."""
+        deviations = np.concatenate([deviations, deviations[..., :1] * TUNER_MEAN_FRACTION], axis=2)
+        effects, errors, gains = _solve_equations(equations, deviations / self.scale)
+        return Estimates(effects[..., :-1] * self.scale, errors[..., :-1] * self.scale, gains)
 
 
-def _list_inputs(fit: SegmentFit, rows: dict[int, int], tuner_slot: int) -> tuple[IndexArray, FloatArray]:
+def _list_inputs(
+    fit: SegmentFit, rows: dict[int, int], component_count: int, probe_count: int
+) -> tuple[IndexArray, FloatArray]:
     """Return the `inputs` of `_add_equations` for the senders in `rows`, and their pulses."""
-    edges = defaultdict(list)
+    edges, tuner_slot = defaultdict(list), component_count * probe_count
     looks = fit.design.looks.tolist()
     for look, start, end, _ in fit.design.pulses.tolist():
         sender, probe, is_valid = looks[int(look)]
-        if is_valid and sender in rows:
-            edges[sender, rows[sender], probe].append((start, end))
+        if is_valid and sender in rows and probe < probe_count:
+            for slot in range(probe, tuner_slot, probe_count):
+                edges[sender, rows[sender], slot].append((start, end))
     holds = (
         {row[0]: [(-np.inf, row[1]), (row[2], np.inf)] for row in fit.design.explorers.tolist()}
         if edges
@@ -256,4 +235,4 @@ def _list_inputs(fit: SegmentFit, rows: dict[int, int], tuner_slot: int) -> tupl
         edges[sender, rows[sender], tuner_slot] = holds.get(sender, [(-np.inf, 0.0)])
     keys = sorted(edges)
     pulses = [(index, start, end, 1.0) for index, key in enumerate(keys) for start, end in edges[key]]
-    return np.array(keys, np.int64), np.array(pulses)
+    return np.array(keys, np.int64).reshape(-1, 3), np.array(pulses)

@@ -23,11 +23,21 @@ MIN_DISTURBANCE_RATE = 0.001
 NEGLIGIBLE_EXPOSURE = 0.25
 
 
+def list_penalties(model: SignalModel, reading_count: int, column_count: int) -> FloatArray:
+    """Return the argument of `kalman.select_terms`: the negative logarithm of each term's prior."""
+    rate = min(max(model.disturbance_rate, MIN_DISTURBANCE_RATE), MIN_RESPONSE_RATE / 2)
+    return np.asarray(-np.log(np.repeat([rate, MIN_RESPONSE_RATE], [2 * reading_count, column_count])))
+
+
 class SegmentFit:
     """Values are in units of `design.scale`."""
 
-    def __init__(self, segment: Segment, design: Design, model: SignalModel) -> None:
+    def __init__(
+        self, segment: Segment, design: Design, model: SignalModel, min_shift_score: float = 0
+    ) -> None:
+        """A level shift of fewer standard errors than `min_shift_score` is not selected."""
         self.segment, self.design, self.model = segment, design, model
+        self._min_shift_score = min_shift_score
         self.trials = design.times / model.trial_seconds
         self.extras = np.zeros((3, len(design.times)))
         explorers, times = design.explorers, design.times[:, None]
@@ -46,10 +56,8 @@ class SegmentFit:
         self.rows = kalman.build_filter(self.trials, model.spectrum, extras)
         self.whitened = kalman.whiten_series(self.rows, series)
         response_rate = max(model.response_rate, MIN_RESPONSE_RATE)
-        penalties = np.full(2 * count + len(design.deviations), -math.log(MIN_RESPONSE_RATE))
-        penalties[: 2 * count] = -math.log(
-            min(max(model.disturbance_rate, MIN_DISTURBANCE_RATE), MIN_RESPONSE_RATE / 2)
-        )
+        penalties = list_penalties(model, count, len(design.deviations))
+        penalties[count : 2 * count] = max(penalties[count], self._min_shift_score**2 / 2)
         precisions = (design.deviations > 0) / (design.deviations**2 + 1e-12)
         columns, values = self.whitened[:, :-1].copy(), self.whitened[:, -1].copy()
         squares = kalman.select_terms(self.rows, columns, values, precisions, penalties) ** 2

@@ -33,25 +33,39 @@ class LagFamily(NamedTuple):
     ranges: NDArray[np.uint8]
 
 
-def _list_lags(bound: float, trial_seconds: float) -> list[tuple[float, float]]:
-    """Return a grid in which each response of the contract correlates well with a member.
+def _list_delayed_lags(
+    bound: float, trial_seconds: float, delay_trials: range, own_delay: float = 0.0
+) -> list[tuple[float, float]]:
+    """Return a moderate and the longest time constant beyond `bound` at each of `delay_trials`.
 
-    Delays are one trial apart: a sharp response between two members would be removed as spikes or shifts.
+    At a given delay the slowest response is the smallest within a pulse, although it must be the largest.
     """
+    slowest = MAX_EXCESS_TIME_CONSTANT_TRIALS * trial_seconds
+    return [
+        (max(bound - own_delay, 0.0) + excess, own_delay + trials * trial_seconds)
+        for trials in delay_trials
+        for excess in (slowest / 10, slowest)
+    ]
+
+
+def _list_lags(bound: float, trial_seconds: float) -> list[tuple[float, float]]:
+    """Return the members of a range without long delays."""
     delays = np.linspace(0, bound, 1 + min(int(bound / trial_seconds + 0.5), MAX_LONG_DELAY_TRIALS)).tolist()
     late = [bound + trials * trial_seconds for trials in range(1, MAX_EXCESS_DELAY_TRIALS + 1)]
     slowest = MAX_EXCESS_TIME_CONSTANT_TRIALS * trial_seconds
     return [
         *((max(bound - delay, 0.0), delay) for delay in (*delays, *late)),
         *((bound + slowest / 5**power, 0.0) for power in range(3)),
-        (bound + slowest / 10, late[1]),
-        (bound + slowest, late[-1] - bound),
+        *_list_delayed_lags(bound, trial_seconds, range(2, MAX_EXCESS_DELAY_TRIALS + 1, 2)),
     ]
 
 
 @functools.lru_cache(maxsize=256)
 def build_lag_family(own: Lag, own_bound: float, slower_bound: float, trial_seconds: float) -> LagFamily:
-    """Return the responses of all ranges. A bound is the time constant plus the delay at `min_effect`."""
+    """Return the responses of all ranges. A bound is the time constant plus the delay at `min_effect`.
+
+    Each response of the contract, at its size, projects onto some member with about that one's size.
+    """
     rows = [(own.time_constant, own.delay, np.inf, LagRange.OWN | LagRange.SLOWER)]
     rows.append((2 * own.time_constant + own.delay, own.delay, np.inf, LagRange(0)))
     if own_bound > trial_seconds:
@@ -60,11 +74,11 @@ def build_lag_family(own: Lag, own_bound: float, slower_bound: float, trial_seco
     ranges[slower_bound] = ranges.get(slower_bound, LagRange(0)) | LagRange.SLOWER
     for bound, lag_range in ranges.items():
         rows += [(*lag, bound, lag_range) for lag in _list_lags(bound, trial_seconds)]
-    for trials in range(MAX_EXCESS_DELAY_TRIALS + 1, MAX_LONG_DELAY_TRIALS + 1):
-        rows.append((own.time_constant, own.delay + trials * trial_seconds, slower_bound, LagRange.DELAYED))
-    for power, trials in ((1, 10), (1, 15), (1, MAX_LONG_DELAY_TRIALS), (0, 12), (0, MAX_LONG_DELAY_TRIALS)):
-        time_constant = own.time_constant + MAX_EXCESS_TIME_CONSTANT_TRIALS * trial_seconds / 5**power
-        rows.append((time_constant, own.delay + trials * trial_seconds, slower_bound, LagRange.DELAYED))
+    # Sharp members are one trial apart, because a short response between two of them is fitted as spikes.
+    long_trials = range(MAX_EXCESS_DELAY_TRIALS + 1, MAX_LONG_DELAY_TRIALS + 1)
+    delayed = [(own.time_constant, own.delay + trials * trial_seconds) for trials in long_trials]
+    delayed += _list_delayed_lags(slower_bound, trial_seconds, long_trials[1::2], own.delay)
+    rows += [(*lag, slower_bound, LagRange.DELAYED) for lag in delayed]
     table = np.array(rows, float)
     excess = np.maximum(table[:, 0] + table[:, 1] - table[:, 2] - 1e-6, 0.0) / trial_seconds
     return LagFamily(table[:, :2].copy(), 1 + excess / EXCESS_TRIALS, table[:, 3].astype(np.uint8))

@@ -1,0 +1,141 @@
+"""Weigh a test's looks when they disagree: was the response a disturbance, or is it not always active?
+
+A response that is clearly not zero may be intermittent, or active at some times of day. The first is ruled
+out by enough looks without it. The second is ruled out by one just before and one just after the time of
+day at which it showed: a response that is active for two hours on end is active in one of them.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+from vantra.protocol.verdicts import DAY_SECONDS, TIME_OF_DAY_TOLERANCE_SECONDS, TimeSpan
+
+# A look that is more standard errors than this from its test's median disagrees with it.
+OUTLIER_SCORE = 3.0
+# The relative standard deviation that a wrong lag adds to the difference of two looks.
+LAG_DISAGREEMENT = 0.2
+# The prior probability that a test has a response which is not always active, and the share of looks in
+# which such a response shows.
+INTERMITTENT_PROBABILITY = 0.002
+ACTIVE_FRACTION = 0.5
+# Looks without the response before a test waits for its time of day. An intermittent one often shows in them.
+RETRY_COUNT = 2
+MAX_REFERENCE_COUNT = 3  # Times of day that are offered to the planner.
+
+
+class Look(NamedTuple):
+    """One test's estimate from one hold."""
+
+    fit_index: int
+    time: float  # Service time of its first pulse.
+    effect: float
+    error: float
+    delay: float  # Of the lag under which it is estimated.
+    has_variance_response: bool
+    # If it shows a response: the probability that a disturbance would have imitated that. Otherwise None.
+    imitation_probability: float | None
+
+
+class LookAssessment(NamedTuple):
+    weights: dict[int, float]  # By fit index, for the looks that disagree.
+    is_recurrent: bool = False  # A response has shown that the looks do not rule out.
+    is_contradicted: bool = False  # A recurrent response is absent from a look that disagrees.
+    is_repeated: bool = False  # It has shown more than once, or in the newest look.
+    response_times: tuple[float, ...] = ()  # Of the looks that show it, if it is probably no disturbance.
+    required_windows: tuple[TimeSpan, ...] = ()  # Where further looks are needed, if not at any time.
+    delay: float = 0.0  # Of the response, which a look must wait for.
+    absence_count: float = 0.0  # Looks without the response.
+    steady_fits: tuple[int, ...] = ()  # Of those looks, if the response is a rise of the spread.
+
+
+def _weigh_looks(looks: Sequence[Look], voters: Sequence[Look]) -> dict[int, float]:
+    """Return the weights of the `looks` that disagree with the weighted median of `voters`."""
+    # The first look may be why the others were taken, so it counts for less.
+    votes = sorted((x.effect, x.error, 1 / x.error / (1 + (x is looks[0]))) for x in voters)
+    remaining = sum(vote for _, _, vote in votes) / 2
+    median, error = next((x, y) for x, y, vote in votes if (remaining := remaining - vote) <= 0)
+    weights = {}
+    for look in looks:
+        variance = look.error**2 + error**2 + LAG_DISAGREEMENT**2 * max(look.effect * median, 0.0)
+        if (ratio := (look.effect - median) ** 2 / variance / OUTLIER_SCORE**2) > 1:
+            weights[look.fit_index] = ratio**-2
+    return weights
+
+
+def _pool_looks(looks: Sequence[Look]) -> tuple[float, float]:
+    """Return the mean effect and its standard error."""
+    if not (information := sum(x.error**-2 for x in looks)):
+        return 0.0, math.inf
+    return sum(x.effect / x.error**2 for x in looks) / information, information**-0.5
+
+
+def _excludes_size(looks: Sequence[Look], size: float, margin: float) -> bool:
+    effect, error = _pool_looks(looks)
+    return abs(effect) + margin * error < size
+
+
+def _list_missing_windows(looks: Sequence[Look], time: float, size: float, margin: float) -> list[TimeSpan]:
+    """Return the windows around the time of day of `time` in which `looks` do not exclude `size`."""
+    windows, length = [], TIME_OF_DAY_TOLERANCE_SECONDS
+    for start in (int(time) - length, int(time) + 1):
+        if not _excludes_size([x for x in looks if (x.time - start) % DAY_SECONDS < length], size, margin):
+            windows.append((start % DAY_SECONDS, start % DAY_SECONDS + length))
+    return windows
+
+
+def assess_looks(
+    looks: Sequence[Look],
+    earlier_times: Sequence[float],
+    earlier_effect: float,
+    size: float,
+    miss_rate: float,
+    margin: float,
+) -> LookAssessment:
+    """Assess `looks`, oldest first, of a test that must exclude `size` by `margin` standard errors.
+
+    A response of `earlier_effect` (0 if unknown) showed at `earlier_times`, whose readings are gone.
+    """
+    shown = [x for x in looks if x.imitation_probability]
+    sign = earlier_effect or min(shown, key=lambda x: x.imitation_probability or 1.0).effect if shown else 0.0
+    responses = [x for x in shown if x.has_variance_response or x.effect * sign > 0]
+    weights = _weigh_looks(looks, looks) if len(looks) > 1 else {}
+    unshown = LookAssessment(weights)
+    if not responses and not earlier_times:
+        return unshown
+    odds = (1.0 if earlier_times else INTERMITTENT_PROBABILITY / ACTIVE_FRACTION) * math.prod(
+        ACTIVE_FRACTION / (x.imitation_probability or 1.0) for x in responses
+    )
+    effect = min(
+        (abs(x.effect) for x in responses if not x.has_variance_response), default=abs(earlier_effect)
+    )
+    others, size = [x for x in looks if x not in responses], max(size, effect / 2)
+    absences = [x for x in others if _excludes_size([x], max(size, effect), margin)]
+    response_times = tuple(x.time for x in responses) if odds >= 1 else ()
+    references = [*earlier_times, *response_times][-MAX_REFERENCE_COUNT:]
+    missing = [_list_missing_windows(others, x, size, margin) for x in references]
+    fewest = min(map(len, missing), default=0)
+    # Weak looks rule out together what none does alone, as often as their information allows.
+    absence_count = len(absences) + sum(
+        min((max(size, effect) / x.error / 2 / margin) ** 2, 1.0) / 2 for x in others if x not in absences
+    )
+    if not fewest and odds * (1 - ACTIVE_FRACTION) ** absence_count < miss_rate:
+        return unshown
+    voters = [x for x in responses if not x.has_variance_response]
+    steady_fits = tuple(x.fit_index for x in absences) if responses and not voters else ()
+    # If the other looks show a smaller response, it is always active, and a disturbance added to it.
+    if voters and _pool_looks(others)[0] * math.copysign(1.0, sign) < OUTLIER_SCORE * _pool_looks(others)[1]:
+        weights = _weigh_looks(looks, voters)
+    is_newest_shown = bool(looks and looks[-1] in responses)
+    is_waiting = absence_count >= RETRY_COUNT and not is_newest_shown
+    return LookAssessment(
+        weights,
+        is_recurrent=True,
+        is_contradicted=bool(steady_fits or (voters and any(x.fit_index in weights for x in absences))),
+        is_repeated=is_newest_shown or len(responses) + bool(earlier_times) > 1,
+        response_times=response_times,
+        required_windows=tuple(y for x in missing if len(x) == fewest and is_waiting for y in x),
+        delay=max((x.delay for x in responses), default=0.0),
+        absence_count=absence_count,
+        steady_fits=steady_fits,
+    )

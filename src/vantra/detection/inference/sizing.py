@@ -1,0 +1,241 @@
+"""Size a sender's effects on a channel, with errors that include the uncertainty of the response's shape.
+
+The posterior is a mixture over the channel's own lag, a grid of other lags, and a grid of responses with a
+fast and a slow part. An effect is its median, and is within two errors as often as a normal estimate is.
+"""
+
+import math
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import logsumexp, ndtr, ndtri, softmax
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.signal.pooling import TUNER_MEAN_FRACTION, LookEquations
+from vantra.detection.signal.regression import SegmentFit
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.protocol.verdicts import EXCESS_TRIALS
+
+# The prior. Half of the other lags are within a factor of 2 of the own one.
+OWN_LAG_PROBABILITY = 0.5
+SLOW_PART_ODDS = 0.02
+# An error must hold at any lag, so the own lag keeps only this part of its weight there.
+OWN_LAG_ERROR_WEIGHT = 0.05
+# The prior deviation of an effect, as a multiple of `min_effect` at its lag or of its estimate.
+PRIOR_MULTIPLE = 3.0
+# A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
+MAX_CELL_SHARE = 0.6
+ZOOM_FACTOR = 2.5
+MAX_GRID_COUNT = 6
+NEGLIGIBLE_PROBABILITY = 1e-4
+_QUANTILES = ndtri((np.arange(60) + 0.5) / 60)  # Equally likely values of a standard normal variable.
+
+
+class SizedResponse(NamedTuple):
+    lag: Lag  # The most probable single lag.
+    lag_gain: float  # Its log-likelihood, relative to the own lag.
+    slow_seconds: float  # The time constant of a further, slow part if there probably is one; else 0.
+    effects: FloatArray  # By probe, as are the next two.
+    errors: FloatArray
+    scores: FloatArray  # At `lag`.
+
+
+class _Shapes(NamedTuple):
+    """One row per response shape."""
+
+    lags: FloatArray  # By shape and component.
+    log_likelihoods: FloatArray  # With the effects integrated out.
+    log_priors: FloatArray
+    effects: FloatArray  # By shape and probe, as are the variances.
+    variances: FloatArray
+
+
+class _Axis(NamedTuple):
+    points: FloatArray  # Evenly spaced.
+    low: float
+    high: float
+    compute_cdf: Callable[[FloatArray], FloatArray]  # Of the prior. What lies below `low` counts as `low`.
+
+
+def _compute_cell_priors(axis: _Axis, points: FloatArray, step: float) -> FloatArray:
+    edges = np.concatenate([points[:1] - step / 2, (points[1:] + points[:-1]) / 2, points[-1:] + step / 2])
+    return np.diff(axis.compute_cdf(edges) * (edges > axis.low))
+
+
+def _search_grid(
+    solve_grid: Callable[[FloatArray], _Shapes], axes: Sequence[_Axis], min_log_posterior: float = -math.inf
+) -> _Shapes:
+    """Move and narrow a grid over two `axes` until it resolves the posterior or is below the minimum."""
+    grid, steps = [x.points for x in axes], [float(x.points[1] - x.points[0]) for x in axes]
+    for _ in range(MAX_GRID_COUNT):
+        grid = [np.unique(x.clip(axis.low, axis.high)) for x, axis in zip(grid, axes, strict=True)]
+        priors = np.outer(*map(_compute_cell_priors, axes, grid, steps))
+        shapes = solve_grid(np.stack(np.meshgrid(*grid, indexing="ij"), axis=-1).reshape(-1, 2))
+        shapes = shapes._replace(log_priors=shapes.log_priors + np.log(priors.ravel() + 1e-300))
+        posterior = (shapes.log_likelihoods + shapes.log_priors).reshape(priors.shape)
+        shares, is_resolved = softmax(posterior), True
+        for dimension, index in enumerate(np.unravel_index(posterior.argmax(), posterior.shape)):
+            axis, center = axes[dimension], grid[dimension][index]
+            is_edge = index in (0, len(grid[dimension]) - 1) and axis.low < center < axis.high
+            is_coarse = shares.take(index, dimension).sum() > MAX_CELL_SHARE and center > axis.low
+            if is_edge or is_coarse:
+                steps[dimension] /= 1.0 if is_edge else ZOOM_FACTOR
+                grid[dimension], is_resolved = center + steps[dimension] * np.arange(-3, 4), False
+        if is_resolved or posterior.max() < min_log_posterior:
+            break
+    return shapes
+
+
+def _build_cauchy_cdf(center: float, width: float) -> Callable[[FloatArray], FloatArray]:
+    return lambda x: 1 / 2 + np.arctan((x - center) / width) / math.pi
+
+
+class _Sizer:
+    def __init__(
+        self,
+        channel: ChannelState,
+        fits: Sequence[SegmentFit],
+        weights: FloatArray,
+        sender: int,
+        probe_count: int,
+    ) -> None:
+        self.channel, self.fits, self.weights, self.sender = channel, fits, weights[:, None], sender
+        self.probe_count = probe_count
+        # Time constants are spaced evenly in the logarithm of their sum with this.
+        self.offset = channel.trial_seconds / 3
+        self.max_time_constant, self.max_delay = channel.build_lag_family().lags.max(axis=0) * (4, 1.25)
+
+    def solve_shapes(self, lags: FloatArray, deviations: FloatArray, log_prior: float) -> _Shapes:
+        """The prior `deviations` are by shape, component and probe."""
+        equations = LookEquations(
+            self.fits, [1.0] * len(self.fits), [self.sender], lags[None], self.probe_count
+        )
+        total = equations.sum_equations(self.weights)[0] / self.channel.model.noise.placebo_factor
+        tuner_deviations = TUNER_MEAN_FRACTION * deviations[:, 0].max(axis=1)
+        scales = np.column_stack([deviations.reshape(len(lags), -1), tuner_deviations]) / equations.scale
+        # In units of the prior deviations. Rounding can leave an eigenvalue below 0.
+        values, vectors = np.linalg.eigh(total[..., :-1] * scales[:, None] * scales[..., None])
+        values = 1 + np.maximum(values, 0.0)
+        scores = ((total[..., -1] * scales)[:, None] @ vectors)[:, 0]
+        loadings = (vectors * scales[..., None])[:, :-1].reshape(*deviations.shape, -1).sum(axis=1)
+        loadings *= equations.scale
+        return _Shapes(
+            lags,
+            (scores**2 / values - np.log(values)).sum(axis=1) / 2,
+            np.full(len(lags), log_prior),
+            (loadings * (scores / values)[:, None]).sum(axis=2),
+            (loadings**2 / values[:, None]).sum(axis=2),
+        )
+
+    def compute_deviations(self, time_constants: FloatArray, sizes: FloatArray) -> FloatArray:
+        """Return the prior deviations by lag and probe. `sizes` are rough estimates of the effects."""
+        excess = np.maximum(time_constants - self.channel.own_lag.time_constant, 0.0)
+        factors = 1 + excess[:, None] / self.channel.trial_seconds / EXCESS_TRIALS
+        return np.asarray(PRIOR_MULTIPLE * np.maximum(self.channel.min_effect * factors, sizes))
+
+    def solve_single_lags(self, lags: FloatArray, sizes: FloatArray, probability: float) -> _Shapes:
+        deviations = self.compute_deviations(lags[:, 0], sizes)
+        return self.solve_shapes(lags[:, None], deviations[:, None], math.log(probability))
+
+    def fit_single_lags(self, start: Lag, sizes: FloatArray) -> _Shapes:
+        """The axes are the logarithm of the time constant, and the delay."""
+        own, offset, trial_seconds = self.channel.own_lag, self.offset, self.channel.trial_seconds
+
+        def solve_grid(points: FloatArray) -> _Shapes:
+            lags = np.column_stack([offset * np.expm1(points[:, 0]), points[:, 1]])
+            return self.solve_single_lags(lags, sizes, 1 - OWN_LAG_PROBABILITY)
+
+        low, high = 0.0, math.log1p(self.max_time_constant / offset)
+        step = max(trial_seconds, min(start.total_seconds / 10, own.total_seconds))
+        cdfs = (
+            _build_cauchy_cdf(math.log1p(own.time_constant / offset), math.log(2)),
+            _build_cauchy_cdf(own.delay, trial_seconds + own.total_seconds / 4),
+        )
+        axes = (
+            _Axis(np.linspace(low, high, 13), low, high, cdfs[0]),
+            _Axis(start.delay + step * np.arange(-2, 3), 0.0, self.max_delay, cdfs[1]),
+        )
+        return _search_grid(solve_grid, axes)
+
+    def fit_slow_parts(
+        self, lag: Lag, sizes: FloatArray, log_prior: float, min_log_posterior: float
+    ) -> _Shapes:
+        """The axes are the logarithm of the slow time constant, and the fast one relative to `lag`."""
+        low = math.log(lag.time_constant + 2 * self.channel.trial_seconds)
+        high = max(math.log(self.max_time_constant / 2), low + 1)
+        deviations = np.vstack([self.compute_deviations(np.array([lag.time_constant]), sizes), sizes])
+
+        def solve_grid(points: FloatArray) -> _Shapes:
+            lags = np.full((len(points), 2, 2), lag.delay)
+            lags[:, 0, 0], lags[:, 1, 0] = points[:, 1] * lag.time_constant, np.exp(points[:, 0])
+            return self.solve_shapes(lags, np.tile(deviations, (len(points), 1, 1)), log_prior)
+
+        axes = (
+            _Axis(np.linspace(low, high, 4), low, high, lambda x: ((x - low) / (high - low)).clip(0, 1)),
+            _Axis(
+                np.linspace(0, 1, 4),
+                0.0,
+                float(lag.time_constant > 0),
+                lambda x: x.clip(0, 1) ** bool(lag.time_constant),
+            ),
+        )
+        return _search_grid(solve_grid, axes, min_log_posterior)
+
+
+def _compute_quantile(values: FloatArray, weights: FloatArray, level: float) -> float:
+    order = values.argsort()
+    return float(
+        np.interp(level * weights.sum(), weights[order].cumsum() - weights[order] / 2, values[order])
+    )
+
+
+def _summarize_mixture(
+    probabilities: FloatArray, error_probabilities: FloatArray, effects: FloatArray, variances: FloatArray
+) -> tuple[float, float]:
+    """Return the median of a mixture of normal distributions, and its error."""
+    values = (effects[:, None] + np.sqrt(variances)[:, None] * _QUANTILES).ravel()
+    median = _compute_quantile(values, np.repeat(probabilities, len(_QUANTILES)), 0.5)
+    weights = np.repeat(error_probabilities, len(_QUANTILES))
+    return median, _compute_quantile(np.abs(values - median), weights, 2 * ndtr(2) - 1) / 2
+
+
+def size_response(
+    channel: ChannelState,
+    fits: Sequence[SegmentFit],
+    weights: FloatArray,
+    sender: int,
+    start: Lag,
+    sizes: FloatArray,
+) -> SizedResponse:
+    """`weights` are by fit. `sizes` are the absolute effects by probe under the lag `start`."""
+    is_used = [sender in fit.design.looks["sender"] for fit in fits]
+    fits = [fit for fit, x in zip(fits, is_used, strict=True) if x]
+    sizer, own_lag = _Sizer(channel, fits, weights[is_used], sender, len(sizes)), channel.own_lag
+    own = sizer.solve_single_lags(
+        np.array([(own_lag.time_constant, own_lag.delay)]), sizes, OWN_LAG_PROBABILITY
+    )
+    single = _Shapes(*map(np.concatenate, zip(own, sizer.fit_single_lags(start, sizes), strict=True)))
+    posterior = single.log_likelihoods + single.log_priors
+    best = int(posterior.argmax())
+    lag = Lag(*single.lags[best, 0].tolist())
+    # The best lag stands for all of them, so a slow part has the odds of its prior times what it gains there.
+    total = float(logsumexp(posterior))
+    log_prior = math.log(SLOW_PART_ODDS) + total - single.log_likelihoods[best]
+    slow = sizer.fit_slow_parts(lag, np.abs(single.effects[best]), log_prior, total)
+    probabilities = softmax(np.append(posterior, slow.log_likelihoods + slow.log_priors))
+    error_probabilities = np.append(OWN_LAG_ERROR_WEIGHT * probabilities[0], probabilities[1:])
+    is_kept, slow_probabilities = probabilities > NEGLIGIBLE_PROBABILITY, probabilities[len(single.lags) :]
+    effects, variances = (np.concatenate(x)[is_kept].T for x in zip(single[3:], slow[3:], strict=True))
+    summaries = [
+        _summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
+        for x in zip(effects, variances, strict=True)
+    ]
+    return SizedResponse(
+        lag,
+        float(single.log_likelihoods[best] - single.log_likelihoods[0]),
+        float(slow.lags[slow_probabilities.argmax(), 1, 0]) * bool(slow_probabilities.sum() > 1 / 2),
+        np.array([median for median, _ in summaries]),
+        np.array([error for _, error in summaries]),
+        np.abs(single.effects[best]) / np.sqrt(single.variances[best]),
+    )

@@ -1,0 +1,97 @@
+"""Let responses at every lag compete with the spikes and level shifts that a segment's fit selected.
+
+The fit offers each look one lag, so it takes the edges of a response at another lag for disturbances. That
+removes the looks in which the response is largest, and the others then clear it.
+"""
+
+import functools
+import math
+
+import numpy as np
+
+from vantra.detection.signal import kalman
+from vantra.detection.signal.design import Design
+from vantra.detection.signal.regression import SegmentFit, list_penalties
+from vantra.detection.signal.responses import (
+    MAX_EXCESS_TIME_CONSTANT_TRIALS,
+    MAX_LONG_DELAY_TRIALS,
+    compute_responses,
+    repeat_lags,
+)
+from vantra.experiment.lag import FloatArray, Lag
+
+# A candidate's prior, relative to that of a disturbance. A tie goes to the response.
+CANDIDATE_ODDS = 3.0
+# In standard errors: the smallest level shift that a test's fit removes. The edge of a slow response of the
+# smallest size to find often scores 5 as a shift, and no lag explains it clearly better.
+MIN_SHIFT_SCORE = 7.0
+MAX_SPIKE_READINGS = 2  # A longer disturbance is fitted as two level shifts.
+# Each is a quarter of the next, so that every time constant correlates well with one of them.
+_TIME_CONSTANT_TRIALS = (0, *(MAX_EXCESS_TIME_CONSTANT_TRIALS / 4**power for power in (2, 1, 0)))
+
+
+@functools.lru_cache(maxsize=64)
+def _list_candidate_lags(delay_count: int, trial_seconds: float) -> FloatArray:
+    """A sharp response needs every delay; a smooth one every second."""
+    trials = [(x, y) for x in _TIME_CONSTANT_TRIALS for y in range(0, delay_count, 2 if x else 1)]
+    return np.asarray(np.array(trials, float) * trial_seconds)
+
+
+def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
+    """Return the design with the responses that replace disturbances, and their looks and lags."""
+    design, model = fit.design, fit.model
+    if not fit.disturbance_count or not len(design.pulses):
+        return design, []
+    extras = fit.extras.copy()
+    extras[kalman.SPIKES], extras[kalman.SHIFTS] = design.added_variances, 0.0
+    delay_count = MAX_LONG_DELAY_TRIALS + 1 + round(2 * model.own_lag.delay / model.trial_seconds)
+    is_disturbed = (fit.extras != extras).any(axis=0)
+    elapsed = design.times[is_disturbed, None] - design.pulses[:, 1]
+    reach = design.pulses[:, 2] - design.pulses[:, 1] + delay_count * model.trial_seconds
+    looks = np.unique(design.pulses[((elapsed > 0) & (elapsed < reach)).any(axis=0), 0].astype(int))
+    if not len(looks):
+        return design, []
+    pulses = design.pulses[np.isin(design.pulses[:, 0], looks)]
+    pulses[:, 0] = looks.searchsorted(pulses[:, 0])
+    lags = _list_candidate_lags(delay_count, model.trial_seconds)
+    candidates = compute_responses(design.times, pulses, repeat_lags(lags, len(looks)))
+    # A candidate changes at a disturbance, and is longer than a spike, from which no reading would tell it.
+    changes = np.abs(np.diff(candidates, axis=0, prepend=candidates[:1]))
+    is_near = changes[is_disturbed].max(axis=0) > changes.max(axis=0) / 2
+    indexes = (is_near & (candidates.sum(axis=0) > MAX_SPIKE_READINGS * candidates.max(axis=0))).nonzero()[0]
+    if not len(indexes):
+        return design, []
+    candidates = candidates[:, indexes]
+    rows = kalman.build_filter(fit.trials, model.spectrum, extras)
+    columns = kalman.whiten_series(rows, np.column_stack([design.columns, candidates]))
+    values = kalman.whiten_series(rows, design.values[:, None].copy())[:, 0].copy()
+    precisions = np.zeros(columns.shape[1])
+    precisions[: len(design.deviations)] = (design.deviations > 0) / (design.deviations**2 + 1e-12)
+    disturbance_count, first_candidate = 2 * len(values), 2 * len(values) + len(design.deviations)
+    penalties = list_penalties(model, len(values), len(precisions))
+    penalties[first_candidate:] = penalties[0] - math.log(CANDIDATE_ODDS)
+    coefficients = kalman.select_terms(rows, columns, values, precisions, penalties)
+    selected = coefficients[first_candidate:].nonzero()[0]
+    if not len(selected) or np.count_nonzero(coefficients[:disturbance_count]) >= fit.disturbance_count:
+        return design, []
+    index, sources = len(design.looks), looks[indexes[selected] // len(lags)]
+    design = design._replace(
+        columns=np.insert(design.columns, [index], candidates[:, selected], axis=1),
+        deviations=np.insert(design.deviations, index, np.abs(coefficients[first_candidate + selected])),
+        owners=np.insert(design.owners, index, design.owners[sources]),
+        sources=np.insert(design.sources, index, sources),
+        is_curve_error=np.insert(design.is_curve_error, index, np.zeros(len(selected), bool)),
+    )
+    responses = [
+        (look, Lag(*lag))
+        for look, lag in zip(sources.tolist(), lags[indexes[selected] % len(lags)].tolist(), strict=True)
+    ]
+    return design, responses
+
+
+def fit_competing_responses(fit: SegmentFit) -> tuple[SegmentFit, list[tuple[int, Lag]]]:
+    """Return the fit on which tests are measured, and the look and the lag of each response that it adds."""
+    design, responses = _select_responses(fit)
+    if responses or fit.extras[kalman.SHIFTS].any():
+        fit = SegmentFit(fit.segment, design, fit.model, MIN_SHIFT_SCORE)
+    return fit, responses
