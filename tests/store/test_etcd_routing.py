@@ -9,6 +9,10 @@ from tests.agent.harness import use_virtual_time
 from vantra.store.etcd_routing import REROUTE_SECONDS, RequestRouter
 
 
+def create_router(latencies, aborted_endpoints):
+    return RequestRouter(list(latencies), lambda x: asyncio.sleep(latencies[x]), aborted_endpoints.append)
+
+
 async def count_requests(router, latencies, seconds):
     """Send 100 requests a second, and return their count by endpoint."""
     counts = Counter()
@@ -29,7 +33,7 @@ async def count_requests(router, latencies, seconds):
 @use_virtual_time
 async def test_requests_avoid_a_slow_member_until_it_recovers(second_seconds):
     latencies = {"own": 0.3, "second": second_seconds, "third": 0.01}
-    router = RequestRouter(list(latencies), lambda endpoint: asyncio.sleep(latencies[endpoint]))
+    router = create_router(latencies, [])
     counts = await count_requests(router, latencies, 20)
     assert counts["own"] < 0.15 * counts.total()
     latencies["own"] = 0.01
@@ -41,6 +45,18 @@ async def test_requests_avoid_a_slow_member_until_it_recovers(second_seconds):
 @use_virtual_time
 async def test_requests_stay_when_the_quorum_is_slow():
     latencies = {"own": 0.3, "second": 0.29, "third": 0.31}
-    router = RequestRouter(list(latencies), lambda endpoint: asyncio.sleep(latencies[endpoint]))
+    router = create_router(latencies, [])
     assert list(await count_requests(router, latencies, 20)) == ["own"]
+    await router.close()
+
+
+@use_virtual_time
+async def test_reads_are_aborted_only_on_a_member_that_falls_silent():
+    latencies, aborted_endpoints = {"own": 0.2, "second": 0.01}, []
+    router = create_router(latencies, aborted_endpoints)
+    await count_requests(router, latencies, 1)
+    assert router.choose_endpoint("own") == "second" and not aborted_endpoints
+    latencies.update(own=0.01, second=2.5)
+    await count_requests(router, latencies, 1)
+    assert router.choose_endpoint("own") == "own" and aborted_endpoints == ["second"]
     await router.close()

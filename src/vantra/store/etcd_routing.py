@@ -17,14 +17,22 @@ SLOW_REQUEST_SECONDS = 0.08
 MIN_ADVANTAGE_SECONDS = 0.04
 COMPARISON_INTERVAL_SECONDS = 0.1
 REROUTE_SECONDS = 5.0
+# A member that loses by this much may have failed, so its pending reads are repeated on the winner.
+SILENCE_SECONDS = 0.3
 
 
 class RequestRouter:
-    def __init__(self, endpoints: Sequence[str], probe: Callable[[str], Awaitable[object]]) -> None:
+    def __init__(
+        self,
+        endpoints: Sequence[str],
+        probe: Callable[[str], Awaitable[object]],
+        abort_reads: Callable[[str], None],
+    ) -> None:
         """`probe` returns once the member has applied every committed request, or raises `StoreError`."""
         self._endpoints = endpoints
         self._candidates = itertools.cycle(endpoints)
         self._probe = probe
+        self._abort_reads = abort_reads
         self._alternative: str | None = None
         self._expires_at = 0.0
         self._comparison: asyncio.Task[None] | None = None
@@ -65,6 +73,9 @@ class RequestRouter:
                 if not current.done():
                     self._alternative = candidate
                     self._expires_at = asyncio.get_running_loop().time() + REROUTE_SECONDS
+                    await asyncio.wait([current], timeout=SILENCE_SECONDS)
+                    if not current.done():
+                        self._abort_reads(endpoint)
             # Cancelling a request would close its connection, and the next would need a handshake.
             await asyncio.wait([current, other], timeout=SLOW_REQUEST_SECONDS)
             await asyncio.sleep(COMPARISON_INTERVAL_SECONDS)

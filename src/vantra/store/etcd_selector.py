@@ -34,12 +34,14 @@ class EndpointSelector:
         self.highest_revision = 0
         self.change_callbacks: set[Callable[[], None]] = set()
         self._raft_term = 0
-        self._request_timeouts: set[asyncio.Timeout] = set()
-        self._write_timeouts: set[asyncio.Timeout] = set()
+        self._request_timeouts: dict[asyncio.Timeout, str] = {}  # With the endpoint.
+        self._write_timeouts: dict[asyncio.Timeout, str] = {}
         self._gateway = gateway
         self._endpoints = [endpoint.rstrip("/") for endpoint in endpoints]
         self._probe_key = probe_key
-        self.router = RequestRouter(self._endpoints, lambda x: probe_member(gateway, x, probe_key))
+        self.router = RequestRouter(
+            self._endpoints, lambda x: probe_member(gateway, x, probe_key), self._abort_requests
+        )
         self._selected: str | None = None
         self._has_selection = asyncio.Event()
         self._needs_selection = asyncio.Event()
@@ -71,12 +73,12 @@ class EndpointSelector:
         timeouts = self._request_timeouts if is_idempotent else self._write_timeouts
         try:
             async with asyncio.timeout(None) as timeout:
-                timeouts.add(timeout)
+                timeouts[timeout] = endpoint
                 yield
         except TimeoutError:
             raise RequestAbortedError(f"etcd at {endpoint} or its leader failed during a request") from None
         finally:
-            timeouts.discard(timeout)
+            timeouts.pop(timeout, None)
 
     def is_selected(self, endpoint: str) -> bool:
         return endpoint == self._selected
@@ -97,7 +99,9 @@ class EndpointSelector:
         self.highest_revision = max(self.highest_revision, header.revision)
         if header.raft_term > self._raft_term:
             while self._raft_term and self._write_timeouts:
-                self._write_timeouts.pop().reschedule(asyncio.get_running_loop().time() + WRITE_GRACE_SECONDS)
+                self._write_timeouts.popitem()[0].reschedule(
+                    asyncio.get_running_loop().time() + WRITE_GRACE_SECONDS
+                )
             self._raft_term = header.raft_term
             self._abort_requests()
 
@@ -119,9 +123,12 @@ class EndpointSelector:
             callback()
         self._abort_requests()
 
-    def _abort_requests(self) -> None:
-        while self._request_timeouts:
-            self._request_timeouts.pop().reschedule(0)
+    def _abort_requests(self, endpoint: str | None = None) -> None:
+        """Abort the idempotent requests to `endpoint`, or with None to every member."""
+        for timeout, target in list(self._request_timeouts.items()):
+            if endpoint in (None, target):
+                del self._request_timeouts[timeout]
+                timeout.reschedule(0)
 
     async def _monitor_member(self, endpoint: str) -> None:
         is_preferred = endpoint == self._endpoints[0]
