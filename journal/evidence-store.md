@@ -24,7 +24,7 @@ That is over twice a node's need, so LMDB was not tried. Items are not compresse
 part and encoding together cost under 1 ms of a 25 ms analysis.
 
 **What stays in etcd** is derived from the evidence at each save (`detection/durable.py`), so the detector keeps one state and does not
-know of the split. It is 3.4 KB compressed for 60 senders. Only the budgets would have been 0.5 KB, but then a pair cleared before a
+know of the split. It is 2.2 KB compressed for 60 senders (storing the tests by column saved only 0.25 KB). Only the budgets would have been 0.4 KB, but then a pair cleared before a
 loss could not be reopened by a stricter lag policy, and a diagnosis after a restore would lack the noise units and lags.
 
 **Deletion needs no clock and no grace period.** A bundle is written with the revision that its compare-and-swap expects. Once
