@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.detection.evidence import decode_evidence
+from vantra.simulation.virtual.node_host import SIMULATED_TIMING
 from vantra.store.items import BundleName
 from vantra.store.receiver_states import ROOT_PREFIX, get_root_key
 
@@ -97,6 +98,25 @@ def test_damaged_copy_is_not_used(harness):
         )
         stored = await harness.send_request(node, lambda x: x.receivers.load_receivers(LOOP_IDS))
         assert {x.receiver: x.state for x in stored} == states
+
+
+def test_saves_wait_one_heartbeat_in_all_for_a_paused_node_and_have_two_copies(harness):
+    async def save_states(node):
+        for stored in stored_receivers:
+            state = replace(stored.state, hold_evidence=(*stored.state.hold_evidence, b"new"))
+            assert await node.receivers.save_receiver(stored, state, None)
+
+    stored_receivers = []
+
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        stored_receivers.extend(await harness.call_service("receivers.load_receivers", LOOP_IDS))
+        await harness.start_fault("pause", "coordinator", harness.nodes[0].id)
+        start_time = harness.event_loop.now
+        await harness.send_request(harness.nodes[1], save_states)
+        assert harness.event_loop.now - start_time == pytest.approx(SIMULATED_TIMING.heartbeat_seconds, abs=1)
+        assert await list_holders(harness) == {x: {node.id for node in harness.nodes[1:]} for x in LOOP_IDS}
 
 
 def test_other_nodes_take_over_the_evidence_and_analyses_of_a_failed_node(harness):

@@ -5,7 +5,7 @@ import hashlib
 import logging
 import math
 from collections import defaultdict
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Awaitable, Callable, Collection, Iterable
 from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
@@ -20,6 +20,12 @@ BACKOFF_QUORUM_TIMEOUTS = 10
 
 Request = TypeVar("Request")
 Response = TypeVar("Response")
+
+
+def expire_timeouts(timeouts: Iterable[asyncio.Timeout]) -> None:
+    for timeout in timeouts:
+        if not timeout.expired():
+            timeout.reschedule(asyncio.get_running_loop().time())
 
 
 class PeerTransport(Protocol):
@@ -73,9 +79,7 @@ class Peers:
         for name in self.live_names - previous:
             self._backoff_ends.pop(name, None)
         for name in sorted(previous - self.live_names):
-            for timeout in self._timeouts[name]:
-                if not timeout.expired():
-                    timeout.reschedule(asyncio.get_running_loop().time())
+            expire_timeouts(self._timeouts[name])
 
     def is_available(self, node_name: str) -> bool:
         return node_name in self.live_names and not self._is_backing_off(node_name)

@@ -9,7 +9,7 @@ from functools import partial
 
 from msgspec.structs import replace
 
-from vantra.coordinator.replication.peers import PeerMethod, Peers
+from vantra.coordinator.replication.peers import PeerMethod, Peers, expire_timeouts
 from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.tasks import RunBlocking
 from vantra.coordinator.timing import CoordinatorTiming
@@ -44,6 +44,8 @@ class Replicas:
         self._timing = timing
         self._writes = {name: Batcher(partial(self._write_batch, name)) for name in peers.node_names}
         self._reads = {name: Batcher(partial(self._read_batch, name)) for name in peers.node_names}
+        self._late_nodes: set[str] = set()  # Each has not answered a write for one heartbeat.
+        self._write_timeouts: dict[str, dict[asyncio.Timeout, None]] = defaultdict(dict)  # By node.
         peers.register_handler(_WRITE, lambda writes: run_blocking(items.write_bundles, writes))
         peers.register_handler(_READ, lambda names: run_blocking(items.read_bundles, names))
 
@@ -96,20 +98,34 @@ class Replicas:
         return bundles
 
     async def _save_copy(self, node: str, write: BundleWrite, base: Bundle | None) -> bool:
+        """A late node still gets the write, but the caller goes on to the next one."""
+        timeout = asyncio.timeout(0 if node in self._late_nodes else None)
         try:
-            if await self._writes[node].submit_item(write):
-                return True
-            items = (base.items if base else {}) | write.bundle.items
-            return await self._writes[node].submit_item(
-                replace(write, bundle=replace(write.bundle, items=items))
-            )
-        except StoreError:
+            async with timeout:
+                self._write_timeouts[node][timeout] = None
+                if await self._writes[node].submit_item(write):
+                    return True
+                bundle = replace(write.bundle, items=(base.items if base else {}) | write.bundle.items)
+                return await self._writes[node].submit_item(replace(write, bundle=bundle))
+        except (StoreError, TimeoutError):
             return False
+        finally:
+            del self._write_timeouts[node][timeout]
 
     async def _write_batch(self, node: str, writes: list[BundleWrite]) -> list[bool]:
         if not self._peers.is_available(node):  # It failed while these writes were queued.
             raise StoreUnavailableError(f"node {node!r} has failed")
-        return await self._peers.call_method(node, _WRITE, writes)
+        timer = asyncio.get_running_loop().call_later(self._timing.heartbeat_seconds, self._mark_late, node)
+        try:
+            return await self._peers.call_method(node, _WRITE, writes)
+        finally:
+            timer.cancel()
+            self._late_nodes.discard(node)
+
+    def _mark_late(self, node: str) -> None:
+        if node != self._peers.node_name:  # The last resort.
+            self._late_nodes.add(node)
+            expire_timeouts(self._write_timeouts[node])
 
     async def _read_batch(self, node: str, names: list[BundleName]) -> list[Bundle | None]:
         return await self._peers.call_method(node, _READ, names)
