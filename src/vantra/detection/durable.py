@@ -42,7 +42,6 @@ def _strip_channel(model: ChannelModel, is_decided: NDArray[np.bool_]) -> Channe
         model,
         tests=tests.tobytes(),
         segments=[],
-        exposures=[],
         noise=replace(model.noise, fitted_count=0),
         gains=b"",
         survey=b"",

@@ -75,8 +75,6 @@ class Segment(msgspec.Struct, array_like=True):
     transient_starts: list[float]  # When the loop's own parameters, or an unknown push, returned to neutral.
     explorers: bytes
     logs: list[ParameterLog]
-    # The largest variance that the explorers add: as expected from their sizes, and as fitted.
-    exposure: tuple[float, float] | None = None
     is_fitted: bool = False  # The model has learned from it, and `logs` has only those that may matter.
 
     @property

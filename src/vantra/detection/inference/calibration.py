@@ -5,16 +5,17 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
+from scipy.ndimage import maximum_filter1d
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import Neighbor, Segment
+from vantra.detection.evidence import Segment
 from vantra.detection.inference.neighbors import list_curves
 from vantra.detection.signal import sensor, survey
-from vantra.detection.signal.design import SignalModel, compute_median
+from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION, score_noise
 from vantra.detection.signal.noise import add_white_noise, estimate_unit, fit_spectrum
 from vantra.detection.signal.regression import SegmentFit
-from vantra.experiment.lag import FloatArray, Lag
+from vantra.experiment.lag import FloatArray
 
 MIN_DIFFERENCE_COUNT = 24
 # The spectrum is fitted to about this many readings.
@@ -30,31 +31,9 @@ MAX_CHANGE_RATIOS = (2.5, 1.5)
 MAX_HIDDEN_FRACTION = 0.6
 # In scales. The misfit of a smaller response stays below the noise.
 MAX_EXACT_ACTIVITY = 5.0
-MISFIT_SCORE = 2.0
+MISFIT_SCORE = 2.5
+OUTLIER_SCORE = 4.0
 MAX_UNIT_RATIO = 1.25  # To an earlier unit, of two estimates of the same noise.
-
-
-def _adopt_sharp_lags(channel: ChannelState, fit: SegmentFit, adopted: set[int]) -> bool:
-    """Let a response that is faster than the own lag compete with the level shifts that absorbed it."""
-    count, neighbors = len(adopted), channel.model.neighbors
-    for sender, delay in fit.find_sharp_responses().items():
-        if sender not in adopted and not neighbors.get(sender, Neighbor()).size:
-            neighbors.setdefault(sender, Neighbor()).lag = Lag(0.0, delay)
-            adopted.add(sender)
-    return len(adopted) > count
-
-
-def fit_segment(
-    channel: ChannelState, segment: Segment, model: SignalModel, is_new: bool
-) -> SegmentFit | None:
-    """Fit `segment`. If it `is_new`, also look for responses that are faster than the own lag."""
-    adopted: set[int] = set()
-    while design := channel.build_design(segment, model):
-        fit = SegmentFit(segment, design, model)
-        fit.fit_exposure()
-        if not (is_new and _adopt_sharp_lags(channel, fit, adopted)):
-            return fit
-    return None
 
 
 def initialize_noise(channel: ChannelState, segment: Segment) -> None:
@@ -97,36 +76,42 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
 
 def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
     """Return, by reading, the size of the neighbors' recent responses, to which a misfit is proportional."""
-    design, count = fit.design, len(fit.design.looks)
-    sizes = (
-        np.abs(fit.coefficients * fit.is_selected)[:count][design.pulses[:, 0].astype(int)]
-        if count
-        else np.zeros(0)
-    )
-    rows = [(*pulse[1:3], size) for pulse, size in zip(design.pulses.tolist(), sizes.tolist(), strict=True)]
+    design, sizes = fit.design, np.abs(fit.coefficients * fit.is_selected).tolist()
+    rows = [(start, end, sizes[int(look)]) for look, start, end, _ in design.pulses.tolist()]
     holds = {sender: (start, end) for sender, start, end, *_ in design.explorers.tolist()}
+    subtracted = {log.sender for log in design.covariates}
     for sender, neighbor in channel.model.neighbors.items():
         start, end = holds.get(sender, (0.0, math.inf))
         size = neighbor.largest_size / design.scale
+        size = min(size, 2 * MAX_EXACT_ACTIVITY) if sender in subtracted else size
         rows += [(-math.inf, start, size), (end, math.inf, size)]
-    starts, ends, sizes = np.array(
-        [(0.0, 0.0, 0.0), *(row for row in rows if row[2] > MAX_EXACT_ACTIVITY)]
-    ).T[..., None]
-    # The lag may be twice as long as it seems.
-    seconds = 2 * channel.own_lag.total_seconds + channel.trial_seconds
-    return np.asarray(
-        (sizes * (design.times > starts) * np.exp(-np.maximum(design.times - ends, 0.0) / seconds)).max(
-            axis=0
-        )
-    )
+    responses = np.abs(design.columns[:, design.is_curve_error]).max(axis=1, initial=0.0)
+    activities = np.maximum(responses, np.roll(responses, 1))
+    if rows := [row for row in rows if row[2] > MAX_EXACT_ACTIVITY]:
+        starts, ends, heights = np.array(rows).T[..., None]
+        # The lag may be twice as long as it seems.
+        seconds = 2 * channel.own_lag.total_seconds + channel.trial_seconds
+        decays = np.exp(-np.maximum(design.times - ends, 0.0) / seconds)
+        activities += (heights * (design.times > starts) * decays).max(axis=0)
+    return np.asarray(activities)
+
+
+def _mark_misplaced_steps(fit: SegmentFit) -> NDArray[np.bool_]:
+    """Mark the outlying changes beside a subtracted step that is about as large, and so may be mistimed."""
+    if not fit.design.covariates:
+        return np.zeros(len(fit.residuals) - 1, bool)
+    changes, steps = np.abs(np.diff([fit.residuals, fit.design.subtracted]))
+    is_outlier = changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION
+    return np.asarray(is_outlier & (changes < 3 * maximum_filter1d(steps, 3)))
 
 
 def _drop_misfits(changes: FloatArray) -> FloatArray:
     """Return the columns of `changes` without those beside large responses, if those are clearly larger."""
     differences, _, activities = changes
     order = np.argsort(activities, kind="stable")
-    count = max(int((activities <= MAX_EXACT_ACTIVITY).sum()), MIN_DIFFERENCE_COUNT)
-    if count + 3 > len(order):
+    count = int((activities <= MAX_EXACT_ACTIVITY).sum())
+    count = count if count >= MIN_DIFFERENCE_COUNT else max(len(order) // 4, MIN_DIFFERENCE_COUNT)
+    if count + 3 > len(order) or activities[order[0]] == activities[order[-1]]:
         return changes
     # A misfit lifts many changes. Bursts of noise, which can pass for responses, lift few.
     calm, active = (np.abs(differences[x]) for x in (order[:count], order[count:]))
@@ -175,6 +160,7 @@ def _collect_differences(
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
+        is_usable &= ~_mark_misplaced_steps(fit)
         is_quiet = _mark_quiet_readings(channel, fit, unscreened)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances)[1:]

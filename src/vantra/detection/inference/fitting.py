@@ -24,6 +24,7 @@ REFIT_GROWTH = 3.3
 # The noise is fitted until its scale changes by less than this factor, or this many times.
 MAX_SCALE_RATIO = 1.35
 MAX_NOISE_PASS_COUNT = 3
+MIN_PRECISE_COUNT = 75  # Changes from which the noise unit has a standard error of a tenth.
 
 
 class ChannelFit(NamedTuple):
@@ -58,10 +59,12 @@ class _Fitter:
         state = model.lines, neighbors.list_curves(self.channel)
         if state != self._fitted_state:
             self._fits, self._fitted_state = {}, state
-        for segment in reversed(segments):
+        for segment in segments:
             if id(segment) not in self._fits:
-                is_new = segment is self.model.segments[-1]
-                self._fits[id(segment)] = calibration.fit_segment(self.channel, segment, model, is_new)
+                design = self.channel.build_design(segment, model)
+                self._fits[id(segment)] = fit = SegmentFit(segment, design, model) if design else None
+                if fit:
+                    fit.fit_exposure()
         return [fit for segment in segments if (fit := self._fits[id(segment)])]
 
     def add_segment(self, segment: Segment) -> None:
@@ -100,7 +103,11 @@ class _Fitter:
         growth = REFIT_GROWTH
         if noise.is_stale or noise.is_unexplained or not channel.is_calibrated:
             growth **= 1 / 4
-        elif noise.placebo_factor > 1 or is_red(channel.build_spectrum()):
+        elif (
+            noise.placebo_factor > 1
+            or is_red(channel.build_spectrum())
+            or noise.difference_count < MIN_PRECISE_COUNT
+        ):
             growth **= 1 / 2  # Its tests are expensive, and a few readings often make them seem more so.
         return self._count_readings() >= growth * noise.fitted_count
 
@@ -152,7 +159,3 @@ def update_fit(channel: ChannelState, senders: Collection[int] | None) -> Channe
     for name in ChannelModel.__struct_fields__:
         setattr(channel.model, name, getattr(fit.model, name))
     return fit
-
-
-def review_neighbors(channel: ChannelState, fit: ChannelFit) -> None:
-    """Unused."""

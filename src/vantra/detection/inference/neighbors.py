@@ -29,6 +29,9 @@ MAX_SURVEY_COUNT = 400
 MAX_CURVE_READING_COUNT = 1000
 # A neighbor holds if it raises the variance of the looks by more than its hold would raise the cost.
 MAX_EXPOSURE_LOSS = 1.9
+# Ratios of variances that are worth another fit: two standard errors of 100 readings, and of 400.
+MISFIT_RATIO = 1.35
+NEW_CURVE_RATIO = 1.15
 # Readings after which a misfit is no longer put down to a lack of them.
 MIN_MISFIT_READING_COUNT = 40
 
@@ -60,7 +63,7 @@ def _has_misfit(fit: SegmentFit) -> bool:
     return bool(
         fit.disturbance_count > 2 * fit.model.disturbance_rate * len(fit.trials) + 1
         or is_wrong.any()
-        or fit.compute_exposure_loss() > MAX_EXPOSURE_LOSS**0.5
+        or fit.compute_exposure_loss() > MISFIT_RATIO
     )
 
 
@@ -135,7 +138,7 @@ class _CurveLearner:
         }
         for key in sorted(outdated, key=lambda key: (-self.curves[key].variance, key)):
             terms, lag = self.curves[key].get_terms(), self.curves[key].lag
-            starts[key] = CurveStart(terms, lag, get_lag(key[0]), EXPECTED_CURVE_PENALTY, True)
+            starts[key] = CurveStart(terms, lag, get_lag(key[0]), EXPECTED_CURVE_PENALTY, not self.has_misfit)
         return starts
 
     def search_curves(self, candidates: Sequence[LogKey], outdated: Sequence[LogKey]) -> float:
@@ -157,7 +160,7 @@ class _CurveLearner:
                 break
             self.curves, total_ratio = curves, total_ratio * ratio
             _store_curves(self.channel, curves)
-            if ratio < MAX_EXPOSURE_LOSS**0.5:
+            if ratio < MISFIT_RATIO:
                 break
             # The weights were those of a much larger noise, which hid detail and weaker responses.
             candidates, limit = sorted(logged - curves.keys()), self.channel.model.noise.scale**2 / 4
@@ -168,7 +171,7 @@ class _CurveLearner:
 def update_curves(channel: ChannelState, newest: SegmentFit, fit_segments: FitSegments) -> bool:
     """Learn from the logs of the `newest` segment, and drop those that show nothing.
 
-    Returns whether new curves explain much of what passed for noise.
+    Returns whether the curves now explain much of what passed for noise.
     """
     learner, model, segment = _CurveLearner(channel, newest, fit_segments), channel.model, newest.segment
     known = learner.curves
@@ -176,7 +179,7 @@ def update_curves(channel: ChannelState, newest: SegmentFit, fit_segments: FitSe
     table = survey.add_segment(model.survey, newest, logs)
     gains, candidates = learner.survey_newest([log.key for log in logs], table)
     ratio = learner.search_curves(candidates, learner.list_outdated_curves())
-    if logs and ratio > MAX_EXPOSURE_LOSS**0.25:
+    if logs and ratio > NEW_CURVE_RATIO:
         logs = [log for log in logs if log.key not in learner.curves]
         table = survey.add_segment(model.survey, fit_segments([segment])[0], logs)
     model.survey = table
@@ -187,7 +190,7 @@ def update_curves(channel: ChannelState, newest: SegmentFit, fit_segments: FitSe
         for log in segment.logs
         if log.key in learner.curves or gains.get(log.key, 0.0) > STORED_LOG_GAIN or log.sender in expected
     ]
-    return ratio > MAX_EXPOSURE_LOSS**0.25 and bool(learner.curves.keys() - known.keys())
+    return ratio > (NEW_CURVE_RATIO if learner.curves.keys() - known.keys() else MISFIT_RATIO)
 
 
 def update_holds(channel: ChannelState, fit: SegmentFit) -> None:

@@ -14,7 +14,19 @@ from scipy.linalg import solve_triangular
 
 from vantra.detection.evidence import LogKey
 from vantra.detection.signal import kalman
-from vantra.detection.signal.curves import HIGH, KNEE, LOW, Curve, evaluate_terms, filter_trials
+from vantra.detection.signal.curves import (
+    HIGH,
+    KNEE,
+    LOW,
+    RAMP,
+    SATURATION,
+    SHAPE,
+    SQUARE,
+    STEP,
+    Curve,
+    evaluate_terms,
+    filter_trials,
+)
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.stepwise import select_columns
 from vantra.experiment.compilation import compile_kernel
@@ -26,20 +38,24 @@ KNEE_PENALTY = 1.5
 # The same for a lag other than the expected one.
 LAG_PENALTY = 4.0
 MAX_TERM_COUNT = 12
+# With more terms than this, the search starts again without steps, of which several can imitate a ramp.
+MAX_SIMPLE_TERM_COUNT = 4
 MIN_READINGS_PER_TERM = 6
 # Trials beyond a knee. A term for fewer could describe a spike.
 MIN_TRIALS_PER_TERM = 3
 MAX_ITERATION_COUNT = 6
-# At most one reading in this many is masked as a disturbance. More frequent ones may be a neighbor's steps.
-READINGS_PER_DISTURBANCE = 25
+# More disturbances in a segment may be a neighbor's steps. Then only those far above their median are masked.
+MAX_MASKED_COUNT = 2
+MASKED_SIZE_RATIO = 3.0
 # A look with a larger score is fitted freely, so that a tuner which reacts to it cannot explain it.
 FREE_LOOK_SCORE = 2.0
 
 _SIDES = ((1.0, 0.0), (0.0, 1.0))
 _SMOOTH_TERMS = np.array(
-    [(1, 0, 1, -1), (2, 0, 1, 1), *((power, 0, *side) for power in range(3) for side in _SIDES)], float
+    [(RAMP, 0, 1, -1), (SQUARE, 0, 1, 1), *((x, 0, *side) for x in (STEP, RAMP, SQUARE) for side in _SIDES)],
+    float,
 )
-_KNEE_QUANTILES = np.arange(1, 7) / 7
+_KNEE_QUANTILES = np.arange(1, 6) / 6
 _KNEE_OFFSETS = np.outer([-1, 1], 3.0 ** np.arange(-5.3, -2)).ravel()  # Of the explored range.
 _LAG_OFFSETS = np.array([(x, y) for x in (0, -1, 1) for y in (0, -0.5, 0.5, -1, 1)], float)
 _TIME_CONSTANT_TRIALS = (0.0, 0.5, 1.2, 3.0, 7.0, 17.0, 40.0)
@@ -65,10 +81,11 @@ class CurveStart(NamedTuple):
 
 def _whiten_segment(fit: SegmentFit) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return a filter, the whitened readings, and an orthonormal basis of the terms that are not curves."""
-    design, extras, count = fit.design, fit.extras.copy(), len(fit.trials)
-    if (limit := 1 + count // READINGS_PER_DISTURBANCE) < fit.disturbance_count:
+    design, extras = fit.design, fit.extras.copy()
+    if fit.disturbance_count > MAX_MASKED_COUNT:
         extras[kalman.SPIKES] -= design.added_variances
-        extras[:2] *= extras[:2] >= np.sort(extras[:2], axis=None)[-limit]
+        typical = np.sort(extras[:2], axis=None)[-1 - fit.disturbance_count // 2]
+        extras[:2] *= extras[:2] > MASKED_SIZE_RATIO**2 * typical
         extras[kalman.SPIKES] += design.added_variances
     rows = kalman.build_filter(fit.trials, fit.model.spectrum, extras)
     is_look = np.arange(len(fit.is_selected)) < len(design.looks)
@@ -173,18 +190,20 @@ class StackedReadings:
 
 def _list_candidate_terms(terms: FloatArray, sides: Sequence[FloatArray]) -> FloatArray:
     """Return `terms`, their variations and a coarse grid. `sides` are the sorted distances from neutral."""
-    rows = [(power, knee, high, low) for power, knee, high, low in terms.tolist()]
+    rows = [(shape, knee, high, low) for shape, knee, high, low in terms.tolist()]
     for distances, side in zip(sides, _SIDES, strict=True):
         if len(distances) < 2 * MIN_TRIALS_PER_TERM:
             continue
         limit, span = distances[-1 - MIN_TRIALS_PER_TERM], distances[-1] - distances[0]
         knees = distances[(_KNEE_QUANTILES * len(distances)).astype(int)].tolist()
         knees += [row[KNEE] for row in rows[: len(terms)] if row[KNEE]]
-        rows += [(power, knee, *side) for knee in knees if knee <= limit for power in (0.0, 1.0)]
-        for power, center, high, low in rows[: len(terms)]:
+        rows += [
+            (shape, knee, *side) for knee in knees if knee <= limit for shape in (STEP, RAMP, SATURATION)
+        ]
+        for shape, center, high, low in rows[: len(terms)]:
             if center and (high, low) == side:
                 rows += [
-                    (power, x, *side) for x in (center + span * _KNEE_OFFSETS).tolist() if 0 < x <= limit
+                    (shape, x, *side) for x in (center + span * _KNEE_OFFSETS).tolist() if 0 < x <= limit
                 ]
     return np.array(list(dict.fromkeys([*rows, *map(tuple, _SMOOTH_TERMS.tolist())])))
 
@@ -254,12 +273,12 @@ class _Search:
     def search_wide_lags(self, start: CurveStart) -> Lag:
         trial_seconds = self.readings.trial_seconds
         delays = np.unique(
-            np.maximum(start.lag.delay + trial_seconds * np.arange(-1.5, 0.6, 0.5), -trial_seconds)
+            np.maximum(start.lag.delay + trial_seconds * np.arange(-1.5, 1.0, 1 / 3), -trial_seconds)
         )
         grid = [
             (trials * trial_seconds, delay) for trials in _TIME_CONSTANT_TRIALS for delay in delays.tolist()
         ]
-        lags = np.vstack([_to_rows(start.expected_lag), grid])
+        lags = np.vstack([_to_rows(start.expected_lag, start.lag), grid])
         return Lag(*lags[self.score_lags(start.terms, lags).argmax()].tolist())
 
     def select_terms(self, terms: FloatArray, lag: Lag) -> tuple[FloatArray, float]:
@@ -273,9 +292,25 @@ class _Search:
         count = min(self.freedoms, int(self.mark_active_readings(lag).sum()))
         max_count = min(max(int(count / MIN_READINGS_PER_TERM), 1), MAX_TERM_COUNT)
         penalties = TERM_PENALTY + KNEE_PENALTY * (candidates[:, KNEE] > 0)
-        is_selected = select_columns(products, penalties, len(terms), self.freedoms, max_count)
-        candidates[:, HIGH:] *= products[:-1, -1:]
-        return candidates[is_selected], self.null_sum - float(products[-1, -1])
+        results = [self._select_columns(products, penalties, np.arange(len(terms)), max_count)]
+        if len(results[0][1]) > MAX_SIMPLE_TERM_COUNT:
+            continuous = np.where(candidates[:, SHAPE] == STEP, np.inf, penalties)
+            start = self._select_columns(products, continuous, np.arange(0), max_count)[1]
+            results.append(self._select_columns(products, penalties, start, max_count))
+        _, indexes, coefficients, explained = max(results, key=lambda result: result[0])
+        candidates[indexes, HIGH:] *= coefficients[:, None]
+        return candidates[indexes], explained
+
+    def _select_columns(
+        self, products: FloatArray, penalties: FloatArray, start: NDArray[np.int64], max_count: int
+    ) -> tuple[float, NDArray[np.int64], FloatArray, float]:
+        """Return the net gain, the selected columns, their coefficients and the sum of squares explained."""
+        products, is_selected = products.copy(), np.zeros(len(penalties), bool)
+        is_selected[start] = True
+        indexes = select_columns(products, penalties, is_selected, self.freedoms, max_count).nonzero()[0]
+        explained = self.null_sum - float(products[-1, -1])
+        gain = float(self.compute_gains(np.array(explained)) - penalties[indexes].sum())
+        return gain, indexes, products[indexes, -1], explained
 
     def fit_curve(self, start: CurveStart) -> Curve | None:
         """Alternate between the terms and the lag. Return None if the curve does not gain its penalty."""

@@ -6,9 +6,11 @@ import numpy as np
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
-# The columns of a table of terms. At position u, a term is 0 up to `abs(u) == KNEE`. Beyond that, it is
-# `(abs(u) - KNEE) ** POWER` times `HIGH` or `LOW`, by the sign of u. A power of 0 is a step.
-POWER, KNEE, HIGH, LOW = range(4)
+# The columns of a table of terms. At position u, a term is its shape at `abs(u)`, times `HIGH` or `LOW` by
+# the sign of u.
+SHAPE, KNEE, HIGH, LOW = range(4)
+# A saturation is linear up to its knee. The other shapes are 0 up to there.
+STEP, RAMP, SQUARE, SATURATION = range(4)
 
 
 class Curve(msgspec.Struct, array_like=True, frozen=True):
@@ -41,10 +43,12 @@ def evaluate_terms(positions: FloatArray, terms: FloatArray) -> FloatArray:
     for index in range(len(positions)):
         side = HIGH if positions[index] > 0 else LOW
         for term in range(len(terms)):
-            excess, power = abs(positions[index]) - terms[term, KNEE], terms[term, POWER]
-            if excess > 0:
-                values[index, term] = terms[term, side] * (excess if power else 1.0)
-                values[index, term] *= excess if power == 2 else 1.0
+            shape, excess = terms[term, SHAPE], abs(positions[index]) - terms[term, KNEE]
+            if shape == SATURATION:
+                values[index, term] = terms[term, side] * (terms[term, KNEE] + min(excess, 0.0))
+            elif excess > 0:
+                values[index, term] = terms[term, side] * (1.0 if shape == STEP else excess)
+                values[index, term] *= excess if shape == SQUARE else 1.0
     return values
 
 

@@ -80,7 +80,9 @@ class _Transients:
         freedoms = float(np.count_nonzero(weights) - own.shape[1])
         if freedoms >= 8:
             penalties = np.full(columns.shape[1], NEIGHBOR_PENALTY)
-            is_selected = select_columns(series.T @ series, penalties, 0, freedoms, int(freedoms / 3))
+            is_selected = select_columns(
+                series.T @ series, penalties, penalties < 0, freedoms, int(freedoms / 3)
+            )
             self.fixed = np.vstack([columns[:, is_selected].T, self.fixed[-3:]])
 
     def weigh_readings(self, fit: _Fit) -> None:

@@ -142,20 +142,6 @@ class SegmentFit:
             (quiet**2).sum() / ((self.whitened[:, :count] ** 2).sum() + 1e-30)
         )
 
-    def find_sharp_responses(self) -> dict[int, float]:
-        """Return, by sender, the delay after which level shifts follow both edges of one of its pulses."""
-        design, tolerance = self.design, self.model.trial_seconds / 2
-        shifts = design.times[self.extras[kalman.SHIFTS] > 0]
-        if len(shifts) < 2 or not len(design.pulses):
-            return {}
-        rises, falls = shifts - design.pulses[:, 1:2], shifts - design.pulses[:, 2:3]
-        is_match = (np.abs(rises[:, :, None] - falls[:, None]) <= tolerance).any(axis=2) & (rises > 0)
-        # Of the pulses with the same width, the latest one is the likely cause.
-        rises = np.where(is_match, rises, np.inf)[:, is_match.any(axis=0)]
-        senders = design.looks["sender"][design.pulses[rises.argmin(axis=0), 0].astype(int)]
-        delays = np.maximum(rises.min(axis=0) - tolerance, 0.0)
-        return dict(sorted(zip(senders.tolist(), delays.tolist(), strict=True), reverse=True))
-
 
 def share_lines(fits: Sequence[SegmentFit]) -> None:
     """Solve each fit again with what all the others show of the spectral lines."""

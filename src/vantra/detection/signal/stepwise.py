@@ -22,9 +22,13 @@ def _sweep_term(products: FloatArray, is_selected: NDArray[np.bool_], term: int)
 
 @compile_kernel
 def select_columns(
-    products: FloatArray, penalties: FloatArray, start_count: int, freedoms: float, max_count: int
+    products: FloatArray,
+    penalties: FloatArray,
+    is_initial: NDArray[np.bool_],
+    freedoms: float,
+    max_count: int,
 ) -> NDArray[np.bool_]:
-    """Start with the first `start_count` terms, and exchange, drop or add one while that gains its penalty.
+    """Start with the terms of `is_initial`, and exchange, drop or add one while that gains its penalty.
 
     `products` is the Gram matrix of the terms and the readings. It is swept in place.
     """
@@ -32,8 +36,8 @@ def select_columns(
     is_selected, floors = np.zeros(size, np.bool_), np.empty(size + 1)
     for term in range(size + 1):
         floors[term] = (1e-7 if term < size else 1e-9) * products[term, term] + 1e-30
-    for term in range(start_count):
-        if products[term, term] > floors[term] and count < max_count:
+    for term in range(size):
+        if is_initial[term] and products[term, term] > floors[term] and count < max_count:
             _sweep_term(products, is_selected, term)
             count += 1
     for _ in range(2 * max_count):

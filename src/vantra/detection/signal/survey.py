@@ -9,7 +9,7 @@ from scipy.signal import lfilter
 
 from vantra.detection.evidence import LogKey, ParameterLog, Table
 from vantra.detection.signal.curve_search import CurveStart, StackedReadings
-from vantra.detection.signal.curves import evaluate_terms, filter_trials
+from vantra.detection.signal.curves import RAMP, STEP, evaluate_terms, filter_trials
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.responses import MAX_LONG_DELAY_TRIALS
 from vantra.experiment.compilation import compile_kernel
@@ -26,10 +26,10 @@ SURVEY_DTYPE = np.dtype(
         ("null_variance", "<f4"),  # Of the first score, without a response.
     ]
 )
-_ODD_AND_EVEN = np.array([(1, 0, 1, -1), (1, 0, 1, 1)], float)
+_ODD_AND_EVEN = np.array([(RAMP, 0, 1, -1), (RAMP, 0, 1, 1)], float)
 # One of these correlates well with any response that is monotonic on each side, or that peaks at mid-range.
 _SHAPES = np.array(
-    [*_ODD_AND_EVEN, (1, 0, 1, 0), (1, 0, 0, 1), (0, 0.6, 1, 0), (0, 0.6, 0, 1), (0, 0, 1, -1)]
+    [*_ODD_AND_EVEN, (RAMP, 0, 1, 0), (RAMP, 0, 0, 1), (STEP, 0.6, 1, 0), (STEP, 0.6, 0, 1), (STEP, 0, 1, -1)]
 )
 SLOW_TIME_CONSTANT_TRIALS = 4.0
 # The log of the number of independent lags that a survey tries besides the expected one.
@@ -117,7 +117,7 @@ def add_segment(survey: bytes, fit: SegmentFit, logs: Sequence[ParameterLog]) ->
     if not logs or is_usable.sum() < 3:
         return survey
     changes = _clip_residuals(np.diff(fit.residuals)[is_usable])
-    variance = max(float(changes @ changes) / len(changes), 0.1)
+    variance = max(float(changes @ changes) / len(changes), 1e-8)
     correlation = float(changes[1:] @ changes[:-1]) / len(changes) / variance
     trials = (log.get_trials() for log in logs)
     parts = [filter_trials(design.times, x, evaluate_terms(y, _ODD_AND_EVEN), lags) for x, y in trials]

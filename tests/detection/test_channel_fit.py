@@ -1,0 +1,182 @@
+"""The fit of a channel beside exploring neighbors. Its noise unit is 1, and its trials take 15 s."""
+
+import msgspec
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.detection.sweeps import build_coupling, build_scenario
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Neighbor, ParameterLog, Segment
+from vantra.detection.inference.fitting import fit_channel, update_fit
+from vantra.detection.inference.neighbors import list_curves
+from vantra.detection.ledger import Ledger
+from vantra.detection.receiver import open_pairs
+from vantra.detection.requests import build_payload
+from vantra.detection.signal.curves import filter_trials
+from vantra.detection.signal.own_lag import OwnLag
+from vantra.experiment import demand
+from vantra.experiment.lag import Lag
+from vantra.fleet.topology import Topology
+from vantra.simulation.ideal_sweep import IdealSweep
+
+pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
+
+TRIAL_SECONDS = 15.0
+LOOKS = np.array([(23, 0, True)], LOOK_DTYPE).tobytes()
+PULSES = np.array([(0, 90, 150)], PULSE_DTYPE).tobytes()
+SHAPES = {
+    "linear": lambda u: u,
+    "dead_zone": lambda u: np.sign(u) * np.maximum(np.abs(u) - 0.43, 0) / 0.57,
+    "saturation": lambda u: np.clip(u / 0.31, -1, 1),
+    "rare_step": lambda u: 1.0 * (u > 0.66),
+    "midrange_peak": lambda u: np.maximum(1 - np.abs(u - 0.4) / 0.3, 0),
+    "exponential": lambda u: np.expm1(2 * u) / np.expm1(2),
+}
+
+
+def compute_dense_response(times, starts, targets, lag):
+    return targets[0] + np.diff(targets) @ lag.compute_step_responses(times, starts[1:])
+
+
+def build_channel():
+    topology = Topology(build_scenario("abcdefghijklmnopqrstuvwxy", []).fleet)
+    channel = Ledger(topology, open_pairs(topology, "a", None, 1)).channels[0]
+    channel.model.own_lag = OwnLag(Lag(0.0), 0.0, is_verified=True)
+    return channel
+
+
+def build_segment(rng, index, responses, count=100, explored_count=None, noise=None):
+    """`responses` has each exploring sender's function of its positions, and its lag."""
+    times = TRIAL_SECONDS * (np.arange(count) + 0.5)
+    values, logs, explorers = rng.normal(size=count) if noise is None else noise.copy(), [], []
+    for sender, (compute_targets, lag) in enumerate(responses):
+        starts = (TRIAL_SECONDS * (np.arange(-60, count) + rng.random())).astype("<f4")
+        positions = rng.uniform(-0.8, 0.8, len(starts)).astype("<f2")
+        held_until = 0.0
+        if explored_count:
+            positions[:-explored_count], held_until = 0.0, starts[-explored_count]
+        values += compute_dense_response(times, starts, compute_targets(positions.astype(float)), lag)
+        logs.append(ParameterLog(sender, "x", starts.tobytes(), positions.tobytes()))
+        explorers.append((sender, -held_until, held_until, True, False))
+    baseline = float(np.median(values))
+    readings = (x.astype("<f4").tobytes() for x in (times, values - baseline))
+    explorers = np.array(explorers, EXPLORER_DTYPE).tobytes()
+    return Segment(3600.0 * index, baseline, *readings, LOOKS, PULSES, [0.0], explorers, logs)
+
+
+def build_segments(seed, responses, segment_count=4):
+    rng = np.random.default_rng(seed)
+    return [build_segment(rng, index, responses) for index in range(segment_count)]
+
+
+def add_segments(channel, segments):
+    for segment in segments:
+        channel.model.segments.append(segment)
+        update_fit(channel, set())
+    return channel
+
+
+def scale_shape(name, size, time_constant=0.0, delay=0.0):
+    return lambda positions: size * SHAPES[name](positions), Lag(time_constant, delay)
+
+
+@pytest.mark.parametrize("lag", [Lag(0.0), Lag(0.0, 37.0), Lag(8.0), Lag(200.0, 51.0)])
+def test_filtered_trials_equal_the_sum_of_their_steps(lag):
+    rng = np.random.default_rng(0)
+    times, starts = np.sort(rng.uniform(0, 900, 50)), np.sort(rng.uniform(-100, 900, 70))
+    targets = rng.normal(size=70)
+    response = filter_trials(times, starts, targets[:, None], np.array([(lag.time_constant, lag.delay)]))
+    assert response[:, 0] == pytest.approx(compute_dense_response(times, starts, targets, lag), abs=1e-9)
+
+
+@pytest.mark.parametrize("lag", [(0, 0), (0, 100), (15, 0), (110, 40), (0, -6)], ids=str)
+@pytest.mark.parametrize("shape", SHAPES)
+def test_strong_neighbor_stays_out_of_the_noise_unit(shape, lag):
+    responses = [scale_shape(shape, 60, *lag), *[scale_shape("linear", 0)] * 5]
+    channel = add_segments(build_channel(), build_segments(1, responses))
+    curves = list_curves(channel)
+    assert list(curves) == [(0, "x")]
+    assert curves[0, "x"].lag.total_seconds == pytest.approx(sum(lag), abs=TRIAL_SECONDS / 2, rel=0.15)
+    assert channel.is_calibrated
+    assert 0.7 < channel.model.noise.unit < 1.25
+    assert not channel.model.neighbors[0].must_hold
+
+
+def test_two_strong_nonlinear_neighbors_are_separated():
+    responses = [scale_shape("saturation", 200, 0, 79), scale_shape("exponential", 300, 30, 0)]
+    channel = add_segments(build_channel(), build_segments(2, responses))
+    assert 0.7 < channel.model.noise.unit < 1.25
+
+
+def test_neighbors_too_weak_to_fit_stay_out_of_the_noise_unit():
+    responses = [scale_shape("linear", 0.5)] * 24  # Together they raise the deviation by half.
+    units = [add_segments(build_channel(), build_segments(x, responses)).model.noise.unit for x in range(5)]
+    assert 0.85 < np.mean(units) < 1.15
+
+
+def test_a_few_trials_that_match_a_disturbance_give_no_curve():
+    for seed in range(10):
+        rng = np.random.default_rng(seed)
+        noise = rng.normal(size=100) * np.repeat([1, 50], [96, 4])
+        segment = build_segment(rng, 0, [scale_shape("linear", 0)] * 20, explored_count=4, noise=noise)
+        assert not list_curves(add_segments(build_channel(), [segment]))
+
+
+def test_logs_without_a_response_are_not_stored():
+    channel = add_segments(build_channel(), build_segments(3, [scale_shape("linear", 0)] * 20))
+    assert sum(len(segment.logs) for segment in channel.model.segments) < 0.25 * 4 * 20
+
+
+def test_bursts_beside_neighbors_without_a_response_count_as_noise():
+    rng = np.random.default_rng(4)
+    segments = [build_segment(rng, 0, [])]
+    for index in range(1, 4):
+        noise = rng.normal(size=100) + 30 * (rng.random(100) < 0.1)
+        segments.append(build_segment(rng, index, [scale_shape("linear", 0)] * 3, noise=noise))
+    assert add_segments(build_channel(), segments).model.noise.unit > 5
+
+
+def test_misfit_makes_its_neighbor_hold_and_leaves_the_noise_unit():
+    rng, channel = np.random.default_rng(5), build_channel()
+    erratic = (lambda positions: 20 * positions * rng.normal(1, 0.25, len(positions)), Lag(0.0))
+    channel.model.neighbors[0] = Neighbor(size=20.0)
+    add_segments(channel, [build_segment(rng, 0, []), *build_segments(5, [erratic])[1:]])
+    assert channel.model.neighbors[0].must_hold
+    assert channel.model.noise.unit < 1.25
+
+
+@pytest.mark.parametrize(("size", "is_kept"), [(40, True), (0, False)])
+def test_curve_of_an_earlier_sweep_is_kept_until_readings_refute_it(size, is_kept):
+    channel = add_segments(build_channel(), build_segments(6, [scale_shape("dead_zone", 40, 30)]))
+    curves, channel.model.segments = list_curves(channel), []
+    add_segments(
+        channel, [build_segment(np.random.default_rng(7), 9, [scale_shape("dead_zone", size, 30)], 40)]
+    )
+    assert list_curves(channel) == (curves if is_kept else {})
+
+
+def test_fit_from_scratch_equals_the_incremental_one():
+    responses = [scale_shape("rare_step", 30, 20, 20), scale_shape("linear", 2), scale_shape("linear", 0)]
+    rng = np.random.default_rng(8)
+    segments = [build_segment(rng, x, responses, count) for x, count in enumerate((20, 90, 15, 60, 110, 30))]
+    prior, repeated = build_channel(), build_channel()
+    arguments = msgspec.msgpack.encode((segments, prior.model))
+    expected = fit_channel(segments, prior).model
+    assert msgspec.msgpack.encode((segments, prior.model)) == arguments
+    for segment in segments:
+        add_segments(repeated, [replace(segment)])
+        update_fit(repeated, set(range(24)))
+    assert len(expected.neighbors) == 2
+    assert add_segments(build_channel(), segments).model == expected == repeated.model
+
+
+@pytest.mark.parametrize("is_reporting", [True, False])
+def test_coupled_neighbor_holds_for_screening_only_if_it_reports_nothing(is_reporting):
+    silent = () if is_reporting else ("b",)
+    sweep = IdealSweep(build_scenario("abcdef", [build_coupling("ba", 40)], non_reporting_loops=silent), 0)
+    sweep.run_rounds()
+    sweep.states["a"] = open_pairs(sweep.topology, "a", sweep.states["a"], 2, ["c"])
+    ledger = Ledger(sweep.topology, sweep.states["a"])
+    ledger.pairs[0].is_silent = not is_reporting
+    rows = np.frombuffer(demand.decode_payload(build_payload(ledger)).neighbors, demand.NEIGHBOR_DTYPE)
+    assert rows[["is_noisy", "is_covariate"]][rows["sender"] == 0].tolist() == [(not is_reporting, True)]
