@@ -33,7 +33,8 @@ def create_agent() -> vantra.Agent:
 
 
 def measure_error(agent: vantra.Agent, trial: optuna.Trial) -> float:
-    low, high = agent.narrow_range("setpoint", 16.5, 21.5)  # Follows a diagnosis; see docs/diagnosis.md.
+    # Follows a diagnosis. Inside `wrap_objective`, this also works for samplers that need a constant range.
+    low, high = agent.narrow_range("setpoint", 16.5, 21.5)
     request_plant("parameters", {"setpoint": trial.suggest_float("setpoint", low, high)})
     time.sleep(TRIAL_SECONDS)
     return abs(request_plant("channels")["supply_temp"] - TARGET_TEMPERATURE)

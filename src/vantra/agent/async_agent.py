@@ -2,11 +2,12 @@
 
 import asyncio
 import contextlib
+import math
 import os
 import random
 from collections.abc import Mapping, Sequence
 from concurrent.futures import Future
-from typing import Self
+from typing import NamedTuple, Self
 
 from vantra.agent.callbacks import (
     ApplyCallback,
@@ -37,6 +38,13 @@ from vantra.protocol.records import VoidReason
 # Event-loop seconds.
 FIRST_CONFIGURATION_TIMEOUT_SECONDS = 2.0
 FLUSH_TIMEOUT_SECONDS = 2.0
+
+
+class RangeRequest(NamedTuple):
+    """The arguments and the result of a call of `narrow_range`."""
+
+    full_range: tuple[float, float]
+    narrowed_range: tuple[float, float]
 
 
 def convert_parameters(values: Mapping[str, float]) -> Values:
@@ -127,6 +135,7 @@ class AsyncAgent:
             loop_id, incarnation, self.owner_limits, frozenset(self._callbacks), self._clock.speed
         )
         self._machine.reports_trials = reports_trials
+        self.range_requests: dict[str, RangeRequest] = {}  # The last of each parameter.
         self._driver: Driver | None = None
         self._session_task: asyncio.Task[None] | None = None
 
@@ -150,9 +159,24 @@ class AsyncAgent:
         return dict(self._machine.recommendation.ranges)
 
     def narrow_range(self, parameter: str, minimum: float, maximum: float) -> tuple[float, float]:
-        """Return `minimum` and `maximum`, each clamped to the recommended range of `parameter`, if any."""
-        lower, upper = self._machine.recommendation.ranges.get(parameter, (minimum, maximum))
-        return min(max(minimum, lower), upper), max(min(maximum, upper), lower)
+        """Return `minimum` and `maximum`, each clamped to the recommended range of `parameter`, if any.
+
+        That range is rounded inward to the parameter's step. Without one it is rounded to integers if
+        `minimum`, `maximum` and all values that the agent has seen of the parameter have the type `int`.
+        """
+        narrowed = minimum, maximum
+        if bounds := self._machine.recommendation.ranges.get(parameter):
+            context = self._machine.context
+            loop, resolution = context.configuration.loop, context.resolution
+            lower, upper = (resolution.round_values(loop, {parameter: x}, {})[parameter] for x in bounds)
+            step = resolution.get_step(parameter)
+            if isinstance(minimum, int) and isinstance(maximum, int):
+                is_integer = step % 1 == 0 if step else resolution.has_only_int_values(parameter)
+                if is_integer and math.ceil(lower) <= upper:
+                    lower, upper = math.ceil(lower), math.floor(upper)
+            narrowed = min(max(minimum, lower), upper), max(min(maximum, upper), lower)
+        self.range_requests[parameter] = RangeRequest((minimum, maximum), narrowed)
+        return narrowed
 
     async def __aenter__(self) -> Self:
         await self.start()

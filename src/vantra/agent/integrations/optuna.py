@@ -9,7 +9,7 @@ from numbers import Real
 from typing import Any, TypeVar, cast
 
 import optuna
-from optuna.distributions import BaseDistribution
+from optuna.distributions import BaseDistribution, FloatDistribution, IntDistribution
 from optuna.storages import BaseStorage
 from optuna.trial import FrozenTrial, TrialState
 
@@ -25,6 +25,51 @@ def _select_loop_values(agent: Agent, params: Mapping[str, Any]) -> dict[str, fl
     return {
         n: params[n] for n, v in params.items() if n in names and isinstance(v, Real) and math.isfinite(v)
     }
+
+
+def _replace_bounds(distribution: BaseDistribution, bounds: tuple[float, float]) -> BaseDistribution:
+    low, high = bounds
+    if isinstance(distribution, IntDistribution):
+        return IntDistribution(int(low), int(high), distribution.log, distribution.step)
+    if isinstance(distribution, FloatDistribution):
+        return FloatDistribution(low, high, distribution.log, distribution.step)
+    return distribution
+
+
+def _restore_range(agent: Agent, name: str, value: float, distribution: BaseDistribution) -> BaseDistribution:
+    """Return `distribution` with the arguments of the `narrow_range` call that gave its bounds.
+
+    Samplers such as CMA-ES and GP sample a parameter at random once its stored distribution has changed.
+    """
+    request = agent.async_agent.range_requests.get(name)
+    if request and request.narrowed_range != request.full_range:
+        full = _replace_bounds(distribution, request.full_range)
+        if _replace_bounds(distribution, request.narrowed_range) == distribution and full._contains(value):
+            return full
+    return distribution
+
+
+def _sample_narrowed_space(agent: Agent, trial: optuna.Trial) -> None:
+    """Replace `Trial.relative_params`, which would sample the stored ranges."""
+    requests = dict(agent.async_agent.range_requests)
+    if trial._relative_params is not None or requests.keys().isdisjoint(agent.recommended_ranges):
+        return
+    frozen_trial, sampler = trial._cached_frozen_trial, trial.study.sampler
+    study = optuna.pruners._filter_study(trial.study, frozen_trial)
+    space = dict(sampler.infer_relative_search_space(study, frozen_trial))
+    names = sorted(space.keys() & requests.keys())
+    ranges = {name: agent.narrow_range(name, *requests[name].full_range) for name in names}
+    if all(ranges[name] == requests[name].full_range for name in names):
+        return
+    space |= {name: _replace_bounds(space[name], bounds) for name, bounds in ranges.items()}
+    if isinstance(sampler, optuna.samplers.CmaEsSampler):
+        # Its state is relative to the bounds, and diverges if they move. So each range has its own.
+        sampler = copy.copy(sampler)
+        sampler._attr_prefix += f"{ranges}:"
+        sampler._x0 = sampler._source_trials = None
+    # Optuna's samplers omit a parameter that has a single value.
+    trial.relative_search_space = {name: x for name, x in space.items() if not x.single()}
+    trial._relative_params = sampler.sample_relative(study, frozen_trial, trial.relative_search_space)
 
 
 class _AttemptStorage:
@@ -46,6 +91,7 @@ class _AttemptStorage:
         return getattr, (self._trial.study, "_storage")
 
     def set_trial_param(self, trial_id: int, name: str, value: float, distribution: BaseDistribution) -> None:
+        distribution = _restore_range(self._agent, name, value, distribution)
         self._storage.set_trial_param(trial_id, name, value, distribution)
         self.report_params({name: distribution.to_external_repr(value)})
 
@@ -95,6 +141,7 @@ def _isolate_attempt(agent: Agent, agent_trial: Trial, trial: optuna.trial.BaseT
     if not isinstance(trial, optuna.Trial):  # A `FixedTrial` or `FrozenTrial` writes to no study.
         yield
         return
+    _sample_narrowed_space(agent, trial)
     storage, attempt = trial.storage, _AttemptStorage(agent, agent_trial, trial)
     cache = trial._cached_frozen_trial
     initial_results = [copy.copy(x) for x in (cache.user_attrs, cache.system_attrs)]
@@ -119,7 +166,11 @@ def _isolate_attempt(agent: Agent, agent_trial: Trial, trial: optuna.trial.BaseT
 def wrap_objective(
     agent: Agent, objective: Callable[[optuna.Trial], _Value]
 ) -> Callable[[optuna.Trial], _Value]:
-    """Return an objective that waits out holds, and repeats a disturbed trial with the same parameters."""
+    """Return an objective that waits out holds, and repeats a disturbed trial with the same parameters.
+
+    The study stores the full range of a parameter whose bounds come from `agent.narrow_range`, and its
+    sampler gets the narrowed one.
+    """
 
     def run_objective(trial: optuna.Trial) -> _Value:
         while True:
@@ -154,8 +205,9 @@ def _rank_trials(study: optuna.Study) -> list[FrozenTrial]:
 
 
 class HoldAtBestCallback:
-    """A callback for `Study.optimize` that holds the loop at the best feasible trial within `limits`.
+    """A callback for `Study.optimize` that holds the loop at the best feasible trial.
 
+    The trial lies within the agent's `limits` and `recommended_ranges`.
     With several objectives, that is the Pareto-optimal trial with the lowest sum of ranks. It uses the
     numeric Optuna parameters that have the name of one of the loop's parameters.
     """
@@ -166,5 +218,10 @@ class HoldAtBestCallback:
     def __call__(self, study: optuna.Study, trial: FrozenTrial) -> None:
         agent = self._agent
         candidates = (_select_loop_values(agent, x.params) for x in _rank_trials(study) if _is_feasible(x))
-        limits = agent.async_agent.owner_limits
-        agent.set_hold_parameters(next((x for x in candidates if not limits.find_violation(x)), None))
+        limits, ranges = agent.async_agent.owner_limits, agent.recommended_ranges
+
+        def is_allowed(values: dict[str, float]) -> bool:
+            is_recommended = all(ranges[n][0] <= v <= ranges[n][1] for n, v in values.items() if n in ranges)
+            return is_recommended and not limits.find_violation(values)
+
+        agent.set_hold_parameters(next(filter(is_allowed, candidates), None))
