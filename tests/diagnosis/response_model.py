@@ -9,7 +9,7 @@ from vantra.diagnosis.directions import convert_values
 from vantra.diagnosis.recordings import Recording, Series
 from vantra.diagnosis.report import build_diagnosis
 from vantra.experiment.lag import Lag
-from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
+from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.topology import Topology
 from vantra.planning.diagnoses.planner import DiagnosisPlanner
 from vantra.planning.rounds.request import RoundRequest
@@ -25,12 +25,29 @@ def create_sender(names="a", **fields):
 
 
 def diagnose_response(
-    compute_effect, sender=None, *, seed=0, lag=NO_LAG, goal="minimize", moment="mean", tolerances=()
+    compute_effect,
+    sender=None,
+    *,
+    seed=0,
+    lag=NO_LAG,
+    goal="minimize",
+    moment="mean",
+    tolerances=(),
+    slow_part=None,
+    walk_sigma=0.0,
+    edit_readings=None,
+    max_hold_seconds=1800,
 ):
-    """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag."""
+    """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag.
+
+    `slow_part` is a second (compute_effect, lag), which the verdict lacks.
+    """
+    parts = [(compute_effect, lag), *([slow_part] if slow_part else [])]
     sender, rng = sender or create_sender(), np.random.default_rng(seed)
     receiver = Loop("receiver", ("r",), (Channel("c", goal=goal),))
-    topology = Topology(Fleet((Resource("r"),), (sender, receiver)))
+    topology = Topology(
+        Fleet((Resource("r"),), (sender, receiver), Settings(max_hold_seconds=max_hold_seconds))
+    )
     sizes = [compute_effect(**sender.compute_push_values(index)) for index in range(sender.probe_count)]
     effects = tuple(Effect("c", i, x, 0.3, 100, None, moment) for i, x in enumerate(sizes) if abs(x) > 1)
     verdict = Verdict(
@@ -67,12 +84,18 @@ def diagnose_response(
         (experiment,) = plan.experiments
         times = np.arange(plan.start + 7.5, plan.end, 15)
         edges = [(pulse.start, pulse.end) for pulse in experiment.pulses]
-        steps = lag.compute_step_responses(times, np.ravel(edges))
-        sizes = [compute_effect(**values) for values in experiment.compute_pulse_values(sender)]
-        response = sizes @ (steps[::2] - steps[1::2])
+        response = rng.normal(0, walk_sigma, len(times)).cumsum() if walk_sigma else np.zeros(len(times))
+        for compute_part, part_lag in parts:
+            steps = part_lag.compute_step_responses(times, np.ravel(edges))
+            sizes = [compute_part(**values) for values in experiment.compute_pulse_values(sender)]
+            response += sizes @ (steps[::2] - steps[1::2])
         values = rng.normal(100 + response) if moment == "mean" else rng.normal(100, 1 + response)
+        if edit_readings:
+            edit_readings(experiment, times, values)
         pushes = [convert_values(sender, values) for values in experiment.push_values]
         series = {"c": Series(plan.start, times.tolist(), values.tolist())}
-        recordings.append(Recording("sender", "receiver", [round_id], pushes, edges, series))
+        recordings.append(
+            Recording("sender", "receiver", [round_id], pushes, edges, series, experiment.is_sustained)
+        )
         experiments.append(experiment)
     return build_diagnosis(assessment, 2, 0.0, {}), experiments

@@ -41,8 +41,8 @@ def test_only_the_responsible_parameter_is_limited_and_the_corner_is_checked():
     diagnosis, experiments = diagnose_response(lambda a, b, c: -8 * b, create_sender("abc"))
     a, b, c = diagnosis.limits
     assert (a.is_narrowed, c.is_narrowed, b.high, b.low) == (False, False, 1, pytest.approx(-0.23, abs=0.06))
-    assert experiments[-1].push_values[0] == {"a": -1, "b": b.low, "c": -1}
-    assert [check.exceeds_tolerance for check in diagnosis.channels[0].joint_checks] == [False]
+    assert experiments[-1].push_values[-1] == {"a": -1, "b": b.low, "c": -1}
+    assert {check.exceeds_tolerance for check in diagnosis.channels[0].joint_checks} == {False}
 
 
 @pytest.mark.parametrize(

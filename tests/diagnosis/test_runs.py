@@ -50,7 +50,11 @@ def test_harm_in_operation_follows_the_tuner_and_reports_drift(monkeypatch):
         loads[:] = low, high
         await asyncio.sleep(4 * HOUR)
         drifted = await harness.send_request(lambda node: node.diagnoses.repository.load_drifted_harms())
-        return await harness.send_request(lambda node: node.diagnoses.list_harms()), drifted
+        return (await harness.send_request(lambda node: node.diagnoses.load_harms())).rows, drifted
+
+    async def list_removed_receivers():
+        harms = await harness.send_request(lambda node: node.diagnoses.repository.load_removed_harms())
+        return [harm.verdict.receiver for harm in harms]
 
     @harness.run_script
     async def run_test():
@@ -62,8 +66,10 @@ def test_harm_in_operation_follows_the_tuner_and_reports_drift(monkeypatch):
         assert (second.harmful_share, drifted) == (pytest.approx(0.17, abs=0.08), [])
         (first, _), drifted = await run_tuner(20, 50)
         assert (first.harmful_share < 0.01, drifted) == (True, [])
+        assert await list_removed_receivers() == ["first", "second"]
         _, drifted = await run_tuner(40, 70)
         assert [harm.receiver for harm in drifted] == ["first"]
+        assert await list_removed_receivers() == ["second"]
         assert (await run_tuner(50, 50))[1] == []
         assert harness.plant.list_pushes(finished_at) == []
 
@@ -119,7 +125,7 @@ def test_equipment_limits_apply():
         assert min(later - earlier for earlier, later in zip(times, times[20:], strict=False)) > 24 * HOUR
 
 
-def test_guardrail_that_only_a_peak_violates_bounds_the_pushes_and_the_limits():
+def test_guardrail_that_only_a_peak_violates_bounds_the_pushes_and_the_limits(monkeypatch):
     harness = Harness(channel_fields={"max": 117})
     apply_values = harness.plant.apply_values
     # The tuner itself keeps clear of the guardrail.
@@ -134,6 +140,11 @@ def test_guardrail_that_only_a_peak_violates_bounds_the_pushes_and_the_limits():
         assert diagnosis.amplitude == 0.25
         assert (diagnosis.limits[0].low, diagnosis.limits[1].high) == (37.5, 2.25)
         assert diagnosis.limits[0].high <= SAFE_LOAD + 0.5
+        # Its loads of 0 to 37.5 are beyond the pushes.
+        monkeypatch.setattr(AsyncAgent, "narrow_range", lambda _, name, *bounds: bounds)
+        await asyncio.sleep(4 * HOUR)
+        for harm in (await harness.get_view()).operation.harms:
+            assert harm.harmful_share >= harm.unmeasured_share > 0.375
 
 
 @pytest.mark.parametrize(
@@ -152,6 +163,51 @@ def test_receiver_that_cannot_hold_is_reported_and_blocks_nothing(policy, reason
         assert (await harness.run_diagnosis()).progress.undecided_count == 1
         assert_safe_limits(view := await harness.get_view())
         assert view.diagnosis.incomplete_receivers == {"second": reason}
+
+
+def test_limit_is_incomplete_while_a_receiver_is_undecided():
+    harness = Harness()
+
+    async def get_limit():
+        return (await harness.send_request(lambda node: node.diagnoses.list_limits()))[0]
+
+    @harness.run_script
+    async def run_test():
+        await harness.run_diagnosis()
+        assert (await get_limit()).is_complete
+        fleet = harness.plant.fleet
+        fleet = replace(fleet, loops=(*fleet.loops, replace(fleet.loops[1], id="offline")))
+        await harness.send_request(lambda node: node.fleets.apply_fleet(fleet))
+        for _ in range(2):  # The pair is first not measured, and then given up.
+            limit, view = await get_limit(), await harness.get_view()
+            assert not limit.is_complete
+            assert (
+                limit.incomplete_receivers == view.diagnosis.incomplete_receivers == {"offline": "undecided"}
+            )
+            await harness.run_sweep()
+        await harness.send_request(lambda node: node.fleets.apply_fleet(harness.plant.fleet))
+        assert (await get_limit()).is_complete
+
+
+def test_cancelled_diagnosis_reports_no_pair_as_harmless():
+    harness = Harness()
+
+    async def list_states():
+        rows, pairs = await harness.send_request(lambda node: node.diagnoses.load_harms())
+        assert all(row.harmful_share > 0.5 and not row.is_complete for row in rows)
+        return [(x.receiver, "incomplete") for x in rows] + [(x.receiver, x.reason) for x in pairs]
+
+    @harness.run_script
+    async def run_test():
+        assert await list_states() == [("first", "not_diagnosed"), ("second", "not_diagnosed")]
+        sweep = await harness.start_diagnosis()
+        await harness.wait_for_pushes(24)
+        assert {state for _, state in await list_states()} == {"diagnosis_running"}
+        await harness.send_request(lambda node: node.sweeps.cancel_sweep())
+        await harness.wait_for_sweep(sweep)
+        await asyncio.sleep(2 * HOUR)
+        assert (await harness.get_view()).operation
+        assert sorted(await list_states()) == [("first", "incomplete"), ("second", "incomplete")]
 
 
 def test_released_agent_is_sent_no_explicit_push(monkeypatch):

@@ -8,7 +8,13 @@ from typing import Annotated, Any
 import typer
 
 from vantra.cli.connection import Session, connect_command
-from vantra.cli.diagnosis_output import print_diagnosis, print_harms, print_limits, print_plan
+from vantra.cli.diagnosis_output import (
+    print_diagnosis,
+    print_harm_page,
+    print_limits,
+    print_plan,
+    print_unmeasured_page,
+)
 from vantra.cli.errors import CommandError
 from vantra.cli.sweeps import WaitOption, report_start
 
@@ -77,6 +83,8 @@ async def show_diagnosis(
     """Show a sender's response curves, its recommended limits and its harm in ordinary operation."""
     view = await session.client.get("/v1/diagnosis", sender=sender)
     if view["diagnosis"] is None:
+        if view.get("running_receivers"):
+            raise CommandError(f"the first diagnosis of loop {sender!r} is running: see `vantra status`")
         raise CommandError(f"loop {sender!r} has no diagnosis: run `vantra diagnose {sender}`")
     session.print_result(view, lambda _: print_diagnosis(view, shows_points))
 
@@ -121,15 +129,13 @@ async def list_harms(
     session: Session,
     loop: Annotated[str | None, typer.Option(help="Only the pairs from and to this loop.")] = None,
     limit: Annotated[int, typer.Option(min=0, help="Most rows; 0 for all.")] = 50,
+    lists_unmeasured: Annotated[
+        bool, typer.Option("--unmeasured", help="List the harmful couplings whose harm is unknown instead.")
+    ] = False,
 ) -> None:
     """Rank the diagnosed couplings by the harm that their senders' recent trials do."""
-    session.print_result(await session.fetch_pages("/v1/harms", limit, loop=loop), _print_harm_page)
-
-
-def _print_harm_page(page: dict[str, Any]) -> None:
-    print_harms(page["items"], "No sender with a diagnosis has reported its trials yet.")
-    if len(page["items"]) < page["total_count"]:
-        print(f"{len(page['items'])} of {page['total_count']} rows; --limit 0 lists all.")
+    page = await session.fetch_pages("/v1/harms" + lists_unmeasured * "/unmeasured", limit, loop=loop)
+    session.print_result(page, print_unmeasured_page if lists_unmeasured else print_harm_page)
 
 
 def register_commands(app: typer.Typer) -> None:

@@ -16,6 +16,13 @@ Row = dict[str, Any]
 
 MAX_PLAN_ROWS = 20
 INTERVAL_STANDARD_ERRORS = 1.96
+_CHANNEL_HEADERS = "receiver", "channel", "tolerance"
+_UNMEASURED_REASONS = {
+    "not_diagnosed": "not diagnosed",
+    "diagnosis_running": "being diagnosed",
+    "incomplete": "diagnosed incompletely",
+    "no_trials": "waiting for the sender's trials",
+}
 
 
 def print_plan(plan: Row) -> None:
@@ -42,30 +49,79 @@ def print_plan(plan: Row) -> None:
 
 def print_limits(limits: Sequence[Row]) -> None:
     rows = [
-        (x["loop"], *_describe_limit(x), _describe_state(x["is_outdated"], x["is_complete"])) for x in limits
+        (
+            x["loop"],
+            *_describe_limit(x),
+            _format_duration(x.get("sustained_seconds")),
+            _describe_state(x["is_outdated"], x["is_complete"]),
+        )
+        for x in limits
     ]
     print_table(
-        ("loop", "parameter", "recommended", "configured", "set by", "state"),
+        ("loop", "parameter", "recommended", "configured", "set by", "sustained for", "state"),
         rows,
         "No diagnosis recommends a narrower range.",
     )
+    if not all(x["is_complete"] for x in limits):
+        print("An incomplete limit may not protect every receiver: see `vantra diagnosis show LOOP`.")
 
 
-def print_harms(harms: Sequence[Row], empty_message: str) -> None:
+def print_harm_page(page: Row) -> None:
+    _print_harms(page["items"], "No harm in ordinary operation is measured yet.")
+    _print_row_count(page)
+    if counts := page.get("unmeasured_counts"):
+        details = ", ".join(f"{count} {_UNMEASURED_REASONS[reason]}" for reason, count in counts.items())
+        print(f"Harmful couplings of unknown harm: {details}. --unmeasured lists them.")
+
+
+def print_unmeasured_page(page: Row) -> None:
+    rows = [(x["sender"], x["receiver"], _UNMEASURED_REASONS[x["reason"]]) for x in page["items"]]
+    print_table(("sender", "receiver", "state"), rows, "No harmful coupling has an unknown harm.")
+    _print_row_count(page)
+
+
+def _print_row_count(page: Row) -> None:
+    if len(page["items"]) < page["total_count"]:
+        print(f"{len(page['items'])} of {page['total_count']} rows; --limit 0 lists all.")
+
+
+def _print_harms(harms: Sequence[Row], empty_message: str) -> None:
     rows = [
         (
             x["sender"],
             x["receiver"],
             _describe_channel(x),
-            _format_quantity(x["mean_harm"], x["unit"]),
-            _format_quantity(x["tolerance"], x["unit"]),
-            f"{x['harmful_share']:.0%}" + (" (drifted)" if x["drifted_since"] else ""),
+            *_describe_harm(x),
+            _describe_state(x.get("is_outdated", False), x.get("is_complete", True)),
             format_time(x["updated_at"]),
         )
         for x in harms
     ]
-    headers = ("sender", "receiver", "channel", "mean harm", "tolerance", "trials above it", "updated")
+    headers = (
+        "sender",
+        "receiver",
+        "channel",
+        "mean harm",
+        "tolerance",
+        "trials above it",
+        "state",
+        "updated",
+    )
     print_table(headers, rows, empty_message)
+
+
+def _describe_harm(harm: Row) -> tuple[str, str, str]:
+    mean, share = _format_quantity(harm["mean_harm"], harm["unit"]), f"{harm['harmful_share']:.0%}"
+    if round(100 * (unmeasured_share := harm.get("unmeasured_share", 0.0))):
+        mean = f"at least {mean}"
+        share = (
+            f"{harm['harmful_share'] - unmeasured_share:.0%} to {share} ({unmeasured_share:.0%} unmeasured)"
+        )
+    return (
+        mean,
+        _format_quantity(harm["tolerance"], harm["unit"]),
+        share + " (drifted)" * bool(harm["drifted_since"]),
+    )
 
 
 def print_diagnosis(view: Row, shows_points: bool) -> None:
@@ -77,6 +133,8 @@ def print_diagnosis(view: Row, shows_points: bool) -> None:
             "measured": f"{format_time(diagnosis['decided_at'])}, in sweep {diagnosis['sweep_id']}",
             "state": _describe_state(view["is_outdated"], not incomplete),
             "incomplete receivers": incomplete or None,
+            "limits sustained for": _format_duration(view.get("sustained_seconds")),
+            "being diagnosed for": format_sample(view.get("running_receivers", ()), 8) or None,
             "amplitude": f"{amplitude:.0%}, reduced by a guardrail" if amplitude < 1 else None,
         }
     )
@@ -88,8 +146,8 @@ def print_diagnosis(view: Row, shows_points: bool) -> None:
             *_identify_channel(channel),
             f"{curve['parameter']} toward {side['side']}",
             _describe_shape(side),
-            _format_quantity(side["largest_effect"], channel["unit"], "+"),
-            f"{channel['time_constant_seconds'] + channel['delay_seconds']:.3g} s",
+            _describe_effect(channel, side["largest_effect"], side.get("largest_effect_error")),
+            _describe_lags(channel),
         )
         for channel, curve in curves
         for side in curve["sides"]
@@ -101,24 +159,29 @@ def print_diagnosis(view: Row, shows_points: bool) -> None:
         for point in curve["points"]
         if shows_points
     ]
-    checks = [
-        (*_describe_measurement(channel, x["values"], x), "failed" if x["exceeds_tolerance"] else "passed")
+    checks = [_describe_check(channel, x) for channel in channels for x in channel["joint_checks"]]
+    sustained_checks = [
+        (*_describe_check(channel, x), _format_duration(x["seconds"]))
         for channel in channels
-        for x in channel["joint_checks"]
+        for x in channel.get("sustained_checks", ())
     ]
     tables: dict[tuple[str, ...], Sequence[Sequence[str]]] = {
         ("parameter", "recommended", "configured", "set by"): [*map(_describe_limit, diagnosis["limits"])],
-        ("receiver", "channel", "tolerance", "cause", "shape", "largest effect", "lag"): responses,
-        ("receiver", "channel", "tolerance", "push", "effect (95% interval)"): points,
-        ("receiver", "channel", "tolerance", "joint push", "effect (95% interval)", "check"): checks,
+        (*_CHANNEL_HEADERS, "cause", "shape", "largest effect", "lag"): responses,
+        (*_CHANNEL_HEADERS, "push", "effect (95% interval)"): points,
+        (*_CHANNEL_HEADERS, "joint push", "effect (95% interval)", "check"): checks,
+        (*_CHANNEL_HEADERS, "sustained push", "effect (95% interval)", "check", "length"): sustained_checks,
     }
     for headers, rows in tables.items():
         if rows:
             print()
             print_table(headers, rows)
     print()
-    harms = view["operation"]["harms"] if view["operation"] else ()
-    print_harms(harms, "The harm in ordinary operation follows once the sender has reported its trials.")
+    harms = [
+        harm | {"is_outdated": view["is_outdated"], "is_complete": harm["receiver"] not in incomplete}
+        for harm in (view["operation"]["harms"] if view["operation"] else ())
+    ]
+    _print_harms(harms, "The harm in ordinary operation follows once the sender has reported its trials.")
 
 
 def _describe_state(is_outdated: bool, is_complete: bool) -> str:
@@ -155,9 +218,30 @@ def _describe_shape(side: Row) -> str:
     return f"{side['shape'].replace('_', ' ')}{knee} ({side['shape_probability']:.0%} likely)"
 
 
+def _describe_lags(channel: Row) -> str:
+    lags = channel["time_constant_seconds"] + channel["delay_seconds"], channel.get("slow_lag_seconds")
+    return " and ".join(f"{seconds:.3g} s" for seconds in lags if seconds is not None)
+
+
+def _describe_effect(channel: Row, effect: float, error: float | None) -> str:
+    if error is None:
+        return _format_quantity(effect, channel["unit"], "+")
+    return f"{effect:+.3g} ± {_format_quantity(INTERVAL_STANDARD_ERRORS * error, channel['unit'])}"
+
+
 def _describe_measurement(channel: Row, values: dict[str, float], measurement: Row) -> tuple[str, ...]:
-    margin = _format_quantity(INTERVAL_STANDARD_ERRORS * measurement["effect_error"], channel["unit"])
-    return *_identify_channel(channel), format_setpoints(values), f"{measurement['effect']:+.3g} ± {margin}"
+    effect = _describe_effect(channel, measurement["effect"], measurement["effect_error"])
+    return *_identify_channel(channel), format_setpoints(values), effect
+
+
+def _describe_check(channel: Row, check: Row) -> tuple[str, ...]:
+    return *_describe_measurement(channel, check["values"], check), "failed" if check[
+        "exceeds_tolerance"
+    ] else "passed"
+
+
+def _format_duration(seconds: float | None) -> str:
+    return f"{seconds:.0f} s" if seconds else "not checked"
 
 
 def _format_range(low: float, high: float) -> str:

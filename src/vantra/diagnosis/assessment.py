@@ -2,9 +2,10 @@
 
 1. Scan every side of every parameter at fixed levels.
 2. Measure where the limits are uncertain.
-3. Push the parameters to their limits together. A corner that exceeds a tolerance is treated like a side,
-   and its limit scales all of its parameters.
+3. Push the parameters to their limits together, in every combination of two parameters' sides. A corner that
+   exceeds a tolerance is treated like a side, and its limit scales all of its parameters.
 4. If a harm of the verdict has not shown, it may be slower than expected: repeat it with longer pulses.
+5. Sustain a push at the limits, as `sustained.py` describes.
 """
 
 import itertools
@@ -15,18 +16,25 @@ from typing import NamedTuple
 import numpy as np
 
 from vantra.diagnosis.cases import Case, Target, compute_harm
-from vantra.diagnosis.curves import Curve, Points, Prior, fit_curve
-from vantra.diagnosis.directions import (
-    MAX_LEVEL,
-    Direction,
-    build_direction,
-    find_level,
-    scale_direction,
-    split_sides,
+from vantra.diagnosis.corners import (
+    build_corner,
+    find_worst_sides,
+    list_covering_orthants,
+    list_harmful_orthants,
+    scale_levels,
 )
-from vantra.diagnosis.limits import Limit, compute_allowance
+from vantra.diagnosis.curves import Curve, Prior, fit_curve, select_points
+from vantra.diagnosis.directions import MAX_LEVEL, Direction, find_level, scale_direction, split_sides
+from vantra.diagnosis.limits import (
+    CHECK_STANDARD_ERRORS,
+    Limit,
+    compute_allowance,
+    exceeds_tolerance,
+    is_check_ambiguous,
+)
 from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import Estimates, estimate_effects
+from vantra.diagnosis.sustained import SustainedTest, find_strong_push
 from vantra.experiment.lag import Lag
 
 # A side is scanned at as many levels as single pulses can tell apart, within these bounds.
@@ -36,12 +44,10 @@ MAX_SCAN_COUNT = 8
 REFINEMENT_PULSE_COUNT = 16
 MIN_REFINEMENT_PULSE_COUNT = 6
 MIN_PULSE_GAIN = 6.0  # The expected reduction of a limit's variance, in squared levels.
-CHECK_PULSE_COUNT = 4
-MAX_CORNER_COUNT = 4
+# A corner gets the first number of pulses, and each further one while its check is ambiguous.
+CHECK_PULSE_COUNTS = (2, 6, 14)
 # Per target, for single pushes and again for joint ones.
 MAX_REFINEMENT_COUNT = 6
-# A correct limit puts a corner at the tolerance, so a check fails only this many standard errors above it.
-CHECK_STANDARD_ERRORS = 2.5
 # The trials by which successive searches for a harm extend the time constant. The last is that of C2.
 SLOW_SEARCH_TRIALS = (4, 12, 40)
 
@@ -49,6 +55,7 @@ SLOW_SEARCH_TRIALS = (4, 12, 40)
 class PushRequest(NamedTuple):
     pushes: list[Direction]  # The most useful first.
     lags: dict[Target, Lag]  # Of the targets that must record them.
+    is_sustained: bool = False  # Only the last push is sustained. The others precede it if they fit.
 
 
 def split_by_lag(lags: Mapping[Target, Lag]) -> list[dict[Target, Lag]]:
@@ -98,19 +105,6 @@ def _build_prior(case: Case, target: Target, side: Direction) -> Prior:
     return Prior(size, 0.9 / len(probes[effect]), level, effect.effect / target.tolerance, error)
 
 
-def _select_points(target: Target, estimates: Estimates, direction: Direction) -> Points:
-    levels = np.array([find_level(direction, push) or 0 for push in estimates.pushes], np.int64)
-    rows = np.flatnonzero(levels)
-    covariance = estimates.covariance[np.ix_(rows, rows)]
-    return Points(levels[rows], estimates.effects[rows] / target.tolerance, covariance / target.tolerance**2)
-
-
-def exceeds_tolerance(target: Target, effect: float, error: float) -> bool:
-    return bool(
-        compute_harm(target.goal, np.array(effect)) - CHECK_STANDARD_ERRORS * error > target.tolerance
-    )
-
-
 class Assessment:
     """`requests` are alternatives, the most urgent first. Without any, the diagnosis is complete."""
 
@@ -132,47 +126,76 @@ class Assessment:
         self.lags = {target: x.lag for target, x in estimates.items()}
         self.measured_targets = targets = [target for target, x in estimates.items() if x.has_readings]
         self.curves = {
-            side: {
-                x: fit_curve(_select_points(x, estimates[x], side), _build_prior(case, x, side), self._rng)
-                for x in targets
+            x: {
+                side: fit_curve(
+                    select_points(estimates[x], side, x.tolerance), _build_prior(case, x, side), self._rng
+                )
+                for side in case.sides
             }
-            for side in case.sides
+            for x in targets
         }
-        self._worst_sides = {target: self._find_worst_sides(target) for target in targets}
-        allowances = {x: compute_allowance(np.array([*self._worst_sides[x].values()])) for x in targets}
-        limits = [Limit(side, curves, allowances, self.max_level) for side, curves in self.curves.items()]
+        self.max_levels = {side: self._find_max_level(side) for side in case.sides}
+        allowances = {
+            x: compute_allowance(np.array([*find_worst_sides(x.goal, curves, self.max_level).values()]))
+            for x, curves in self.curves.items()
+        }
+        limits = [
+            Limit(side, {x: self.curves[x][side] for x in targets}, allowances, max_level)
+            for side, max_level in self.max_levels.items()
+        ]
         # By side: the last level of the recommended range, and the target that sets it.
-        self.limits = {limit.direction: (limit.level, limit.cause) for limit in limits}
-        self._request_missing(list_scan_pushes(case, self.max_level), 1, case.targets, is_joint=False)
+        self.levels = {limit.direction: limit.level for limit in limits}
+        self.causes = {limit.direction: limit.cause for limit in limits}
         self.joint_estimates: dict[Target, Estimates] = {}
+        self.sustained_tests: dict[Target, SustainedTest] = {}
+        self._request_missing(list_scan_pushes(case, self.max_level), 1, case.targets, is_joint=False)
         if not self._request_refinement(limits, is_joint=False):
             self._check_corners()
-        self.unexplained_targets = [] if self.requests else [x for x in targets if self._search_slow_harm(x)]
+        for target in [] if self.requests else targets:
+            self._search_slow_harm(target)
+        if not self.requests:
+            self._sustain_limits()
+
+    def list_inconclusive_targets(self) -> list[Target]:
+        """Return the targets with a harm of the verdict that has not shown, or without a passed check."""
+        return [
+            x for x, test in self.sustained_tests.items() if not test.has_passed or self._list_missing_harm(x)
+        ]
 
     def list_tokens(self) -> tuple[int, ...]:
         return tuple(sorted({token for recording in self._recordings for token in recording.tokens}))
 
-    def _select_recordings(self, target: Target, is_joint: bool) -> list[Recording]:
+    def count_pulses(self, target: Target, push: Direction) -> int:
+        return sum(recording.get_measured_pushes().count(push) for recording in self._list_recordings(target))
+
+    def _list_recordings(self, target: Target) -> list[Recording]:
         return [
-            x
-            for x in self._recordings
-            if x.receiver == target.receiver
-            and target.channel.id in x.series
-            and (len(x.pushes[0]) > 1) == is_joint
+            x for x in self._recordings if x.receiver == target.receiver and target.channel.id in x.series
         ]
+
+    def _select_recordings(self, target: Target, is_joint: bool) -> list[Recording]:
+        """Return those of short pulses."""
+        recordings = (x for x in self._list_recordings(target) if not x.is_sustained)
+        return [x for x in recordings if (len(x.pushes[0]) > 1) == is_joint]
 
     def _list_recorded_pushes(self, target: Target, is_joint: bool) -> list[Direction]:
         return [push for recording in self._select_recordings(target, is_joint) for push in recording.pushes]
 
-    def _find_worst_sides(self, target: Target) -> dict[Direction, float]:
-        """Return the largest harm of each parameter that does any, under its more harmful side."""
-        harms = {}
-        for side, curves in self.curves.items():
-            samples = compute_harm(target.goal, curves[target].samples[:, : self.max_level + 1]).max(axis=1)
-            if np.quantile(samples, 0.05) > 0:
-                harms[side] = float(np.median(samples))
-        worst = {side[0][0]: side for side in sorted(harms, key=harms.__getitem__)}
-        return {side: harms[side] for side in worst.values()}
+    def _find_max_level(self, side: Direction) -> int:
+        """An actuator that rounds, or another controller, may keep the furthest push short."""
+        furthest = scale_direction(side, self.max_level)
+        levels = [
+            find_level(side, applied) or 0
+            for recording in self._recordings
+            for push, applied in zip(recording.pushes, recording.get_measured_pushes(), strict=True)
+            if push == furthest and not recording.is_sustained
+        ]
+        return min(max(levels, default=self.max_level), self.max_level)
+
+    def _lower_levels(self, levels: Mapping[Direction, int], cause: Target | None) -> None:
+        for side, level in levels.items():
+            if level < self.levels[side]:
+                self.levels[side], self.causes[side] = level, cause
 
     def _add_request(
         self, targets: Iterable[Target], pushes: Sequence[Direction], lag: Lag | None = None
@@ -213,66 +236,93 @@ class Assessment:
             self.requests.append(PushRequest([push for _, push in ranked[:count]], lags))
         return bool(targets)
 
-    def _list_corners(self) -> dict[Direction, list[Target]]:
-        """Return the corners of the limits that are most likely to do harm, with the targets at risk."""
-        corners: dict[Direction, list[Target]] = {}
-        case = self.case
-        for target, worst_sides in self._worst_sides.items():
-            probes = [case.probes[x] for x in target.list_harmful_probes()]
-            for side in worst_sides:
-                probe = max((x for x in case.probes if side[0] in x), key=len)
-                if not case.sender.probes:  # Declared probes are the only combinations that may be pushed.
-                    probe = build_direction(dict(probe) | dict(x[0] for x in worst_sides))
-                probes.append(probe)
-            for probe in dict.fromkeys(probes):
-                sides = (scale_direction(side, self.limits[side][0]) for side in split_sides(probe))
-                if len(corner := sum(sides, ())) > 1:
-                    corners.setdefault(corner, []).append(target)
-        return dict(sorted(corners.items(), key=lambda item: -len(item[1]))[:MAX_CORNER_COUNT])
-
     def _check_corners(self) -> None:
-        corners = self._list_corners()
-        targets = list(dict.fromkeys(target for group in corners.values() for target in group))
-        self._request_missing(list(corners), CHECK_PULSE_COUNT, targets, is_joint=True)
+        harmful_orthants = list_harmful_orthants(self.case, self.curves, self.max_level)
+        orthants = list_covering_orthants(self.case, harmful_orthants)
+        corners = [x for x in dict.fromkeys(build_corner(x, self.levels) for x in orthants) if len(x) > 1]
+        targets = self.measured_targets if corners else []
+        self._request_missing(corners, CHECK_PULSE_COUNTS[0], targets, is_joint=True)
         self.joint_estimates = {
             x: estimate_effects(x, self._select_recordings(x, True), self.lags[x]) for x in targets
         }
+        # A sustained push checks a target's harmful corners anyway.
+        sustained_targets = {build_corner(x, self.levels): group for x, group in harmful_orthants.items()}
+        for corner in [] if self.requests else corners:
+            self._repeat_ambiguous_checks(
+                corner, [x for x in targets if x not in sustained_targets.get(corner, ())]
+            )
         limits = [Limit(corner, self._fit_failed_checks(corner), {}, MAX_LEVEL) for corner in corners]
         self._request_refinement(limits, is_joint=True)
         for limit in limits:
-            for side, (_, position) in zip(split_sides(limit.direction), limit.direction, strict=True):
-                level = math.floor(round(abs(position) * limit.level, 6))
-                if level < self.limits[side][0]:
-                    self.limits[side] = level, limit.cause
+            self._lower_levels(scale_levels(limit.direction, limit.level), limit.cause)
+
+    def _repeat_ambiguous_checks(self, corner: Direction, targets: Iterable[Target]) -> None:
+        groups: dict[int, list[Target]] = {}
+        for target in targets:
+            recorded_count = self._list_recorded_pushes(target, True).count(corner)
+            count = next((x for x in CHECK_PULSE_COUNTS if x > recorded_count), None)
+            checks = self.joint_estimates[target].get_results()
+            if count and corner in checks and is_check_ambiguous(target, *checks[corner]):
+                groups.setdefault(count - recorded_count, []).append(target)
+        for count, group in groups.items():
+            self._add_request(group, [corner] * count)
 
     def _fit_failed_checks(self, corner: Direction) -> dict[Target, Curve]:
         curves = {}
         for target, estimates in self.joint_estimates.items():
-            points = _select_points(target, estimates, corner)
+            points = select_points(estimates, corner, target.tolerance)
             sizes = target.tolerance * np.array([points.effects, np.sqrt(np.diag(points.covariance))])
             if any(exceeds_tolerance(target, effect, error) for effect, error in sizes.T):
                 curves[target] = fit_curve(points, Prior(1.0), self._rng)
         return curves
 
-    def _search_slow_harm(self, target: Target) -> bool:
-        """Return whether a harm of the verdict is missing, and if so request longer pulses."""
+    def _list_missing_harm(self, target: Target) -> list[Direction]:
+        """Return the single pushes of a probe whose harm in the verdict the curves do not reproduce."""
         level = round(MAX_LEVEL * target.verdict_amplitude)
         joint = self.joint_estimates.get(target)
         for effect in target.effects if level <= self.max_level else ():
             sides = split_sides(self.case.probes[effect.probe_index])
-            total = sum(np.median(self.curves[side][target].samples[:, level]) for side in sides)
+            total = sum(np.median(self.curves[target][side].samples[:, level]) for side in sides)
             effects = np.array([effect.effect, target.tolerance * total, *(joint.effects if joint else ())])
             expected, *measured = compute_harm(target.goal, effects)
             if expected - CHECK_STANDARD_ERRORS * effect.effect_error > max(
                 2 * max(measured), target.tolerance
             ):
-                pushes = [scale_direction(side, level) for side in sides] * 2
-                count = sum(set(x.pushes) <= set(pushes) for x in self._select_recordings(target, False))
-                if count < len(SLOW_SEARCH_TRIALS):
-                    seconds = (
-                        target.expected_lag.effective_seconds
-                        + SLOW_SEARCH_TRIALS[count] * target.trial_seconds
-                    )
-                    self._add_request([target], pushes, Lag(seconds))
-                return True
-        return False
+                return [scale_direction(side, level) for side in sides]
+        return []
+
+    def _search_slow_harm(self, target: Target) -> None:
+        pushes = self._list_missing_harm(target) * 2
+        count = sum(set(x.pushes) <= set(pushes) for x in self._select_recordings(target, False))
+        if pushes and count < len(SLOW_SEARCH_TRIALS):
+            seconds = target.expected_lag.effective_seconds + SLOW_SEARCH_TRIALS[count] * target.trial_seconds
+            self._add_request([target], pushes, Lag(seconds))
+
+    def _sustain_limits(self) -> None:
+        levels, curves = dict(self.levels), dict(self.curves)
+        strong_pushes: dict[Target, dict[Direction, Direction]] = {target: {} for target in curves}
+        for orthant, targets in list_harmful_orthants(self.case, curves, self.max_level).items():
+            if corner := build_corner(orthant, levels):
+                push = find_strong_push(corner, {x: curves[x] for x in targets}, self.max_level)
+                for target in targets:
+                    strong_pushes[target][corner] = push
+        groups: dict[tuple[Direction, ...], dict[Target, Lag]] = {}
+        for target, lag in ((x, self.lags[x]) for x in curves):
+            recordings = self._list_recordings(target)
+            test = self.sustained_tests[target] = SustainedTest(
+                self.case,
+                target,
+                recordings,
+                lag,
+                curves[target],
+                levels,
+                self.max_levels,
+                strong_pushes[target],
+            )
+            self.curves[target] = test.curves
+            self._lower_levels(test.levels, target)
+            for pushes in test.requests if target.receiver not in self._abandoned else ():
+                groups.setdefault(pushes, {})[target] = lag
+        self.requests += [
+            PushRequest(list(pushes), lags, is_sustained=True) for pushes, lags in groups.items()
+        ]

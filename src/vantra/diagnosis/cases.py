@@ -14,7 +14,7 @@ from vantra.protocol.diagnoses import Moment, Tolerance
 from vantra.protocol.verdicts import Effect, Verdict
 
 # In tolerances. The exploration of a weaker neighbor adds less noise than its hold would cost.
-MIN_HELD_NEIGHBOR_EFFECT = 2.0
+MIN_HELD_NEIGHBOR_EFFECT = 3.0
 
 
 def compute_harm(goal: str | None, effects: FloatArray) -> FloatArray:

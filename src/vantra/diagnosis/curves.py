@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.diagnosis.directions import MAX_LEVEL
+from vantra.diagnosis.directions import MAX_LEVEL, Direction, find_level
+from vantra.diagnosis.regression import Estimates
 from vantra.experiment.lag import FloatArray
 from vantra.protocol.diagnoses import Shape
 
@@ -69,13 +70,24 @@ class Curve(NamedTuple):
     samples: FloatArray  # One row per draw from the posterior, and one column per level.
     shape_indexes: NDArray[np.int64]  # Of each sample; -1 for no response, and -2 for an irregular one.
 
-    def summarize_shape(self) -> tuple[Shape, float, int | None]:
-        """Return the most probable shape, its probability and its median knee level."""
+    def compute_medians(self) -> FloatArray:
+        return np.asarray(np.median(self.samples, axis=0))
+
+    def summarize_shape(self, has_response: bool) -> tuple[Shape, float, int | None]:
+        """Return "none" or else the most probable shape, its probability and its median knee level."""
         labels = [[*_LABELS, ("irregular", None), ("none", None)][x] for x in self.shape_indexes.tolist()]
         names = [name for name, _ in labels]
-        name = max(dict.fromkeys(names), key=names.count)
+        candidates = [name for name in dict.fromkeys(names) if has_response and name != "none"]
+        name = max(candidates or ["irregular" if has_response else "none"], key=names.count)
         knees = [knee for other, knee in labels if other == name and knee is not None]
         return name, names.count(name) / len(names), round(np.median(knees)) if knees else None
+
+
+def select_points(estimates: Estimates, direction: Direction, tolerance: float) -> Points:
+    levels = np.array([find_level(direction, push) or 0 for push in estimates.pushes], np.int64)
+    rows = np.flatnonzero(levels)
+    covariance = estimates.covariance[np.ix_(rows, rows)]
+    return Points(levels[rows], estimates.effects[rows] / tolerance, covariance / tolerance**2)
 
 
 def fit_curve(points: Points, prior: Prior, rng: np.random.Generator) -> Curve:

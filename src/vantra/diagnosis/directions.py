@@ -23,6 +23,11 @@ def scale_direction(direction: Direction, level: int) -> Direction:
     return build_direction({name: position * level / MAX_LEVEL for name, position in direction})
 
 
+def round_direction(direction: Direction) -> Direction:
+    """Move each parameter to the nearest level of its side."""
+    return build_direction({name: round(x * MAX_LEVEL) / MAX_LEVEL for name, x in direction})
+
+
 def find_level(direction: Direction, push: Direction) -> int | None:
     """Return the level of `push` along `direction`, or None if it lies elsewhere."""
     if len(push) != len(direction) or push[0][0] != direction[0][0]:

@@ -15,9 +15,11 @@ from vantra.experiment.lag import FloatArray
 EXCEEDANCE_PROBABILITIES = {1.0: 0.2, 1.25: 0.025}
 # A limit is final once its expected loss, of the range in which the harm stays below `HARMLESS_FRACTION` of
 # the tolerance, is at most one level beyond both bounds. The first is for a noise unit of one tolerance.
-MAX_LOST_LEVELS = 9.0
+MAX_LOST_LEVELS = 14.0
 MAX_LOST_FRACTION = 0.2
 HARMLESS_FRACTION = 0.9
+# A correct limit puts a corner at the tolerance, so a check fails only this many standard errors above it.
+CHECK_STANDARD_ERRORS = 2.5
 
 
 class Limit:
@@ -56,6 +58,8 @@ class Limit:
                 for target, level in levels.items()
                 if np.maximum(harmless_levels - level, 0).mean() > max_loss / 2
             ]
+        elif self.cause and np.median(self._harms[self.cause].max(axis=1)) < HARMLESS_FRACTION / 2:
+            self.uncertain_targets = [self.cause]  # Most probably an outlier, and no limit is needed.
 
     def rank_pushes(self, targets: Collection[Target], count: int) -> list[tuple[float, Direction]]:
         """Choose `count` pushes greedily, each with its expected reduction of the safe level's variance.
@@ -81,6 +85,20 @@ class Limit:
             cross_covariances = cross_covariances - updates * cross_covariances[:, index, None]
             covariances = covariances - updates[:, :, None] * covariances[:, None, index]
         return pushes
+
+
+def exceeds_tolerance(target: Target, effect: float, error: float) -> bool:
+    """Return whether a check has failed."""
+    harm = float(compute_harm(target.goal, np.array(effect)))
+    return harm - CHECK_STANDARD_ERRORS * error > target.tolerance
+
+
+def is_check_ambiguous(target: Target, effect: float, error: float) -> bool:
+    """Return whether a check has not failed, although its estimate is beyond the margin of a limit."""
+    harm = float(compute_harm(target.goal, np.array(effect)))
+    return harm > max(EXCEEDANCE_PROBABILITIES) * target.tolerance and not exceeds_tolerance(
+        target, effect, error
+    )
 
 
 def compute_allowance(harms: FloatArray) -> float:

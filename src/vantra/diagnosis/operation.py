@@ -101,10 +101,13 @@ def update_operation(
 def list_removed_harms(
     diagnosis: DiagnosisRecord, operation: Operation, previous: Sequence[RemovedHarm]
 ) -> list[RemovedHarm]:
+    """Curves without a sustained check may understate the harm, so they show no removal."""
     verdicts = {verdict.receiver: verdict for verdict in diagnosis.verdicts}
     previous_keys = {(x.verdict.receiver, x.channel, x.moment) for x in previous}
 
     def is_removed(harm: ChannelHarm) -> bool:
+        if diagnosis.sustained_seconds is None or harm.receiver in diagnosis.incomplete_receivers:
+            return False
         if (harm.receiver, harm.channel, harm.moment) in previous_keys:
             return harm.harmful_share < MIN_DRIFT_SHARE
         return harm.harmful_share < REMOVED_SHARE and operation.trial_count * REMOVED_SHARE > 1
@@ -122,14 +125,17 @@ def _find_unmeasured_trials(
     # The curves omit whatever made these checks fail, so they hold only up to the limits.
     unexplained_values = [
         check.values
-        for check in channel.joint_checks
+        for check in (*channel.joint_checks, *channel.sustained_checks)
         if check.exceeds_tolerance and _predict_harms(channel, check.values) <= channel.tolerance
     ]
     is_outside = []
     for limit in diagnosis.limits:
         name = limit.parameter
         minimum, maximum = ranges.get(name, (limit.neutral, limit.neutral))
-        for value in (x[name] for x in unexplained_values if name in x):
+        side_values = [x[name] for x in unexplained_values if name in x]
+        if channel.slow_lag_seconds:  # A slow part is measured at few levels beyond the limits.
+            side_values += [minimum, maximum]
+        for value in side_values:
             if value > limit.neutral:
                 maximum = min(maximum, max(limit.low, limit.high))
             else:

@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.detection.inference import phases
-from vantra.diagnosis.directions import Direction, convert_values
+from vantra.diagnosis.directions import Direction, convert_values, round_direction
 from vantra.protocol.records import Observation, VoidReason
 
 MAX_READING = 1e18  # Larger readings are sensor error codes.
@@ -30,6 +30,14 @@ class Recording(msgspec.Struct, frozen=True, array_like=True):
     pushes: list[Direction]
     edges: list[tuple[float, float]]  # The (start, end) of each push.
     series: dict[str, Series]  # By channel id.
+    is_sustained: bool = False  # The last push was as long as the hold cap allows.
+    # Those in force, at the nearest level, if the actuator rounded or limited any of `pushes`.
+    applied_pushes: list[Direction] | None = None
+
+    def get_measured_pushes(self) -> list[Direction]:
+        """A check of several parameters or a sustained one tests values that a tuner would request."""
+        is_check = self.is_sustained or len(self.pushes[0]) > 1
+        return self.pushes if is_check else self.applied_pushes or self.pushes
 
 
 def record_hold(
@@ -74,7 +82,15 @@ def record_hold(
             sender, tokens = topology.loops[push.sender], [part.token for part in parts]
             directions = [convert_values(sender, x) for part in parts for x in part.experiment.push_values]
             edges = [(start, end) for start, end in push.edges.tolist()]
-            recordings.append(Recording(sender.id, loop.id, tokens, directions, edges, series))
+            applied = [
+                round_direction(convert_values(sender, x)) for part in parts for x in part.applied_values
+            ]
+            recording = Recording(
+                sender.id, loop.id, tokens, directions, edges, series, experiment.is_sustained
+            )
+            recordings.append(
+                recording if applied == directions else replace(recording, applied_pushes=applied)
+            )
     return recordings, {name: reason for name, reason in voids.items() if name in planned}
 
 

@@ -24,7 +24,7 @@ NOISE_UNIT_WEIGHT = 4
 COARSE_REPEAT_FRACTION = 0.3
 # A push with less information, in readings, has no estimate.
 MIN_INFORMATION = 0.01
-_RIDGE = 1e-9
+RIDGE = 1e-9
 
 
 class Estimates(NamedTuple):
@@ -36,14 +36,24 @@ class Estimates(NamedTuple):
     lag: Lag
     has_readings: bool = True  # Pulses that are too short for `lag` have readings, but no estimate.
 
+    def get_results(self) -> dict[Direction, tuple[float, float]]:
+        """Return each push's effect and its standard error."""
+        results = zip(self.effects.tolist(), np.sqrt(np.diag(self.covariance)).tolist(), strict=True)
+        return dict(zip(self.pushes, results, strict=True))
 
-class _Segment(NamedTuple):
+
+class Segment(NamedTuple):
     """One series, with times from its start and values in noise units."""
 
     times: FloatArray
     values: FloatArray
     edges: FloatArray
     assignment: FloatArray  # For each pulse, 1 in the column of its push.
+
+    def compute_responses(self, lag: Lag) -> FloatArray:
+        """Return, for each push, the response to its pulses if its steady-state effect is 1."""
+        steps = lag.compute_step_responses(self.times, self.edges.ravel())
+        return self.assignment.T @ (steps[::2] - steps[1::2])
 
 
 class _Fit(NamedTuple):
@@ -56,8 +66,8 @@ class _Fit(NamedTuple):
 
 def estimate_effects(target: Target, recordings: Sequence[Recording], lag: Lag) -> Estimates:
     """`recordings` must have the target's channel, and `lag` is the expected one."""
-    pushes = sorted({push for recording in recordings for push in recording.pushes})
-    segments = _build_segments(target, recordings, pushes, lag)
+    pushes = sorted({push for recording in recordings for push in recording.get_measured_pushes()})
+    segments = build_segments(target, recordings, pushes, lag)
     if not segments:
         return Estimates([], np.zeros(0), np.zeros((0, 0)), lag, has_readings=False)
     if target.moment == "variance":
@@ -76,9 +86,9 @@ def estimate_effects(target: Target, recordings: Sequence[Recording], lag: Lag) 
     )
 
 
-def _build_segments(
+def build_segments(
     target: Target, recordings: Sequence[Recording], pushes: list[Direction], lag: Lag
-) -> list[_Segment]:
+) -> list[Segment]:
     own_lag, segments = target.summary.own_lag, []
     # The transient from the time before the series is a sum of exponentials only after every delay.
     first_time = 1.5 * max(own_lag.delay, lag.delay) + own_lag.time_constant / 2
@@ -87,20 +97,20 @@ def _build_segments(
         times = np.array(series.times) - series.start
         values = np.array(series.values)[times > first_time] / target.summary.noise_unit
         if len(values) > 2:
-            assignment = np.eye(len(pushes))[[pushes.index(push) for push in recording.pushes]]
+            assignment = np.eye(len(pushes))[[pushes.index(push) for push in recording.get_measured_pushes()]]
             edges = np.array(recording.edges) - series.start
-            segments.append(_Segment(times[times > first_time], values - values[-1], edges, assignment))
+            segments.append(Segment(times[times > first_time], values - values[-1], edges, assignment))
     varying = [segment for segment in segments if segment.values.any()]
     repeats = [np.mean(np.diff(segment.values) == 0) for segment in varying]
     return segments if varying and np.median(repeats) > COARSE_REPEAT_FRACTION else varying
 
 
 def _estimate_means(
-    target: Target, segments: list[_Segment], lag: Lag
+    target: Target, segments: list[Segment], lag: Lag
 ) -> tuple[FloatArray, FloatArray, float, Lag]:
     """Return the effects, their covariance for noise of unit variance, that variance, and the lag."""
     weights, log_determinants, counts = zip(
-        *(_compute_weights(target, segment.times, lag) for segment in segments), strict=True
+        *(compute_weights(target, segment.times, lag) for segment in segments), strict=True
     )
     fit = _fit_candidates(segments, weights, [lag])
     degrees_of_freedom = max(sum(counts) - np.linalg.matrix_rank(fit.information[0], 1e-6, True), 0)
@@ -141,7 +151,7 @@ def _list_nearby_lags(lag: Lag, target: Target) -> list[Lag]:
     return list(dict.fromkeys((*lags, target.summary.own_lag)))
 
 
-def _compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[FloatArray, FloatArray, int]:
+def compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[FloatArray, FloatArray, int]:
     """Return each noise model's precision matrix and log determinant, and the degrees of freedom.
 
     The level, a linear drift and the transient of the hold's start are projected out.
@@ -164,27 +174,26 @@ def _compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[Float
     # The first innovation only determines the level.
     whiteners = np.array([kalman.whiten_series(rows, np.eye(len(times)))[1:] for rows in filters])
     bases, triangles = np.linalg.qr(whiteners @ np.column_stack(columns))
-    log_determinants = 2 * np.log(np.abs(triangles.diagonal(0, 1, 2)) + _RIDGE).sum(axis=1)
+    log_determinants = 2 * np.log(np.abs(triangles.diagonal(0, 1, 2)) + RIDGE).sum(axis=1)
     log_determinants -= 2 * np.log(whiteners.diagonal(1, 1, 2)).sum(axis=1)
     whiteners -= bases @ (bases.mT @ whiteners)
     return whiteners.mT @ whiteners, log_determinants, len(times) - 1 - len(columns)
 
 
-def _fit_candidates(segments: list[_Segment], weights: Sequence[FloatArray], lags: list[Lag]) -> _Fit:
+def _fit_candidates(segments: list[Segment], weights: Sequence[FloatArray], lags: list[Lag]) -> _Fit:
     """Solve by generalized least squares, for several `lags` or for several `weights` of each segment."""
     products: FloatArray = np.zeros((1, 1, 1))
     for segment, weight in zip(segments, weights, strict=True):
-        steps = np.array([lag.compute_step_responses(segment.times, segment.edges.ravel()) for lag in lags])
-        design = segment.assignment.T @ (steps[:, ::2] - steps[:, 1::2])
+        design = np.array([segment.compute_responses(lag) for lag in lags])
         rows = np.concatenate([design, np.broadcast_to(segment.values, design[:, :1].shape)], axis=1)
         products = products + rows @ weight @ rows.mT
-    information = products[:, :-1, :-1] + _RIDGE * np.eye(segments[0].assignment.shape[1])
+    information = products[:, :-1, :-1] + RIDGE * np.eye(segments[0].assignment.shape[1])
     effects = np.linalg.solve(information, products[:, :-1, -1:])[:, :, 0].astype(float)
     residual_squares = products[:, -1, -1] - (effects * products[:, -1, :-1]).sum(axis=1)
     return _Fit(effects, information, np.maximum(residual_squares, 0.0))
 
 
-def _estimate_deviations(segments: list[_Segment], lag: Lag) -> tuple[FloatArray, FloatArray]:
+def _estimate_deviations(segments: list[Segment], lag: Lag) -> tuple[FloatArray, FloatArray]:
     """Return each push's change of the standard deviation, or NaN, from differences within its pulses."""
     sums = np.zeros((2, segments[0].assignment.shape[1] + 1))  # The last column is neutral.
     for segment in segments:

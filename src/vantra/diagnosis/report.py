@@ -1,12 +1,22 @@
 """Describes a finished assessment in the units of the fleet."""
 
+import math
 from collections.abc import Mapping
 
 import numpy as np
 
-from vantra.diagnosis.assessment import Assessment, exceeds_tolerance
+from vantra.diagnosis.assessment import Assessment
 from vantra.diagnosis.cases import Target
-from vantra.diagnosis.directions import MAX_LEVEL, compute_bounded_value, compute_values
+from vantra.diagnosis.curves import Curve
+from vantra.diagnosis.directions import (
+    MAX_LEVEL,
+    Direction,
+    compute_bounded_value,
+    compute_values,
+    scale_direction,
+    split_sides,
+)
+from vantra.diagnosis.limits import CHECK_STANDARD_ERRORS, exceeds_tolerance
 from vantra.protocol.diagnoses import (
     ChannelDiagnosis,
     CurvePoint,
@@ -15,11 +25,13 @@ from vantra.protocol.diagnoses import (
     ParameterLimit,
     ResponseCurve,
     SideResponse,
+    SustainedCheck,
 )
 from vantra.protocol.verdicts import UndecidedReason
 
 # The stored curve is within this fraction of the tolerance, or of its own size, of the fitted one.
 CURVE_RESOLUTION = 0.02
+CONFIRMED_PROBABILITY = 0.95
 # Twice the standard error that all refinements of one level reach. No smaller tolerance can be verified.
 MIN_TOLERANCE_NOISE_UNITS = 0.25
 
@@ -31,9 +43,10 @@ def build_diagnosis(
     receivers = {verdict.receiver for verdict in case.verdicts}
     missing = receivers - {target.receiver for target in case.targets}
     missing.update(target.receiver for target in case.targets if target not in measured)
-    inconclusive = assessment.unexplained_targets + [
+    inconclusive = assessment.list_inconclusive_targets() + [
         x for x in measured if x.tolerance < MIN_TOLERANCE_NOISE_UNITS * x.summary.noise_unit
     ]
+    results = [x for test in assessment.sustained_tests.values() for x in test.results.values()]
     return DiagnosisRecord(
         case.sender.id,
         sweep_id,
@@ -48,15 +61,16 @@ def build_diagnosis(
         | dict.fromkeys(sorted(missing), UndecidedReason.MISSING_READINGS.value)
         | dict(abandoned),
         tuple(case.verdicts),
+        min((result.seconds for result in results), default=0.0),
     )
 
 
 def _describe_limit(assessment: Assessment, name: str) -> ParameterLimit:
     sender = assessment.case.sender
     parameter = sender.parameters[name]
-    (low, low_cause), (high, high_cause) = (
-        assessment.limits.get(((name, sign),), (MAX_LEVEL, None)) for sign in (-1.0, 1.0)
-    )
+    sides = [((name, sign),) for sign in (-1.0, 1.0)]
+    low, high = (assessment.levels.get(side, MAX_LEVEL) for side in sides)
+    low_cause, high_cause = map(assessment.causes.get, sides)
     return ParameterLimit(
         sender.id,
         name,
@@ -71,14 +85,19 @@ def _describe_limit(assessment: Assessment, name: str) -> ParameterLimit:
 
 
 def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosis:
-    sender, lag, checks = assessment.case.sender, assessment.lags[target], []
-    if joint := assessment.joint_estimates.get(target):
-        errors = np.sqrt(np.diag(joint.covariance)).tolist()
-        checks = [
-            JointCheck(compute_values(sender, push), effect, error, exceeds_tolerance(target, effect, error))
-            for push, effect, error in zip(joint.pushes, joint.effects.tolist(), errors, strict=True)
-        ]
-    pushed_names = {side[0][0] for side in assessment.curves}
+    sender, lag = assessment.case.sender, assessment.lags[target]
+    joint, test = assessment.joint_estimates.get(target), assessment.sustained_tests[target]
+
+    def describe_check(
+        push: Direction, effect: float, error: float
+    ) -> tuple[dict[str, float], float, float, bool]:
+        return compute_values(sender, push), effect, error, exceeds_tolerance(target, effect, error)
+
+    checks = [
+        JointCheck(*describe_check(x, *result))
+        for x, result in (joint.get_results() if joint else {}).items()
+    ]
+    pushed_names = {side[0][0] for side in assessment.case.sides}
     return ChannelDiagnosis(
         target.receiver,
         target.channel.id,
@@ -92,6 +111,11 @@ def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosi
         tuple(_describe_curve(assessment, target, x) for x in sender.parameters if x in pushed_names),
         tuple(checks),
         next(x.unheld_loops for x in assessment.case.verdicts if x.receiver == target.receiver),
+        tuple(
+            SustainedCheck(*describe_check(x.push, x.effect, x.error), x.seconds)
+            for x in test.results.values()
+        ),
+        float(test.slow_lag.total_seconds) if test.slow_lag else None,
     )
 
 
@@ -99,19 +123,27 @@ def _describe_curve(assessment: Assessment, target: Target, name: str) -> Respon
     parameter, tolerance = assessment.case.sender.parameters[name], float(target.tolerance)
     sides, points, fitted = [], [], {parameter.neutral: 0.0}
     for sign in (-1.0, 1.0):
-        if (curves := assessment.curves.get(((name, sign),))) is None:
+        side = ((name, sign),)
+        if (curve := assessment.curves[target].get(side)) is None:
             continue
 
         def get_value(level: int, sign: float = sign) -> float:
             return compute_bounded_value(parameter, sign * level / MAX_LEVEL)
 
-        curve = curves[target]
-        medians = np.median(curve.samples[:, : assessment.max_level + 1], axis=0).tolist()
-        shape, probability, knee = curve.summarize_shape()
-        knee_value, largest_effect = None if knee is None else get_value(knee), max(medians, key=abs)
+        samples = curve.samples[:, : assessment.max_levels[side] + 1]
+        medians = np.median(samples, axis=0).tolist()
+        level = int(np.abs(medians).argmax())
+        shape, probability, knee = curve.summarize_shape(
+            _is_response_confirmed(assessment, target, side, level)
+        )
         sides.append(
             SideResponse(
-                "high" if sign > 0 else "low", shape, probability, knee_value, tolerance * largest_effect
+                "high" if sign > 0 else "low",
+                shape,
+                probability,
+                None if knee is None else get_value(knee),
+                tolerance * medians[level],
+                tolerance * float(samples[:, level].std()),
             )
         )
         levels, effects, covariance = (array.tolist() for array in curve.points)
@@ -123,6 +155,43 @@ def _describe_curve(assessment: Assessment, target: Target, name: str) -> Respon
     points.sort(key=lambda point: point.value)
     values = tuple(sorted(fitted))
     return ResponseCurve(name, tuple(sides), tuple(points), values, tuple(fitted[x] for x in values))
+
+
+def _is_response_confirmed(assessment: Assessment, target: Target, side: Direction, level: int) -> bool:
+    """Return whether two independent measurements support the curve's sign at `level`.
+
+    The curve assumes Gaussian noise, so it follows a single outlier. One measurement may be the part of
+    the verdict's effect that the other parameters do not explain.
+    """
+    curve = assessment.curves[target][side]
+    sign = np.sign(np.median(curve.samples[:, level]))
+    if np.mean(sign * curve.samples[:, level] > 0) < CONFIRMED_PROBABILITY:
+        return False
+    curves, verdict_level = assessment.curves[target], round(MAX_LEVEL * target.verdict_amplitude)
+    for effect in target.effects:
+        sides = split_sides(assessment.case.probes[effect.probe_index])
+        others = sum((curves[x].samples[:, verdict_level] for x in sides if x != side), np.zeros(1))
+        remainder = sign * (effect.effect - target.tolerance * others.mean())
+        error = math.hypot(effect.effect_error, target.tolerance * others.std())
+        if side in sides and remainder > CHECK_STANDARD_ERRORS * error:
+            return True
+    counts = [assessment.count_pulses(target, scale_direction(side, x)) for x in curve.points.levels.tolist()]
+    return _compute_robust_score(curve, counts) > CHECK_STANDARD_ERRORS
+
+
+def _compute_robust_score(curve: Curve, pulse_counts: list[int]) -> float:
+    """Return the size of the fitted curve in standard errors, without the single pulse that adds most."""
+    levels, effects, covariance = curve.points
+    fitted = curve.compute_medians()[levels]
+
+    def compute_score(rows: list[int]) -> float:
+        weights = np.linalg.solve(covariance[np.ix_(rows, rows)], fitted[rows])
+        return float(weights @ effects[rows]) / math.sqrt(max(float(weights @ fitted[rows]), 1e-12))
+
+    rows = list(range(len(levels)))
+    return min(
+        (compute_score([x for x in rows if x != row or pulse_counts[row] > 1]) for row in rows), default=0.0
+    )
 
 
 def _select_vertices(effects: list[float]) -> list[int]:

@@ -13,8 +13,12 @@ from vantra.protocol.verdicts import Verdict
 # The `round_id` of the trial reports that answer a `Recommendation`. No round has this id.
 OPERATION_ROUND_ID = 0
 OUTDATED_AGENT_REASON = "outdated_agent"  # The sender's agent, or its node, cannot push explicit values.
+# These two are derived when a result is read, and never stored.
+NOT_SUSTAINED_REASON = "not_sustained"  # The result is from a release that made no sustained check.
+UNDECIDED_REASON = "undecided"  # The pair has no verdict, so the diagnosis did not measure it.
 
 Moment = Literal["mean", "variance"]
+UnmeasuredReason = Literal["not_diagnosed", "diagnosis_running", "incomplete", "no_trials"]
 Shape = Literal["none", "linear", "quadratic", "dead_zone", "saturation", "step", "peak", "irregular"]
 
 
@@ -72,13 +76,17 @@ class CurvePoint(msgspec.Struct, frozen=True, gc=False):
 
 
 class SideResponse(msgspec.Struct, frozen=True):
-    """The most probable shape between neutral and one extreme."""
+    """The most probable shape between neutral and one extreme. It is "none" unless a response is confirmed.
+
+    `shape_probability` is then that of no response at all.
+    """
 
     side: Literal["low", "high"]
     shape: Shape
     shape_probability: float
     knee: float | None  # The value at which a dead zone ends, a saturation starts, or a step or peak lies.
     largest_effect: float
+    largest_effect_error: float | None = None  # Its standard error. None in results without sustained checks.
 
 
 class ResponseCurve(msgspec.Struct, frozen=True):
@@ -101,6 +109,12 @@ class JointCheck(msgspec.Struct, frozen=True):
     exceeds_tolerance: bool
 
 
+class SustainedCheck(JointCheck, frozen=True):
+    """The steady-state effect of a push that was as long as the hold cap allows."""
+
+    seconds: float
+
+
 class ChannelDiagnosis(msgspec.Struct, frozen=True):
     receiver: str
     channel: str
@@ -114,6 +128,8 @@ class ChannelDiagnosis(msgspec.Struct, frozen=True):
     curves: tuple[ResponseCurve, ...]
     joint_checks: tuple[JointCheck, ...]
     unheld_loops: tuple[str, ...]  # Of the verdict: the effect is direct, or through one of them.
+    sustained_checks: tuple[SustainedCheck, ...] = ()  # In their order, so those at the limits come last.
+    slow_lag_seconds: float | None = None  # Of a second, slower part of the response, which `curves` include.
 
 
 class ParameterLimit(msgspec.Struct, frozen=True):
@@ -147,7 +163,7 @@ class Diagnosis(msgspec.Struct, frozen=True):
     channels: tuple[ChannelDiagnosis, ...]
     tolerances: tuple[Tolerance, ...]
     receivers: tuple[str, ...]
-    # Receivers that the limits may not protect, with an `UndecidedReason` or `OUTDATED_AGENT_REASON`.
+    # Receivers that the limits may not protect, with an `UndecidedReason` or one of the reasons above.
     incomplete_receivers: dict[str, str]
 
     @property
@@ -159,6 +175,8 @@ class DiagnosisRecord(Diagnosis, frozen=True):
     """A diagnosis as it is stored, with the verdict of each receiver at that time."""
 
     verdicts: tuple[Verdict, ...]
+    # The length of the shortest sustained check: 0 without any, and None in results of earlier releases.
+    sustained_seconds: float | None = None
 
 
 class ChannelHarm(msgspec.Struct, frozen=True):
@@ -205,6 +223,8 @@ class DiagnosisView(msgspec.Struct, frozen=True):
     # The configuration of one of its loops, or one of the sender's harmful couplings, has changed since.
     is_outdated: bool
     operation: Operation | None
+    sustained_seconds: float | None = None  # See `DiagnosisRecord`.
+    running_receivers: tuple[str, ...] = ()  # Those that the active sweep is diagnosing for this sender.
 
 
 class LimitRow(ParameterLimit, frozen=True):
@@ -214,8 +234,20 @@ class LimitRow(ParameterLimit, frozen=True):
     sweep_id: int
     is_outdated: bool
     is_complete: bool  # False if the diagnosis has `incomplete_receivers`.
+    incomplete_receivers: dict[str, str]
+    sustained_seconds: float | None  # See `DiagnosisRecord`.
 
 
 class HarmRow(ChannelHarm, frozen=True):
     sender_owner: str = ""
     receiver_owner: str = ""
+    is_outdated: bool = False
+    is_complete: bool = True  # For this receiver.
+
+
+class UnmeasuredPair(msgspec.Struct, frozen=True):
+    """A harmful coupling whose harm in ordinary operation is unknown."""
+
+    sender: str
+    receiver: str
+    reason: UnmeasuredReason

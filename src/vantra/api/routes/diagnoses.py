@@ -1,5 +1,6 @@
 """Diagnoses, recommended limits and the harm in ordinary operation."""
 
+from collections import Counter
 from typing import Literal
 
 import msgspec
@@ -7,8 +8,7 @@ from aiohttp import web
 
 from vantra.api.export_formats import CsvEncoder
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
-from vantra.api.schemas import Identifier, Input, ListPage, PageQuery
-from vantra.planning.sweeps.scope import get_loop
+from vantra.api.schemas import Identifier, Input, Item, ListPage, PageQuery
 from vantra.protocol.diagnoses import (
     DiagnosisPlan,
     DiagnosisPolicy,
@@ -16,6 +16,8 @@ from vantra.protocol.diagnoses import (
     DiagnosisView,
     HarmRow,
     LimitRow,
+    UnmeasuredPair,
+    UnmeasuredReason,
 )
 from vantra.protocol.sweeps import Sweep
 
@@ -30,10 +32,22 @@ class SenderQuery(Input, frozen=True):
 
 class LimitsQuery(Input, frozen=True):
     format: Literal["json", "jsonl", "csv"] = "json"
+    loop: Identifier | None = None
 
 
 class HarmsQuery(PageQuery, frozen=True):
     loop: Identifier | None = None
+
+
+class HarmPage(ListPage[HarmRow], frozen=True):
+    unmeasured_counts: dict[UnmeasuredReason, int]  # Of the harmful couplings that have no row.
+
+
+def _select_page(items: list[Item], query: PageQuery) -> ListPage[Item]:
+    if not (cursor := query.cursor or "0").isdecimal():
+        raise ValueError(f"cursor is {cursor!r}: must be the next_cursor of an earlier page")
+    end = int(cursor) + query.limit
+    return ListPage(items[int(cursor) : end], len(items), str(end) if end < len(items) else None)
 
 
 @routes.register_route("POST", "/v1/diagnoses/plan", OPERATORS)
@@ -59,7 +73,7 @@ async def get_diagnosis(context: RequestContext, query: SenderQuery) -> Diagnosi
 )
 async def export_limits(context: RequestContext, query: LimitsQuery) -> web.StreamResponse:
     """Export the recommended ranges that are narrower than the configured ones."""
-    rows = await context.coordinator.diagnoses.list_limits()
+    rows = await context.coordinator.diagnoses.list_limits(query.loop)
     if query.format == "csv":
         encoder = CsvEncoder(LimitRow)
         body = encoder.header + encoder.encode_rows(rows)
@@ -71,16 +85,17 @@ async def export_limits(context: RequestContext, query: LimitsQuery) -> web.Stre
 
 
 @routes.register_route("GET", "/v1/harms", READERS, requires_time=False)
-async def list_harms(context: RequestContext, query: HarmsQuery) -> ListPage[HarmRow]:
+async def list_harms(context: RequestContext, query: HarmsQuery) -> HarmPage:
     """Rank the diagnosed channels by their mean harm in ordinary operation, relative to their tolerance."""
-    if not (cursor := query.cursor or "0").isdecimal():
-        raise ValueError(f"cursor is {cursor!r}: must be the next_cursor of an earlier page")
-    if query.loop:
-        get_loop((await context.coordinator.fleets.load_current()).topology, query.loop)
-    rows = await context.coordinator.diagnoses.list_harms()
-    rows = [row for row in rows if query.loop in (None, row.sender, row.receiver)]
-    end = int(cursor) + query.limit
-    return ListPage(rows[int(cursor) : end], len(rows), str(end) if end < len(rows) else None)
+    report = await context.coordinator.diagnoses.load_harms(query.loop)
+    page, counts = _select_page(report.rows, query), Counter(x.reason for x in report.unmeasured_pairs)
+    return HarmPage(page.items, page.total_count, page.next_cursor, dict(counts.most_common()))
+
+
+@routes.register_route("GET", "/v1/harms/unmeasured", READERS, requires_time=False)
+async def list_unmeasured_harms(context: RequestContext, query: HarmsQuery) -> ListPage[UnmeasuredPair]:
+    """List the harmful couplings whose harm in ordinary operation is unknown, each with the reason."""
+    return _select_page((await context.coordinator.diagnoses.load_harms(query.loop)).unmeasured_pairs, query)
 
 
 @routes.register_route("GET", "/v1/diagnoses/policy", READERS)

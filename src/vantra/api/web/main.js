@@ -10,6 +10,7 @@ import { pollLiveStatus, refreshLiveStatus, watchRecovery } from "./live_status.
 import { renderChangesPage } from "./pages/changes.js";
 import { renderCouplingsPage } from "./pages/couplings.js";
 import { renderHarmsPage } from "./pages/harms.js";
+import { renderLimitsPage } from "./pages/limits.js";
 import { renderLoopPage } from "./pages/loop.js";
 import { renderOperationsPage } from "./pages/operations.js";
 import { renderPairPage } from "./pages/pair.js";
@@ -32,6 +33,7 @@ const PAGE_RENDERERS = new Map([
   ["changes", renderChangesPage],
   ["couplings", renderCouplingsPage],
   ["harms", renderHarmsPage],
+  ["limits", renderLimitsPage],
   ["loop", renderLoopPage],
   ["operations", renderOperationsPage],
   ["pair", renderPairPage],

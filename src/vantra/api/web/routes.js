@@ -1,8 +1,13 @@
 // A page's complete state is in the URL fragment, "#/page?name=value", so that links can be shared.
 
+// These show the present, and have no archived form.
+const LIVE_PAGES = ["harms", "limits", "operations"];
+
 export function parseRoute() {
   const [, page, query] = location.hash.match(/^#?\/?([^?]*)\??(.*)$/);
-  const entries = [...new URLSearchParams(query)].filter(([, value]) => value !== "");
+  const entries = [...new URLSearchParams(query)].filter(
+    ([name, value]) => value !== "" && !(name === "sweep" && LIVE_PAGES.includes(page)),
+  );
   return { page: page || "couplings", parameters: Object.fromEntries(entries) };
 }
 
@@ -12,9 +17,10 @@ export function formatQuery(parameters) {
   return entries.length > 0 ? `?${new URLSearchParams(entries)}` : "";
 }
 
-/** The URL inherits the selected sweep unless `parameters` overrides it. */
+/** The URL of a map's page inherits the selected sweep unless `parameters` overrides it. */
 export function buildUrl(page, parameters = {}) {
-  return `#/${page}${formatQuery({ sweep: parseRoute().parameters.sweep, ...parameters })}`;
+  const sweep = LIVE_PAGES.includes(page) ? null : parseRoute().parameters.sweep;
+  return `#/${page}${formatQuery({ sweep, ...parameters })}`;
 }
 
 export function openPage(page, parameters = {}) {

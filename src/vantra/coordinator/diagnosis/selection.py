@@ -59,13 +59,14 @@ class Couplings:
             if (
                 summary
                 and not summary.incomplete_receivers
+                and summary.sustained_seconds is not None
                 and not is_outdated(self.fleet, summary, outgoing)
             ):
                 continue
             selected[sender] = [
                 x
                 for x in outgoing
-                if sender in senders or (sender, x.receiver) in pairs or _may_harm(self.fleet, x)
+                if sender in senders or (sender, x.receiver) in pairs or may_harm(self.fleet, x)
             ]
         return {sender: verdicts for sender, verdicts in selected.items() if verdicts}
 
@@ -79,7 +80,7 @@ def is_outdated(fleet: FleetVersion, diagnosis: DiagnosisRecord, outgoing: Seque
             return True
         if new.version != old.version and list_effect_changes(fleet.topology, old, new):
             return True
-    return any(_may_harm(fleet, verdict) for verdict in current.values())
+    return any(may_harm(fleet, verdict) for verdict in current.values())
 
 
 def is_verdict_current(fleet: FleetVersion, diagnosed: Verdict, newest: Verdict) -> bool:
@@ -105,7 +106,7 @@ def should_replace(
     return bool(diagnosis.channels) and not has_loss
 
 
-def _may_harm(fleet: FleetVersion, verdict: Verdict) -> bool:
+def may_harm(fleet: FleetVersion, verdict: Verdict) -> bool:
     return is_harmful(fleet.topology, verdict) is not False
 
 

@@ -7,7 +7,9 @@ from contextlib import aclosing, suppress
 import msgspec
 
 from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.diagnosis.results import HarmReport, build_harm_report, load_incomplete_receivers
 from vantra.coordinator.diagnosis.selection import Couplings, is_outdated
+from vantra.coordinator.maps.directory import resolve_name
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.safety.amplitudes import Amplitudes
 from vantra.coordinator.sweeps.operations import SweepService
@@ -17,7 +19,6 @@ from vantra.diagnosis.cases import Case, list_targets
 from vantra.experiment.lag import Lag
 from vantra.fleet.topology import Topology
 from vantra.planning.diagnoses.estimate import estimate_diagnosis
-from vantra.planning.sweeps.scope import get_loop
 from vantra.protocol.diagnoses import (
     Diagnosis,
     DiagnosisPlan,
@@ -25,7 +26,6 @@ from vantra.protocol.diagnoses import (
     DiagnosisRecord,
     DiagnosisRequest,
     DiagnosisView,
-    HarmRow,
     LimitRow,
 )
 from vantra.protocol.sweeps import ConflictError, Sweep, SweepState
@@ -88,42 +88,74 @@ class DiagnosisService:
         return await self._sweeps.start_diagnosis(request, actor)
 
     async def get_diagnosis(self, sender: str) -> DiagnosisView:
-        diagnosis, _ = await self.repository.load_diagnosis(sender)
-        operation, _ = await self.repository.load_operation(sender)
-        snapshot = await self._snapshots.open_couplings(None)
+        snapshot = await self._snapshots.open_map(None)
         topology = snapshot.fleet.topology
-        get_loop(topology, sender)
-        if diagnosis is None:
-            return DiagnosisView(None, False, None)
+        sender = resolve_name("loop", sender, topology.loops)
         outgoing = snapshot.view_couplings().list_outgoing(sender, topology.list_receivers(sender))
-        if operation and operation.sweep_id != diagnosis.sweep_id:
-            operation = None
-        fields = msgspec.structs.astuple(diagnosis)[: len(Diagnosis.__struct_fields__)]
-        return DiagnosisView(Diagnosis(*fields), is_outdated(snapshot.fleet, diagnosis, outgoing), operation)
+        # In this order, a sender that finishes meanwhile is never seen as neither running nor diagnosed.
+        running_pairs = await self._list_running_pairs(
+            Couplings(snapshot.fleet, {verdict.receiver: {sender: verdict} for verdict in outgoing})
+        )
+        running_receivers = tuple(sorted(receiver for _, receiver in running_pairs))
+        record, _ = await self.repository.load_diagnosis(sender)
+        if record is None:
+            return DiagnosisView(None, False, None, None, running_receivers)
+        operation, _ = await self.repository.load_operation(sender)
+        fields = {name: getattr(record, name) for name in Diagnosis.__struct_fields__}
+        fields["incomplete_receivers"] = (await load_incomplete_receivers(snapshot, {sender: record}))[sender]
+        return DiagnosisView(
+            Diagnosis(**fields),
+            is_outdated(snapshot.fleet, record, outgoing),
+            operation if operation and operation.sweep_id == record.sweep_id else None,
+            record.sustained_seconds,
+            running_receivers,
+        )
 
-    async def list_limits(self) -> list[LimitRow]:
-        """Return the recommended ranges that are narrower than the configured ones."""
-        couplings, rows = await self.load_couplings(), []
-        async for summary in self.repository.iterate_summaries():
-            if loop := couplings.fleet.topology.loops.get(summary.sender):
-                outdated = is_outdated(couplings.fleet, summary, couplings.outgoing.get(loop.id, ()))
-                fields = loop.owner, summary.sweep_id, outdated, not summary.incomplete_receivers
-                rows += [
-                    LimitRow(*(msgspec.structs.astuple(x) + fields)) for x in summary.limits if x.is_narrowed
-                ]
+    async def list_limits(self, loop: str | None = None) -> list[LimitRow]:
+        """Return the recommended ranges that are narrower than the configured ones.
+
+        With `loop`, return those that it has or that protect it.
+        """
+        couplings, snapshot = await self.load_couplings(), await self._snapshots.open_map(None)
+        loops = snapshot.fleet.topology.loops
+        loop = loop and resolve_name("loop", loop, loops)
+        summaries = {
+            x.sender: x
+            async for x in self.repository.iterate_summaries()
+            if x.sender in loops and (not loop or loop in (x.sender, *x.receivers))
+        }
+        incomplete, rows = await load_incomplete_receivers(snapshot, summaries), []
+        for sender, summary in summaries.items():
+            outdated = is_outdated(couplings.fleet, summary, couplings.outgoing.get(sender, ()))
+            rows += [
+                LimitRow(
+                    **msgspec.structs.asdict(limit),
+                    owner=loops[sender].owner,
+                    sweep_id=summary.sweep_id,
+                    is_outdated=outdated,
+                    is_complete=not incomplete[sender],
+                    incomplete_receivers=incomplete[sender],
+                    sustained_seconds=summary.sustained_seconds,
+                )
+                for limit in summary.limits
+                if limit.is_narrowed
+            ]
         return rows
 
-    async def list_harms(self) -> list[HarmRow]:
-        """Return the harm in ordinary operation of each pair that is still coupled, the largest first."""
-        couplings, rows = await self.load_couplings(), []
-        loops = couplings.fleet.topology.loops
-        async for operation in self.repository.iterate_operations():
-            receivers = {verdict.receiver for verdict in couplings.outgoing.get(operation.sender, ())}
-            for harm in operation.harms:
-                if harm.receiver in receivers:
-                    owners = loops[harm.sender].owner, loops[harm.receiver].owner
-                    rows.append(HarmRow(*(msgspec.structs.astuple(harm) + owners)))
-        return sorted(rows, key=lambda row: -row.mean_harm / row.tolerance)
+    async def load_harms(self, loop: str | None = None) -> HarmReport:
+        """Return the harm in ordinary operation of the coupled pairs, or of those from and to `loop`."""
+        couplings = await self.load_couplings()
+        loop = loop and resolve_name("loop", loop, couplings.fleet.topology.loops)
+        running_pairs = await self._list_running_pairs(couplings)
+        summaries = {x.sender: x async for x in self.repository.iterate_summaries()}
+        operations = {x.sender: x async for x in self.repository.iterate_operations()}
+        rows, pairs = await self._run_blocking(
+            build_harm_report, couplings, summaries, operations, running_pairs
+        )
+        return HarmReport(
+            [x for x in rows if not loop or loop in (x.sender, x.receiver)],
+            [x for x in pairs if not loop or loop in (x.sender, x.receiver)],
+        )
 
     async def get_policy(self) -> DiagnosisPolicy:
         schedule, _ = await self.repository.load_schedule()
@@ -184,6 +216,15 @@ class DiagnosisService:
         if request.is_incremental:
             summaries = {summary.sender: summary async for summary in self.repository.iterate_summaries()}
         return await self._run_blocking(couplings.select_verdicts, request, summaries), summaries
+
+    async def _list_running_pairs(self, couplings: Couplings) -> set[tuple[str, str]]:
+        """Return those of `couplings` that the active sweep has yet to diagnose."""
+        sweep = (await self._sweeps.repository.load_control())[0].active_sweep
+        if not (sweep and sweep.diagnosis):
+            return set()
+        selected, _ = await self._select_verdicts(couplings, sweep.diagnosis)
+        senders = selected.keys() - await self.repository.load_finished_senders(sweep.id)
+        return {(sender, verdict.receiver) for sender in senders for verdict in selected[sender]}
 
     async def _validate_request(self, request: DiagnosisRequest) -> Couplings:
         couplings = await self.load_couplings()

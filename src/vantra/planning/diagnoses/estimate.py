@@ -7,14 +7,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.diagnosis.assessment import (
-    CHECK_PULSE_COUNT,
+    CHECK_PULSE_COUNTS,
     PushRequest,
     list_scan_pushes,
     split_by_lag,
 )
-from vantra.diagnosis.cases import Case
+from vantra.diagnosis.cases import Case, Target
+from vantra.diagnosis.corners import list_covering_orthants
 from vantra.diagnosis.directions import MAX_LEVEL, Direction, compute_bounded_value
 from vantra.experiment.demand import compute_held_limit
+from vantra.experiment.lag import Lag
 from vantra.fleet.topology import Topology
 from vantra.planning.diagnoses.jobs import compute_cap_cells, size_job
 from vantra.planning.rounds.fleet import FleetArrays
@@ -29,10 +31,15 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
     """Only the number of each request's pushes is meaningful."""
     if not (case.targets and scan):
         return []
-    checks = scan[:1] * CHECK_PULSE_COUNT * (len(case.sender.parameters) > 1)
+    checks = scan[:1] * CHECK_PULSE_COUNTS[0] * sum(len(x) > 1 for x in list_covering_orthants(case, ()))
     groups = split_by_lag({target: target.expected_lag for target in case.targets})
     worst = max(case.targets, key=lambda target: target.compute_size())
+    harmed_targets: dict[int, dict[Target, Lag]] = {}  # Each probe stands for one corner.
+    for target in case.targets:
+        probe_index = min(target.list_harmful_probes(), default=0)
+        harmed_targets.setdefault(probe_index, {})[target] = target.expected_lag
     return [
+        *(PushRequest(scan[:1] * 2, lags, is_sustained=True) for lags in harmed_targets.values()),
         *(PushRequest(scan + checks, lags) for lags in groups),
         PushRequest(scan[:1] * EXPECTED_REFINEMENT_PULSES, {worst: worst.expected_lag}),
     ]

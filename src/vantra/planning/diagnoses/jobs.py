@@ -7,7 +7,7 @@ import numpy as np
 
 from vantra.diagnosis.assessment import PushRequest
 from vantra.diagnosis.cases import Target
-from vantra.diagnosis.directions import Direction
+from vantra.diagnosis.directions import Direction, split_sides
 from vantra.planning.rounds.arrays import IntArray
 from vantra.planning.rounds.demand import RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
@@ -19,6 +19,14 @@ LEAD_TIME_CONSTANTS = 3.0
 VARIANCE_PULSE_TRIALS = 8
 # Each phase is half as long again with this probability, so that no periodic disturbance follows the pulses.
 EXTENSION_PROBABILITY = 0.15
+# Fractions of a hold with a sustained push: the short pulse and its gap, and the neutral phases around all.
+SHORT_PULSE_FRACTION = 1 / 7
+SHORT_GAP_FRACTION = 1 / 24
+SUSTAINED_LEAD_FRACTION = 1 / 24
+SUSTAINED_TAIL_FRACTION = 1 / 10
+# A sustained push waits while a budget or a blackout leaves less than this fraction of its loops' cap. It is
+# also the most by which a further loop may shorten it.
+MIN_CAP_FRACTION = 0.75
 
 
 class Timing(NamedTuple):
@@ -37,6 +45,7 @@ class Job(NamedTuple):
     length: int
     pushes: list[Direction]
     edges: list[list[int]]  # The (start, end) of each push.
+    is_sustained: bool = False
 
 
 def compute_cap_cells(fleet: FleetArrays) -> IntArray:
@@ -57,19 +66,30 @@ def size_job(
     def get_cap(loop_id: str) -> int:
         return int(cap_cells[fleet.loop_indexes[loop_id]])
 
-    loops, targets, timing = [sender], [], Timing(0, 0, 0, 0)
+    def compute_min_cap(target: Target) -> float:
+        indexes = [fleet.loop_indexes[x] for x in (sender, target.receiver)]
+        seconds = (fleet.max_hold_seconds[indexes] - fleet.margin_seconds[indexes]).min()
+        return request.is_sustained * MIN_CAP_FRACTION * float(seconds) / fleet.cell_seconds - 2
+
+    loops, targets, timing, min_cap = [sender], [], Timing(0, 0, 0, 0), 0.0
     for target in request.lags:
         members = list(dict.fromkeys([*loops, target.receiver]))
         cap = min(map(get_cap, members))
+        if cap < max(min_cap, compute_min_cap(target)):
+            continue
         merged = Timing._make(map(max, timing, _compute_timing(fleet, sender, target, request, cap)))
         if merged.lead + merged.width + merged.tail <= cap and len(members) <= fleet.held_limit:
-            loops, timing = members, merged
+            loops, timing, min_cap = members, merged, max(min_cap, compute_min_cap(target))
             targets.append(target)
     if not (targets and pulse_limit and request.pushes):
         return None
-    shortest = timing.lead + timing.width + timing.tail
+    shortest = max(timing.lead + timing.width + timing.tail, min_cap)
     neighbors = (x for target in targets for x in target.neighbors if get_cap(x) >= shortest)
     loops = list(dict.fromkeys([*loops, *neighbors]))[: fleet.held_limit]
+    if request.is_sustained:
+        cap = min(map(get_cap, loops))
+        cells = _place_sustained_pulses(timing, cap, min(len(request.pushes), pulse_limit) > 1)
+        return Job(sender, targets, loops, cap, request.pushes[-len(cells) :], cells, is_sustained=True)
 
     phases = np.tile([timing.gap, timing.width], min(len(request.pushes), pulse_limit))
     phases += (phases + 1) // 2 * (rng.random(len(phases)) < EXTENSION_PROBABILITY)
@@ -77,7 +97,21 @@ def size_job(
     edges = phases.cumsum().reshape(-1, 2)
     edges = edges[edges[:, 1] + timing.tail <= min(map(get_cap, loops))]
     pushes = [request.pushes[index] for index in rng.permutation(len(edges))]
+    pushes.sort(key=split_sides)  # A slow part of the response builds up over consecutive pulses of one side.
     return Job(sender, targets, loops, int(edges[-1, 1]) + timing.tail, pushes, edges.tolist())
+
+
+def _place_sustained_pulses(timing: Timing, cap: int, has_short_pulse: bool) -> list[list[int]]:
+    """Return the edges of a sustained push, after those of a short pulse if that leaves it half of `cap`."""
+    start = timing.lead + round(SUSTAINED_LEAD_FRACTION * cap)
+    end = cap - max(timing.tail, round(SUSTAINED_TAIL_FRACTION * cap))
+    if end - start < timing.width:
+        return [[timing.lead, cap - timing.tail]]
+    short_end = start + max(timing.width, round(SHORT_PULSE_FRACTION * cap))
+    next_start = short_end + max(timing.gap, round(SHORT_GAP_FRACTION * cap))
+    if has_short_pulse and end - next_start >= max(cap / 2, timing.width):
+        return [[start, short_end], [next_start, end]]
+    return [[start, end]]
 
 
 def _compute_timing(

@@ -37,7 +37,21 @@ class _Schedule:
         self.holds: dict[str, tuple[int, int]] = {}
         self.jobs: list[ScheduledJob] = []
 
-    def add_job(self, job: Job) -> None:
+    def add_jobs(self, jobs: Sequence[Job]) -> None:
+        """After each job, add those that can share its holds, before others take their resources."""
+        jobs_by_loop: dict[str, list[Job]] = defaultdict(list)
+        for job in jobs:
+            for loop_id in job.loops:
+                jobs_by_loop[loop_id].append(job)
+        pending, tried_senders = sorted(jobs, key=lambda job: len(job.loops) * job.length), set()
+        while pending:
+            if (job := pending.pop()).sender not in tried_senders:
+                tried_senders.add(job.sender)
+                if self._add_job(job):
+                    sharing = (x for loop_id in job.loops for x in jobs_by_loop.pop(loop_id, ()))
+                    pending += sorted(sharing, key=lambda other: sum(x in self.holds for x in other.loops))
+
+    def _add_job(self, job: Job) -> bool:
         """Leave `job` for a later round if it would hold more here than on its own."""
         topology = self._topology
         locks = topology.list_locks(job.sender)
@@ -69,7 +83,8 @@ class _Schedule:
                 for resource in resources:
                     self._recorded_cells[resource] |= mask << start
                 self.jobs.append((start, index, job))
-                return
+                return True
+        return False
 
     def _merge_hold(self, loop_id: str, start: int, end: int) -> tuple[int, int]:
         first, last = self.holds.get(loop_id, (start, end))
@@ -101,13 +116,17 @@ class _Schedule:
 
 
 def _split_jobs(jobs: list[ScheduledJob], void_fraction: float) -> list[ScheduledJob]:
-    """A fault voids a whole experiment. While that is frequent, each pulse is an experiment of its own."""
+    """A fault voids a whole experiment. While that is frequent, short pulses are separate experiments."""
     if void_fraction <= MAX_PLAIN_VOID_FRACTION:
         return jobs
     return [
-        (start, concurrency_index, job._replace(pushes=[push], edges=[edges]))
+        (start, concurrency_index, part)
         for start, concurrency_index, job in jobs
-        for push, edges in zip(job.pushes, job.edges, strict=True)
+        for part in (
+            [job]
+            if job.is_sustained
+            else [job._replace(pushes=[x], edges=[y]) for x, y in zip(job.pushes, job.edges, strict=True)]
+        )
     ]
 
 
@@ -124,18 +143,21 @@ class DiagnosisPlanner:
         demand, jobs = RoundDemand(fleet, replace(request, demands={})), []
         for sender, alternatives in push_requests.items():
             amplitude = request.constraints.get(sender, LoopConstraint()).amplitude
-            for pushes, lags in alternatives:
-                allowed = [push for push in pushes if all(abs(x) <= amplitude for _, x in push)]
+            for alternative in alternatives:
+                allowed = [push for push in alternative.pushes if all(abs(x) <= amplitude for _, x in push)]
                 pulse_limit = int(demand.pulse_limits[fleet.loop_indexes[sender]])
                 if job := size_job(
-                    fleet, sender, PushRequest(allowed, lags), demand.cap_cells, pulse_limit, rng
+                    fleet, sender, alternative._replace(pushes=allowed), demand.cap_cells, pulse_limit, rng
                 ):
                     jobs.append(job)
                     break
-        schedule = _Schedule(self._topology, fleet, demand)
-        for job in sorted(jobs, key=lambda job: -len(job.loops) * job.length):
-            schedule.add_job(job)
-        return self._build_plan(request, demand, schedule) if schedule.jobs else None
+        # Sustained pushes wait for each other, because they can share holds only if they start together.
+        for is_sustained in (False, True):
+            schedule = _Schedule(self._topology, fleet, demand)
+            schedule.add_jobs([job for job in jobs if job.is_sustained == is_sustained])
+            if schedule.jobs:
+                return self._build_plan(request, demand, schedule)
+        return None
 
     def measure_jobs(
         self, push_requests: Mapping[str, Sequence[PushRequest]]
@@ -169,6 +191,7 @@ class DiagnosisPlanner:
                 max(abs(position) for push in job.pushes for _, position in push),
                 concurrency_index=concurrency_index,
                 push_values=tuple(compute_values(self._topology.loops[job.sender], x) for x in job.pushes),
+                is_sustained=job.is_sustained,
             )
             experiments.append(experiment)
             for target in job.targets:

@@ -1,21 +1,15 @@
-// A pair's diagnosis, the table of harms in ordinary operation, and the button that starts a diagnosis.
+// A pair's diagnosis, and the button that starts one.
 
 import { getJson, postJson } from "../api.js";
-import { describeAge, describePath } from "../descriptions.js";
+import { describeAge } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatChange, formatNumber, formatPlural, formatQuantity, formatValues } from "../format.js";
-import { session } from "../session.js";
+import { watchLiveStatus } from "../live_status.js";
+import { reloadPage } from "../routes.js";
 import { createActionButton } from "./actions.js";
-import {
-  createBadge,
-  createCard,
-  createErrorMessage,
-  createLink,
-  createNotice,
-  createPairLink,
-  createTable,
-  joinNodes,
-} from "./elements.js";
+import { createCard, createErrorMessage, createLink, createNotice, createTable, joinNodes } from "./elements.js";
+import { createHarmTable, describeChannel, formatShare } from "./harms.js";
+import { createIncompleteNotices, describeLimit, describeSustainedPush, formatPushLength } from "./limits.js";
 import { INTERVAL_STANDARD_ERRORS, createResponsePlot } from "./response_plot.js";
 
 const SHAPE_DESCRIPTIONS = {
@@ -27,11 +21,6 @@ const SHAPE_DESCRIPTIONS = {
   peak: "a peak at",
   irregular: "irregular",
 };
-
-const formatShare = (share) => `${Math.round(100 * share)}%`;
-
-const describeChannel = ({ channel, moment }) =>
-  moment === "variance" ? `${channel} (standard deviation)` : channel;
 
 /** `request` is the body of POST /v1/diagnoses. Nothing starts before the dialog shows the cost. */
 export function createDiagnosisButton(label, request) {
@@ -66,20 +55,6 @@ export function createDiagnosisButton(label, request) {
   });
 }
 
-export function createHarmTable(harms) {
-  return createTable(
-    ["Pair", "Channel", "Mean harm", "Tolerance", "Trials above it", "Updated"],
-    harms.map((harm) => [
-      [createPairLink(harm), describePath(harm)],
-      describeChannel(harm),
-      formatQuantity(harm.mean_harm, harm.unit),
-      formatQuantity(harm.tolerance, harm.unit),
-      [formatShare(harm.harmful_share), " ", harm.drifted_since !== null && createBadge("Drifted", "danger")],
-      describeAge(harm.updated_at),
-    ]),
-  );
-}
-
 function createLimitTable(limits) {
   return createTable(
     ["Parameter", "Recommended", "Configured", "Set by"],
@@ -96,55 +71,106 @@ function createLimitTable(limits) {
   );
 }
 
-function describeResponses(channel) {
-  const sides = channel.curves.flatMap(({ parameter, sides }) =>
-    sides
-      .filter(({ shape }) => shape !== "none")
-      .map(
-        (side) =>
-          `${parameter} toward ${side.side} changes it by up to ${formatChange(side.largest_effect, channel.unit)}; ` +
-          `the shape is ${[SHAPE_DESCRIPTIONS[side.shape], side.knee ?? []].flat().join(" ")} ` +
-          `(${formatShare(side.shape_probability)} likely).`,
-      ),
-  );
-  const lag = `The lag is ${formatQuantity(channel.time_constant_seconds + channel.delay_seconds, "s")}.`;
-  const checks = channel.joint_checks.map(
-    (check) =>
-      `Together, ${formatValues(check.values)} change it by ${formatChange(check.effect)} ± ` +
-      `${formatQuantity(INTERVAL_STANDARD_ERRORS * check.effect_error, channel.unit)}` +
-      (check.exceeds_tolerance ? ", which exceeds the tolerance." : "."),
-  );
-  return [...(sides.length > 0 ? [...sides, lag] : ["No single parameter moves this channel."]), ...checks];
+const formatInterval = (effect, error, unit) =>
+  error === null
+    ? formatChange(effect, unit)
+    : `${formatChange(effect)} ± ${formatQuantity(INTERVAL_STANDARD_ERRORS * error, unit)}`;
+
+/** The shape of a side is "none" unless a response is confirmed. */
+function describeSide({ parameter, side, shape, points, ...response }, { unit }) {
+  const size = formatInterval(response.largest_effect, response.largest_effect_error, unit);
+  if (shape !== "none") {
+    const description = [SHAPE_DESCRIPTIONS[shape], response.knee ?? []].flat().join(" ");
+    return `${parameter} toward ${side} changes it by up to ${size}; the shape is ${description} (${formatShare(response.shape_probability)} likely).`;
+  }
+  if (points.length === 0) return `${parameter} toward ${side} is not measured.`;
+  const [point] = points.toSorted((first, second) => Math.abs(second.effect) - Math.abs(first.effect));
+  return `${parameter} toward ${side} has no confirmed effect; the largest measured change is ${formatInterval(point.effect, point.effect_error, unit)}.`;
 }
 
-export async function loadDiagnosisCard(sender, receiver) {
-  const { diagnosis, is_outdated: isOutdated, operation } = await getJson("diagnosis", { sender });
-  const button = createElement("p", {}, createDiagnosisButton("Diagnose pair", { pairs: [[sender, receiver]] }));
+function describeResponses(channel, findLimit) {
+  const sides = channel.curves.flatMap((curve) => {
+    const limit = findLimit(curve);
+    const isOnSide = (value, side) => (value - limit.neutral) * (limit[`configured_${side}`] - limit.neutral) > 0;
+    return curve.sides.map((response) => ({
+      ...response,
+      parameter: curve.parameter,
+      points: curve.points.filter(({ value }) => isOnSide(value, response.side)),
+    }));
+  });
+  sides.sort((first, second) => (first.shape === "none") - (second.shape === "none"));
+  const slowPart = channel.slow_lag_seconds && `, and ${formatQuantity(channel.slow_lag_seconds, "s")} for a slower part`;
+  const lag = `The lag is ${formatQuantity(channel.time_constant_seconds + channel.delay_seconds, "s")}${slowPart ?? ""}.`;
+  const sentences = [...sides.map((side) => describeSide(side, channel)), sides[0]?.shape !== "none" && lag];
+  return createElement(
+    "ul.responses",
+    {},
+    sentences.map((text) => text && createElement("li", {}, text)),
+  );
+}
+
+function createCheckTable({ joint_checks: jointChecks, sustained_checks: sustainedChecks, unit }) {
+  const rows = [...sustainedChecks, ...jointChecks].map((check) => [
+    formatValues(check.values),
+    check.seconds ? `Sustained for ${formatPushLength(check.seconds)}` : "Short pulses",
+    formatInterval(check.effect, check.effect_error, unit),
+    check.exceeds_tolerance ? "Exceeds the tolerance" : "Passed",
+  ]);
+  return rows.length > 0 && createTable(["Check", "Push", "Change (95% interval)", "Result"], rows);
+}
+
+/** Reload the page once the active sweep has finished `sender`. */
+function watchRunningDiagnosis(sender, signal) {
+  let previousCount = null;
+  watchLiveStatus(async ({ status }) => {
+    const count = status?.sweep?.progress.open_count;
+    if (count === previousCount) return;
+    previousCount = count;
+    const view = await getJson("diagnosis", { sender }).catch(() => (previousCount = null));
+    if (view?.running_receivers.length === 0 && !signal.aborted) reloadPage();
+  }, signal);
+}
+
+export async function loadDiagnosisCard(sender, receiver, signal) {
+  const view = await getJson("diagnosis", { sender });
+  const { diagnosis, operation } = view;
+  const isRunning = view.running_receivers.includes(receiver);
+  if (isRunning) watchRunningDiagnosis(sender, signal);
+  const runningNotice =
+    isRunning &&
+    createNotice("info", "A diagnosis of this pair is running. ", createLink("operations", {}, "Show its progress"));
+  const button =
+    !isRunning && createElement("p", {}, createDiagnosisButton("Diagnose pair", { pairs: [[sender, receiver]] }));
   if (!diagnosis?.receivers.includes(receiver)) {
     const text = "Not diagnosed. A diagnosis finds the parameter behind this coupling, and its safe range.";
-    return createCard("Diagnosis", createElement("p.muted", {}, text), button);
+    return createCard("Diagnosis", runningNotice || createElement("p.muted", {}, text), button);
   }
-  const reason = new Map(Object.entries(diagnosis.incomplete_receivers)).get(receiver);
   const findLimit = (curve) => diagnosis.limits.find(({ parameter }) => parameter === curve.parameter);
   const channels = diagnosis.channels.filter((channel) => channel.receiver === receiver);
-  const harms = operation?.harms.filter((harm) => harm.receiver === receiver) ?? [];
-  const outdatedAgent = "The sender's agent is too old to push at chosen levels.";
+  const state = { is_outdated: view.is_outdated, is_complete: !Object.hasOwn(diagnosis.incomplete_receivers, receiver) };
+  const harms = (operation?.harms ?? []).filter((harm) => harm.receiver === receiver);
+  const recommendations = diagnosis.limits.map(describeLimit).filter(Boolean);
   return createCard(
     "Diagnosis",
-    isOutdated && createNotice("warning", "Out of date: the fleet or the sender's couplings have changed since."),
-    reason &&
-      createNotice("warning", `Incomplete. ${reason === "outdated_agent" ? outdatedAgent : session.reasons[reason].cause}`),
+    runningNotice,
+    recommendations.map((sentence) => createElement("p.recommendation", {}, sentence)),
+    recommendations.length === 0 &&
+      Object.keys(diagnosis.incomplete_receivers).length === 0 &&
+      createElement("p.recommendation", {}, `${sender} needs no limit: its whole range is within the tolerances.`),
+    view.is_outdated && createNotice("warning", "Out of date: the fleet or the sender's couplings have changed since."),
+    createIncompleteNotices(sender, diagnosis.incomplete_receivers),
     diagnosis.amplitude < 1 &&
       createNotice("warning", `A guardrail kept the pushes within ${formatShare(diagnosis.amplitude)} of the extremes.`),
     createElement(
       "p.muted",
       {},
-      `Measured ${describeAge(diagnosis.decided_at)}, in sweep ${diagnosis.sweep_id}. Limits are never applied automatically.`,
+      `Measured ${describeAge(diagnosis.decided_at)}, in sweep ${diagnosis.sweep_id}. `,
+      `${describeSustainedPush(view.sustained_seconds)} Limits are never applied automatically.`,
     ),
     diagnosis.limits.length > 0 && createLimitTable(diagnosis.limits),
     channels.map((channel) => [
       createElement("h3", {}, describeChannel(channel)),
-      createElement("p", {}, describeResponses(channel).join(" ")),
+      describeResponses(channel, findLimit),
       createElement(
         "div.plots",
         {},
@@ -152,8 +178,12 @@ export async function loadDiagnosisCard(sender, receiver) {
           createResponsePlot(channel, curve, findLimit(curve), operation?.histograms[curve.parameter]),
         ),
       ),
+      createCheckTable(channel),
     ]),
-    harms.length > 0 && [createElement("h3", {}, "In ordinary operation"), createHarmTable(harms)],
+    harms.length > 0 && [
+      createElement("h3", {}, "In ordinary operation"),
+      createHarmTable(harms.map((harm) => ({ ...harm, ...state }))),
+    ],
     button,
   );
 }

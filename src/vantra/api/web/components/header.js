@@ -12,6 +12,7 @@ import { createStopButton } from "./stop_dialog.js";
 const NAVIGATION_LABELS = {
   couplings: "Couplings",
   harms: "Harms",
+  limits: "Limits",
   resources: "Resources",
   changes: "Changes",
   undecided: "Undecided",
@@ -32,10 +33,9 @@ export function updateHeader(currentPage, { query }) {
   if (currentPage === "search") searchInput.value = query ?? "";
   setChildren(
     navigation,
-    Object.entries(NAVIGATION_LABELS).map(([page, label]) => {
-      const href = page === "operations" ? OPERATIONS_URL : buildUrl(page);
-      return createElement("a", { href, "aria-current": page === currentPage && "page" }, label);
-    }),
+    Object.entries(NAVIGATION_LABELS).map(([page, label]) =>
+      createElement("a", { href: buildUrl(page), "aria-current": page === currentPage && "page" }, label),
+    ),
   );
 }
 
@@ -47,7 +47,7 @@ function describeSweep(sweep) {
     uncoupled_count: uncoupledCount,
   } = sweep.progress;
   const percent = Math.floor((100 * (coupledCount + uncoupledCount)) / pairCount);
-  return `${sweep.diagnosis ? "Diagnosis" : "Sweep"} ${sweep.id} ${describeSweepState(sweep)}${percent < 100 ? ` · ${percent}% decided` : ""}`;
+  return `${sweep.diagnosis ? "Diagnosis" : "Sweep"} ${sweep.id} ${describeSweepState(sweep)}${percent < 100 ? ` · ${percent}% ${sweep.diagnosis ? "complete" : "decided"}` : ""}`;
 }
 
 function createAlerts({ stops, quarantines, error }) {
@@ -95,7 +95,9 @@ export function mountHeader() {
   );
   header.hidden = false;
   watchLiveStatus((state) => {
-    if (state.status) patchChildren(sweepLink, describeSweep(state.status.sweep));
+    const sweep = state.status?.sweep;
+    if (state.status) patchChildren(sweepLink, describeSweep(sweep));
+    sweepLink.href = sweep?.diagnosis && sweep.finished_at !== null ? buildUrl("limits") : OPERATIONS_URL;
     patchChildren(document.getElementById("alerts"), createAlerts(state));
   });
 }

@@ -1,20 +1,55 @@
-// The diagnosed couplings, ranked by their harm in ordinary operation.
+// The harmful couplings, ranked by their harm in ordinary operation, and those for which it is unknown.
 
-import { createDiagnosisButton, createHarmTable } from "../components/diagnosis.js";
-import { createCard, createEmptyMessage, createPageHeading } from "../components/elements.js";
+import { getJson } from "../api.js";
+import { createDiagnosisButton } from "../components/diagnosis.js";
+import {
+  createCard,
+  createEmptyMessage,
+  createLink,
+  createPageHeading,
+  createPairLink,
+  createTable,
+} from "../components/elements.js";
+import { handleFilterError } from "../components/errors.js";
+import { UNMEASURED_REASONS, createHarmTable, createLoopFilter, createUnmeasuredNotice } from "../components/harms.js";
 import { loadPaginatedList } from "../components/pagination.js";
+import { capitalizeText } from "../format.js";
+import { watchSweepBoundaries } from "../live_status.js";
+import { reloadPage } from "../routes.js";
 
-export async function renderHarmsPage({ loop }) {
+async function loadRanking(loop) {
   const renderItems = (harms) =>
     harms.length > 0
       ? createCard("Diagnosed channels", createHarmTable(harms))
-      : createEmptyMessage("No sender with a diagnosis has reported its trials yet.");
+      : createEmptyMessage("No harm in ordinary operation is measured for this selection.");
+  const [{ unmeasured_counts: counts }, list] = await Promise.all([
+    getJson("harms", { loop, limit: 1 }),
+    loadPaginatedList("harms", { loop }, renderItems),
+  ]);
+  return [createUnmeasuredNotice("The harm is unknown", counts, loop), list];
+}
+
+function loadUnmeasuredPairs(loop) {
+  const createRow = (pair) => [createPairLink(pair), capitalizeText(UNMEASURED_REASONS[pair.reason])];
+  const renderItems = (pairs) =>
+    pairs.length > 0
+      ? createCard("Harmful couplings of unknown harm", createTable(["Pair", "State"], pairs.map(createRow)))
+      : createEmptyMessage("No harmful coupling in this selection has an unknown harm.");
+  return loadPaginatedList("harms/unmeasured", { loop }, renderItems);
+}
+
+export async function renderHarmsPage(parameters, signal) {
+  const { loop, show } = parameters;
+  watchSweepBoundaries(reloadPage, signal);
   return [
     createPageHeading(
       "Harm in ordinary operation",
-      "The senders' recent trials, looked up in their measured curves. Ranked by mean harm relative to the tolerance.",
+      show === "unmeasured"
+        ? createLink("harms", { loop }, "Show the measured harms")
+        : "The senders' recent trials, looked up in their measured curves. Ranked by mean harm relative to the tolerance.",
+      createLoopFilter(parameters),
       createDiagnosisButton("Diagnose harmful couplings", { is_incremental: true }),
     ),
-    await loadPaginatedList("harms", { loop }, renderItems),
+    await (show === "unmeasured" ? loadUnmeasuredPairs(loop) : loadRanking(loop)).catch(handleFilterError),
   ];
 }

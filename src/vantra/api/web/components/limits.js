@@ -1,0 +1,62 @@
+// A recommended limit in words, and why it may not protect every receiver.
+
+import { createElement } from "../dom.js";
+import { formatCount, formatDuration } from "../format.js";
+import { session } from "../session.js";
+import { createLink, createLoopLink, createNotice, createPairLink, joinNodes } from "./elements.js";
+
+const MAX_LISTED_RECEIVERS = 5;
+// The reasons other than those of undecided pairs.
+const INCOMPLETE_CAUSES = {
+  outdated_agent: "The sender's agent is too old to push at chosen levels.",
+  not_sustained: "An earlier release measured it, without a sustained push. Diagnose it again.",
+  undecided: "The pair is undecided, so the diagnosis did not measure it. Retest it.",
+};
+
+export const formatPushLength = (seconds) => (seconds < 10 ? `${formatCount(seconds)} s` : formatDuration(seconds));
+
+export const describeSustainedPush = (seconds) =>
+  seconds
+    ? `A push at the limits was sustained for ${formatPushLength(seconds)}.`
+    : "No push at the limits was sustained.";
+
+/** Return the sentence that says what to change, or null if the range is not narrowed. */
+export function describeLimit(limit) {
+  const ends = ["low", "high"].filter((end) => limit[end] !== limit[`configured_${end}`]);
+  if (ends.length === 0) return null;
+  const range =
+    ends.length === 2
+      ? `between ${Math.min(limit.low, limit.high)} and ${Math.max(limit.low, limit.high)}`
+      : `at or ${limit[ends[0]] < limit[`configured_${ends[0]}`] ? "below" : "above"} ${limit[ends[0]]}`;
+  const causes = new Map([limit.low_cause, limit.high_cause].filter(Boolean).map((cause) => [String(cause), cause]));
+  const links = [...causes.values()].map(([receiver, channel]) =>
+    createPairLink({ sender: limit.loop, receiver }, `${channel} of ${receiver}`),
+  );
+  return [
+    "In ",
+    createLoopLink(limit.loop),
+    ", keep ",
+    createElement("strong", {}, `${limit.parameter} ${range}`),
+    links.length > 0 ? [", to protect ", joinNodes(links, " and "), "."] : ", because no push went further.",
+  ];
+}
+
+/** `reasons` is by receiver. */
+export function createIncompleteNotices(sender, reasons) {
+  const groups = new Map();
+  for (const [receiver, reason] of Object.entries(reasons)) {
+    groups.set(reason, [...(groups.get(reason) ?? []), receiver]);
+  }
+  return [...groups].map(([reason, receivers]) => {
+    const links = receivers
+      .slice(0, MAX_LISTED_RECEIVERS)
+      .map((receiver) => createLink("pair", { sender, receiver }, receiver));
+    return createNotice(
+      "warning",
+      "Incomplete for ",
+      joinNodes(links),
+      receivers.length > links.length && ` and ${formatCount(receivers.length - links.length)} more`,
+      `. ${INCOMPLETE_CAUSES[reason] ?? session.reasons[reason].cause}`,
+    );
+  });
+}

@@ -1,0 +1,103 @@
+"""Reads saved diagnoses against the current map, which decides whether they are complete and current."""
+
+from collections.abc import Collection, Iterable, Mapping
+from typing import NamedTuple
+
+import msgspec
+
+from vantra.coordinator.diagnosis.selection import Couplings, is_outdated, may_harm
+from vantra.coordinator.maps.snapshots import MapSnapshot
+from vantra.fleet.topology import Topology
+from vantra.protocol.diagnoses import (
+    NOT_SUSTAINED_REASON,
+    UNDECIDED_REASON,
+    ChannelHarm,
+    DiagnosisRecord,
+    HarmRow,
+    Operation,
+    UnmeasuredPair,
+    UnmeasuredReason,
+)
+from vantra.protocol.views import PairStatus
+from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
+
+
+class HarmReport(NamedTuple):
+    rows: list[HarmRow]  # The largest first.
+    unmeasured_pairs: list[UnmeasuredPair]  # The harmful couplings without a row.
+
+
+def list_incomplete_receivers(diagnosis: DiagnosisRecord) -> dict[str, str]:
+    """Return the reason for each of the diagnosis's own receivers that its limits may not protect."""
+    receivers = diagnosis.receivers if diagnosis.sustained_seconds is None else ()
+    return dict.fromkeys(receivers, NOT_SUSTAINED_REASON) | diagnosis.incomplete_receivers
+
+
+async def load_incomplete_receivers(
+    snapshot: MapSnapshot, diagnoses: Mapping[str, DiagnosisRecord]
+) -> dict[str, dict[str, str]]:
+    """Add, by sender, the receivers whose pair has no verdict that could rule out harm within the limits."""
+    topology = snapshot.fleet.topology
+    reasons = {sender: list_incomplete_receivers(diagnosis) for sender, diagnosis in diagnoses.items()}
+    resources = {resource for sender in diagnoses for resource in topology.loops[sender].resources}
+    receivers = sorted({x for resource in resources for x in topology.receivers_by_resource[resource]})
+    async for receiver, codes in snapshot.iterate_pair_codes(receivers):
+        for sender in diagnoses.keys() & topology.list_senders(receiver):
+            status, _, reason = DECODED_PAIR_CODES[codes.get(sender, NOT_MEASURED_CODE)]
+            is_decided = status in (PairStatus.COUPLED, PairStatus.UNCOUPLED) or (
+                status is PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE and diagnoses[sender].amplitude < 1
+            )
+            if (reason or not is_decided) and receiver not in diagnoses[sender].receivers:
+                reasons[sender][receiver] = UNDECIDED_REASON
+    return reasons
+
+
+def build_harm_report(
+    couplings: Couplings,
+    summaries: Mapping[str, DiagnosisRecord],
+    operations: Mapping[str, Operation],
+    running_pairs: Collection[tuple[str, str]],
+) -> HarmReport:
+    rows, unmeasured_pairs, topology = [], [], couplings.fleet.topology
+    for sender, outgoing in sorted(couplings.outgoing.items()):
+        summary, operation = summaries.get(sender), operations.get(sender)
+        incomplete = list_incomplete_receivers(summary) if summary else {}
+        sender_rows = []
+        if summary and operation and operation.sweep_id == summary.sweep_id:
+            receivers = {verdict.receiver for verdict in outgoing}
+            harms = [harm for harm in operation.harms if harm.receiver in receivers]
+            sender_rows = _build_rows(
+                topology, summary, harms, is_outdated(couplings.fleet, summary, outgoing)
+            )
+        rows += sender_rows
+        measured = {row.receiver for row in sender_rows}
+        for receiver in (
+            x.receiver for x in outgoing if x.receiver not in measured and may_harm(couplings.fleet, x)
+        ):
+            reason: UnmeasuredReason = "incomplete" if receiver in incomplete else "no_trials"
+            if (sender, receiver) in running_pairs:
+                reason = "diagnosis_running"
+            elif summary is None or receiver not in summary.receivers:
+                reason = "not_diagnosed"
+            unmeasured_pairs.append(UnmeasuredPair(sender, receiver, reason))
+    # An unmeasured trial ranks as one at the tolerance.
+    rows.sort(key=lambda row: -row.mean_harm / row.tolerance - row.unmeasured_share)
+    return HarmReport(rows, unmeasured_pairs)
+
+
+def _build_rows(
+    topology: Topology, summary: DiagnosisRecord, harms: Iterable[ChannelHarm], is_outdated: bool
+) -> list[HarmRow]:
+    """An interrupted measurement can show harm, but not its absence."""
+    incomplete = list_incomplete_receivers(summary)
+    return [
+        HarmRow(
+            **msgspec.structs.asdict(harm),
+            sender_owner=topology.loops[harm.sender].owner,
+            receiver_owner=topology.loops[harm.receiver].owner,
+            is_outdated=is_outdated,
+            is_complete=harm.receiver not in incomplete,
+        )
+        for harm in harms
+        if harm.receiver not in summary.incomplete_receivers or harm.harmful_share > harm.unmeasured_share
+    ]

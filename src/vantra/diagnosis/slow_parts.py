@@ -1,0 +1,206 @@
+"""Estimates the steady-state effect of sustained pushes, which may exceed that of short pulses.
+
+A response is the part that short pulses measured, plus a slow part. That is absent, nearly proportional to
+the first, or unrelated to it, and it has one of several lags. Each hypothesis is a Gaussian linear model, and
+the result is their average by posterior probability.
+"""
+
+import itertools
+import math
+from collections.abc import Callable, Collection, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from scipy.linalg import block_diag
+from scipy.special import ndtr
+
+from vantra.diagnosis.cases import Target, compute_harm
+from vantra.diagnosis.directions import Direction
+from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES
+from vantra.diagnosis.recordings import Recording
+from vantra.diagnosis.regression import (
+    MIN_INFORMATION,
+    NOISE_UNIT_WEIGHT,
+    RIDGE,
+    Estimates,
+    Segment,
+    build_segments,
+    compute_weights,
+    estimate_effects,
+)
+from vantra.experiment.lag import FloatArray, Lag
+
+PROPORTIONAL_PROBABILITY = 0.15
+UNRELATED_PROBABILITY = 0.05
+# The prior standard deviation of the slow part relative to the first, and the deviation from
+# proportionality relative to that. The latter keeps a check at a small effect a measurement.
+RATIO_DEVIATION = 2.0
+RATIO_SPREAD = 0.1
+# The slow part of the trials before a hold decays during it. This is its size relative to the largest push's.
+TRANSIENT_FRACTION = 0.25
+# As fractions of the longest push, with their probabilities. A slower response cannot be told from drift.
+_SLOW_LAGS = {Lag(x): 0.2 for x in (1 / 32, 1 / 12, 1 / 5, 1 / 2)}
+_SLOW_LAGS |= {Lag(x, index / 8): 0.025 for x in (1 / 32, 1 / 6) for index in range(1, 5)}
+# While a slow part is within this deviance of none, lags near the best one join, each with this probability.
+MAX_SEARCH_DEVIANCE = 10.0
+NEARBY_LAG_PROBABILITY = 0.01
+# A smaller slow part is within the margin that a limit has anyway.
+MIN_SLOW_FRACTION = max(EXCEEDANCE_PROBABILITIES) - 1.05
+# The fit takes cubic time in a series' length, and more readings do not resolve a slow part better.
+MAX_READING_COUNT = 200
+
+
+class SustainedEstimates(NamedTuple):
+    totals: Estimates
+    slow_probability: float = 0.0  # Of a slow part that makes an effect larger, or reverses it.
+    risk: float = 0.0  # The probability that such a part takes one of `corners` beyond the margin of a limit.
+    slow_lag: Lag | None = None  # The most probable one.
+
+
+class _Posterior(NamedTuple):
+    deviance: float
+    effects: FloatArray
+    covariance: FloatArray
+    slow_effects: FloatArray
+    slow_lag: Lag | None
+
+
+def estimate_sustained_effects(
+    target: Target,
+    recordings: Sequence[Recording],
+    short_recordings: Sequence[Recording],
+    lag: Lag,
+    sample_effects: Callable[[Direction], FloatArray],
+    corners: Collection[Direction],
+) -> SustainedEstimates:
+    """Estimate the last push of each of `recordings`. `lag` and `sample_effects` are of short pulses."""
+    unit, all_recordings = target.summary.noise_unit, [*recordings, *short_recordings]
+    pushes = sorted({push for recording in all_recordings for push in recording.get_measured_pushes()})
+    sustained_pushes = {x.pushes[-1] for x in recordings if build_segments(target, [x], pushes, lag)}
+    if target.moment == "variance" or not sustained_pushes:
+        return SustainedEstimates(estimate_effects(target, recordings, lag))
+    segments = [_thin_segment(x) for x in build_segments(target, all_recordings, pushes, lag)]
+    tolerance = target.tolerance / unit
+    posteriors = _Model(
+        target, segments, lag, np.array([*map(sample_effects, pushes)]) / unit
+    ).fit_hypotheses()
+    deviances = np.array([x.deviance for x in posteriors])
+    weights = np.exp((deviances.min() - deviances) / 2)
+    weights /= weights.sum()
+    effects = np.array([x.effects for x in posteriors])
+    means = weights @ effects
+    covariance = np.tensordot(weights, [x.covariance for x in posteriors], 1)
+    covariance += (weights * (effects - means).T) @ (effects - means)
+
+    fast_effects = effects - [x.slow_effects for x in posteriors]
+    growths = np.abs(effects) - np.maximum(fast_effects * np.sign(effects), 0)
+    is_estimated = np.diag(posteriors[0].covariance) < 1 / MIN_INFORMATION
+    rows = np.flatnonzero(is_estimated & [push in sustained_pushes for push in pushes])
+    is_slow = (growths > MIN_SLOW_FRACTION * np.maximum(np.abs(fast_effects), tolerance))[:, rows].any(axis=1)
+    totals = Estimates(
+        [pushes[x] for x in rows], unit * means[rows], unit**2 * covariance[rows][:, rows], lag
+    )
+    errors = np.sqrt([np.diag(x.covariance) for x in posteriors])
+    exceedances = ndtr((compute_harm(target.goal, effects) - (1 + MIN_SLOW_FRACTION) * tolerance) / errors)
+    risks = is_slow * (exceedances * [push in corners for push in pushes]).max(axis=1)
+    slow_lag = min(posteriors, key=lambda x: (x.slow_lag is None, x.deviance)).slow_lag
+    return SustainedEstimates(totals, float(weights @ is_slow), float(weights @ risks), slow_lag)
+
+
+def _thin_segment(segment: Segment) -> Segment:
+    step = math.ceil(len(segment.times) / MAX_READING_COUNT)
+    return segment._replace(times=segment.times[::step], values=segment.values[::step])
+
+
+class _Model:
+    """The readings of `segments`, in noise units. `samples` has those of each push's short-pulse effect."""
+
+    def __init__(self, target: Target, segments: list[Segment], lag: Lag, samples: FloatArray) -> None:
+        self._segments, self._lag, self._push_count = segments, lag, len(samples)
+        self._weights, log_determinants, counts = zip(
+            *(compute_weights(target, segment.times, lag) for segment in segments), strict=True
+        )
+        self._log_determinants = sum(log_determinants)
+        self._weight_sum = max(sum(counts) - len(samples), 0) + NOISE_UNIT_WEIGHT
+        expected, tolerance = np.median(samples, axis=1), target.tolerance / target.summary.noise_unit
+        size = target.compute_size() * tolerance
+        spreads = np.hypot(RATIO_SPREAD * (np.abs(expected) + tolerance), samples.std(axis=1))
+        transients = TRANSIENT_FRACTION * size * np.eye(len(segments))
+        self._priors = [
+            (self._build_transform(RATIO_DEVIATION * block_diag(factors, transients)), probability)
+            for factors, probability in (
+                (np.column_stack([expected, np.diag(spreads)]), PROPORTIONAL_PROBABILITY),
+                (size * np.eye(len(samples)), UNRELATED_PROBABILITY),
+            )
+        ]
+
+    def fit_hypotheses(self) -> list[_Posterior]:
+        """Return the hypothesis without a slow part first."""
+        lag, seconds = self._lag, max(float(np.diff(x.edges).max()) for x in self._segments)
+        transform = self._build_transform(np.zeros((self._push_count + len(self._segments), 0)))
+        probability = 1 - PROPORTIONAL_PROBABILITY - UNRELATED_PROBABILITY
+        posteriors = [self._fit_hypothesis(None, self._compute_products(lag), transform, probability)]
+        pending = {
+            Lag(x.time_constant * seconds, lag.delay + x.delay * seconds): share
+            for x, share in _SLOW_LAGS.items()
+        }
+        deviances: dict[Lag, float] = {}  # Without the lag's own probability.
+        for step in (seconds / 16, seconds / 32, seconds / 32, seconds / 64, 0.0):
+            for slow_lag, share in pending.items():
+                if (
+                    slow_lag not in deviances
+                    and slow_lag.total_seconds > lag.total_seconds + lag.time_constant
+                ):
+                    products = self._compute_products(slow_lag)
+                    fits = [self._fit_hypothesis(slow_lag, products, x, share * p) for x, p in self._priors]
+                    deviances[slow_lag] = min(fit.deviance for fit in fits) + 2 * math.log(share)
+                    posteriors += fits
+            if min((x.deviance for x in posteriors[1:]), default=math.inf) > (
+                posteriors[0].deviance + MAX_SEARCH_DEVIANCE
+            ):
+                break
+            best = min(deviances, key=deviances.__getitem__)
+            pending = {
+                Lag(
+                    max(best.time_constant + a * step, 0.0), max(best.delay + b * step, 0.0)
+                ): NEARBY_LAG_PROBABILITY
+                for a, b in itertools.product((-1, 0, 1), repeat=2)
+            }
+        return posteriors
+
+    def _build_transform(self, factors: FloatArray) -> FloatArray:
+        """The slow parts and the transients are `factors` times independent standard normal variables."""
+        return np.asarray(block_diag(np.eye(self._push_count), factors, 1.0))
+
+    def _compute_products(self, slow_lag: Lag) -> FloatArray:
+        """Return, per noise model, the weighted products of both parts, the transients and the readings."""
+        products: FloatArray = np.zeros((1, 1, 1))
+        selectors = np.eye(len(self._segments))
+        for selector, segment, weight in zip(selectors, self._segments, self._weights, strict=True):
+            transient = 1 - slow_lag.compute_step_responses(segment.times, np.zeros(1))
+            parts = (segment.compute_responses(x) for x in (self._lag, slow_lag))
+            rows = np.vstack([*parts, selector[:, None] * transient, segment.values])
+            products = products + rows @ weight @ rows.T
+        return products
+
+    def _fit_hypothesis(
+        self, slow_lag: Lag | None, products: FloatArray, transform: FloatArray, probability: float
+    ) -> _Posterior:
+        count, products = self._push_count, transform.T @ products @ transform
+        precisions = np.where(np.arange(len(transform.T) - 1) < count, RIDGE, 1.0)
+        information, scores = products[:, :-1, :-1] + np.diag(precisions), products[:, :-1, -1]
+        solutions = np.linalg.solve(information, scores[:, :, None])[:, :, 0]
+        squares = np.maximum(products[:, -1, -1] - (solutions * scores).sum(axis=1), 0.0)
+        variances = (squares + NOISE_UNIT_WEIGHT) / self._weight_sum
+        deviances = self._log_determinants + np.linalg.slogdet(information)[1]
+        deviances += self._weight_sum * np.log(variances)
+        model = int(deviances.argmin())  # The noise model.
+        slow_rows = transform[count : 2 * count, :-1]
+        rows = transform[:count, :-1] + slow_rows
+        return _Posterior(
+            deviances[model] - 2 * math.log(probability),
+            rows @ solutions[model],
+            max(variances[model], 1.0) * rows @ np.linalg.solve(information[model], rows.T),
+            slow_rows @ solutions[model],
+            slow_lag,
+        )

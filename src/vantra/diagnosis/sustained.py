@@ -1,0 +1,220 @@
+"""The last stage of a diagnosis, for one target: pushes that are as long as the hold cap allows.
+
+1. Sustain each corner that harms the target. A short pulse far beyond it comes first in the same hold,
+   because a slow part shows there long before it exceeds the noise at the limit.
+2. If a slow part is plausible, sustain that short pulse's push.
+3. If that confirms it, sustain each side alone, add the slow part to its curve, and sustain the new corners.
+4. Repeat a check that is above the tolerance. If it fails, shrink its corner and check that.
+
+Each step uses only the recordings that the steps up to it ask for. So a later recording never changes an
+earlier step, and the limits that a check has passed stay as they are.
+"""
+
+import functools
+from collections.abc import Mapping, Sequence
+from contextlib import suppress
+from typing import NamedTuple
+
+import numpy as np
+
+from vantra.diagnosis.cases import Case, Target, compute_harm
+from vantra.diagnosis.corners import build_corner, find_worst_sides, list_harmful_orthants, scale_levels
+from vantra.diagnosis.curves import SAMPLE_COUNT, Curve, Prior, fit_curve, select_points
+from vantra.diagnosis.directions import MAX_LEVEL, Direction, scale_direction, split_sides
+from vantra.diagnosis.limits import (
+    CHECK_STANDARD_ERRORS,
+    HARMLESS_FRACTION,
+    Limit,
+    compute_allowance,
+    exceeds_tolerance,
+    is_check_ambiguous,
+)
+from vantra.diagnosis.recordings import Recording
+from vantra.diagnosis.slow_parts import SustainedEstimates, estimate_sustained_effects
+from vantra.experiment.lag import FloatArray, Lag
+
+# The probabilities of a slow part at which it costs one more hold, and at which it is measured in full.
+PLAUSIBLE_PROBABILITY = 0.1
+CONFIRMED_PROBABILITY = 0.9
+MAX_CONFIRMATION_COUNT = 3
+MAX_ATTEMPT_COUNT = 3  # Holds whose readings give no estimate of one push.
+MAX_REFINEMENT_COUNT = 3  # Per side.
+MAX_REDUCTION_COUNT = 4
+MIN_REDUCTION_FACTOR = 0.25
+
+
+class SustainedResult(NamedTuple):
+    push: Direction
+    seconds: float
+    effect: float
+    error: float
+
+
+class _MissingResultError(Exception):
+    """The next step needs a push that has no estimate."""
+
+
+def _is_slow_part_plausible(estimates: SustainedEstimates) -> bool:
+    """A probable slow part may also do harm on a side that no corner has."""
+    return estimates.risk > PLAUSIBLE_PROBABILITY or estimates.slow_probability > 0.5
+
+
+def find_strong_push(
+    corner: Direction, curves: Mapping[Target, Mapping[Direction, Curve]], max_level: int
+) -> Direction:
+    """Return the harmful sides of `corner`, each at the last level that has most of its harm."""
+    levels: dict[Direction, int] = {}
+    for target, target_curves in curves.items():
+        corner_curves = {side: target_curves[side] for side in split_sides(corner)}
+        for side in find_worst_sides(target.goal, corner_curves, max_level):
+            harms = compute_harm(target.goal, corner_curves[side].compute_medians()[: max_level + 1])
+            levels.setdefault(side, int(np.flatnonzero(harms >= harms.max() / 2)[-1]))
+    return sum((scale_direction(*item) for item in sorted(levels.items())), ())
+
+
+class SustainedTest:
+    """`curves` and `levels`, by side, start as those of short pulses. Without `requests`, it has ended."""
+
+    def __init__(
+        self,
+        case: Case,
+        target: Target,
+        recordings: Sequence[Recording],
+        lag: Lag,
+        curves: Mapping[Direction, Curve],
+        levels: Mapping[Direction, int],
+        max_levels: Mapping[Direction, int],
+        strong_pushes: Mapping[Direction, Direction],
+    ) -> None:
+        """`strong_pushes` has the corners to check, each with the short pulse before it."""
+        self.curves, self.levels = dict(curves), dict(levels)
+        self.requests: list[tuple[Direction, ...]] = []  # The pushes of each hold, the sustained one last.
+        self.results: dict[Direction, SustainedResult] = {}  # Of the corners, in the order of their checks.
+        self.slow_lag: Lag | None = None
+        self.has_passed = False
+        self._case, self._target, self._lag = case, target, lag
+        self._short_curves, self._max_levels = curves, max_levels
+        self._max_level = max(max_levels.values(), default=0)
+        self._corners = set(strong_pushes)
+        self._recordings = [x for x in recordings if x.is_sustained]
+        self._short_recordings = [x for x in recordings if not x.is_sustained]
+        self._counts: dict[Direction, int] = {}  # How many recordings of each sustained push are in use.
+        self._estimate_effects = functools.cache(self._fit_recordings)
+        self._rng = np.random.default_rng(0)
+        with suppress(_MissingResultError):
+            holds = [(x, corner) if x and x != corner else (corner,) for corner, x in strong_pushes.items()]
+            orthants = [sum(split_sides(corner), ()) for corner in strong_pushes]
+            if holds and self._confirm_slow_part(holds):
+                self._fit_slow_parts()
+                orthants += list_harmful_orthants(case, {target: self.curves}, self._max_level)
+            self.has_passed = self._check_limits(orthants)
+
+    def _confirm_slow_part(self, holds: Sequence[tuple[Direction, ...]]) -> bool:
+        estimates = self._measure_corners(holds)
+        for count in range(1, MAX_CONFIRMATION_COUNT + 1):
+            if not _is_slow_part_plausible(estimates):
+                return False
+            for push, *corner in holds:
+                estimates = self._measure_pushes([(push,)], count if corner else count + 1)
+            if estimates.slow_probability > CONFIRMED_PROBABILITY:
+                return True
+        return _is_slow_part_plausible(estimates)
+
+    def _fit_slow_parts(self) -> None:
+        extremes = {x: push for x, level in self._max_levels.items() if (push := scale_direction(x, level))}
+        estimates = self._measure_pushes([(push,) for push in extremes.values()])
+        for count in range(MAX_REFINEMENT_COUNT + 1):
+            for side in extremes:
+                self._fit_slow_part(side, estimates)
+            worst_sides = find_worst_sides(self._target.goal, self.curves, self._max_level)
+            allowances = {self._target: compute_allowance(np.array([*worst_sides.values()]))}
+            limits = [
+                Limit(side, {self._target: curve}, allowances, self._max_levels[side])
+                for side, curve in self.curves.items()
+                if curve is not self._short_curves[side]
+            ]
+            pushes = [push for limit in limits for _, push in limit.rank_pushes([self._target], 1)]
+            if not (pushes := [x for x in pushes if x not in self._counts]) or count == MAX_REFINEMENT_COUNT:
+                break
+            estimates = self._measure_pushes([(push,) for push in pushes])
+        self._lower_levels({limit.direction: limit.level for limit in limits})
+
+    def _fit_slow_part(self, side: Direction, estimates: SustainedEstimates) -> None:
+        """A slow part counts where it adds harm. Short trials still have the response of short pulses."""
+        target, short = self._target, self._short_curves[side]
+        points = select_points(estimates.totals, side, target.tolerance)
+        expected = short.compute_medians()[points.levels]
+        harms, errors = compute_harm(target.goal, points.effects), np.sqrt(np.diag(points.covariance))
+        excesses = harms - compute_harm(target.goal, expected).clip(0)
+        self.curves[side] = short
+        if ((excesses > errors) & (harms > CHECK_STANDARD_ERRORS * errors)).any():
+            prior = Prior(1.0, CONFIRMED_PROBABILITY, error=max(float(excesses.max()), 1.0))
+            slow = fit_curve(points._replace(effects=points.effects - expected), prior, self._rng)
+            totals = short.samples + slow.samples
+            is_worse = compute_harm(target.goal, totals) > compute_harm(target.goal, short.samples)
+            shape_indexes = (slow if excesses.max() > np.abs(expected).max() else short).shape_indexes
+            self.curves[side] = Curve(points, np.where(is_worse, totals, short.samples), shape_indexes)
+            self.slow_lag = estimates.slow_lag
+
+    def _check_limits(self, orthants: Sequence[Direction]) -> bool:
+        """The first reduction of a corner spares the parameters that do no harm by themselves."""
+        harmful_sides = find_worst_sides(self._target.goal, self.curves, self._max_level)
+        for count in range(MAX_REDUCTION_COUNT + 1):
+            corners = list(dict.fromkeys(filter(None, (build_corner(x, self.levels) for x in orthants))))
+            if not (failures := self._list_failures(corners)):
+                return True
+            for result in failures:
+                factor = HARMLESS_FRACTION * self._target.tolerance / (abs(result.effect) + result.error)
+                levels = scale_levels(result.push, int(MAX_LEVEL * max(factor, MIN_REDUCTION_FACTOR)))
+                harmful_levels = {x: level for x, level in levels.items() if x in harmful_sides and not count}
+                self._lower_levels(harmful_levels or levels)
+        return False
+
+    def _lower_levels(self, levels: Mapping[Direction, int]) -> None:
+        self.levels |= {side: min(level, self.levels[side]) for side, level in levels.items()}
+
+    def _list_failures(self, corners: Sequence[Direction]) -> list[SustainedResult]:
+        """Check each of `corners`. One above the tolerance is repeated, unless it is far above."""
+        holds = [(corner,) for corner in corners]
+        self._measure_corners(holds)
+        for result in [self.results[corner] for corner in corners]:
+            if is_check_ambiguous(self._target, result.effect, 2 * result.error):
+                self._measure_pushes([(result.push,)], 2)
+        self._measure_corners(holds)
+        results = (self.results[corner] for corner in corners)
+        return [x for x in results if exceeds_tolerance(self._target, x.effect, x.error)]
+
+    def _measure_corners(self, holds: Sequence[tuple[Direction, ...]]) -> SustainedEstimates:
+        estimates = self._measure_pushes(holds)
+        for *_, corner in holds:
+            seconds = max(x.edges[-1][1] - x.edges[-1][0] for x in self._select_recordings(corner))
+            self.results[corner] = SustainedResult(corner, seconds, *estimates.totals.get_results()[corner])
+        return estimates
+
+    def _measure_pushes(self, holds: Sequence[tuple[Direction, ...]], count: int = 1) -> SustainedEstimates:
+        """Use `count` recordings of each hold. Raises `_MissingResultError`, with or without `requests`."""
+        for attempt in range(MAX_ATTEMPT_COUNT):
+            self._counts |= {x[-1]: max(self._counts.get(x[-1], 0), count + attempt) for x in holds}
+            self.requests = [x for x in holds if len(self._select_recordings(x[-1])) < self._counts[x[-1]]]
+            if self.requests:
+                break
+            estimates = self._estimate_effects(tuple(self._counts.items()))
+            if not (holds := [x for x in holds if x[-1] not in estimates.totals.pushes]):
+                return estimates
+        raise _MissingResultError
+
+    def _fit_recordings(self, counts: tuple[tuple[Direction, int], ...]) -> SustainedEstimates:
+        recordings = [x for push, count in counts for x in self._select_recordings(push)[:count]]
+        return estimate_sustained_effects(
+            self._target, recordings, self._short_recordings, self._lag, self._sample_effects, self._corners
+        )
+
+    def _select_recordings(self, push: Direction) -> list[Recording]:
+        return [recording for recording in self._recordings if recording.pushes[-1] == push]
+
+    def _sample_effects(self, push: Direction) -> FloatArray:
+        """Return samples of the effect that the curves of short pulses predict."""
+        samples = [
+            self._short_curves[side].samples[:, x] for side, x in scale_levels(push, MAX_LEVEL).items()
+        ]
+        return self._target.tolerance * sum(samples, np.zeros(SAMPLE_COUNT))

@@ -1,0 +1,126 @@
+"""Responses that short single pulses understate. `MIN_EFFECT` is 2 noise units, and the hold cap 1,800 s."""
+
+import itertools
+
+import numpy as np
+import pytest
+
+from tests.diagnosis.response_model import MIN_EFFECT, create_sender, diagnose_response
+from vantra.diagnosis.cases import Case
+from vantra.diagnosis.corners import list_covering_orthants
+from vantra.diagnosis.operation import update_operation
+from vantra.experiment.lag import Lag
+from vantra.protocol.records import TrialLog
+
+SEEDS = range(0, 800, 100)
+POSITIONS = np.linspace(0, 1, 1001)
+TWO_PART_RESPONSES = {
+    "proportional": (lambda a: 4 * a, lambda a: 12 * a, Lag(300)),
+    "small_slow_part": (lambda a: 20 * a, lambda a: 10 * a, Lag(300)),
+    "delayed": (lambda a: 4 * a, lambda a: 8 * a, Lag(0, 300)),
+    "other_shape": (lambda a: 4 * a, lambda a: 8 * np.clip(a / 0.3, 0, 1), Lag(300)),
+    "reversed": (lambda a: -4 * a, lambda a: 16 * a, Lag(300)),
+}
+
+
+def compute_harm_in_operation(diagnosis, sender, **positions):
+    log = TrialLog("sender", 15.0, [0.0], {name: [position] for name, position in positions.items()})
+    (harm,) = update_operation(diagnosis, None, log, sender, 15.0).harms
+    return harm
+
+
+@pytest.mark.parametrize("max_hold_seconds", [900, 1800, 7200])
+def test_diagnosis_ends_with_a_push_at_the_limit_for_most_of_the_hold_cap(max_hold_seconds):
+    diagnosis, experiments = diagnose_response(lambda a: 8 * a, max_hold_seconds=max_hold_seconds)
+    pulse, values = experiments[-1].pulses[-1], experiments[-1].push_values[-1]
+    (check,) = diagnosis.channels[0].sustained_checks
+    assert values == check.values == {"a": diagnosis.limits[0].high}
+    assert pulse.end - pulse.start == check.seconds == diagnosis.sustained_seconds > 0.6 * max_hold_seconds
+    assert (check.exceeds_tolerance, diagnosis.incomplete_receivers) == (False, {})
+
+
+@pytest.mark.parametrize("name", TWO_PART_RESPONSES)
+def test_limit_is_safe_at_the_steady_state_of_a_fast_and_a_slow_part(name):
+    compute_fast, compute_slow, lag = TWO_PART_RESPONSES[name]
+    harms = (compute_fast(POSITIONS) + compute_slow(POSITIONS)) / MIN_EFFECT
+    limits = []
+    for seed in SEEDS:
+        diagnosis, _ = diagnose_response(compute_fast, seed=seed, slow_part=(compute_slow, lag))
+        limits.append(diagnosis.limits[0].high)
+        last_checks = {x.values["a"]: x.exceeds_tolerance for x in diagnosis.channels[0].sustained_checks}
+        assert limits[-1] == 0 or last_checks[limits[-1]] is False
+        harm = compute_harm_in_operation(diagnosis, create_sender(), a=POSITIONS[np.argmax(harms > 1.75)])
+        assert harm.harmful_share == 1
+    assert harms[max(limits) >= POSITIONS].max() <= 1.25
+    assert np.mean(limits) > 0.4 * POSITIONS[np.argmax(harms >= 1)]
+
+
+def test_slow_part_limits_only_its_own_parameter():
+    slow_part = lambda a, b: 12 * b, Lag(300)
+    diagnosis, _ = diagnose_response(lambda a, b: 4 * b, create_sender("ab"), slow_part=slow_part)
+    a, b = diagnosis.limits
+    assert (a.is_narrowed, b.low, b.high) == (False, -1, pytest.approx(0.11, abs=0.04))
+    assert diagnosis.channels[0].slow_lag_seconds == pytest.approx(300, rel=0.5)
+
+
+def test_slow_interaction_shrinks_the_corner():
+    slow_part = lambda a, b: 40 * max(a, 0) * max(b, 0), Lag(200)
+    diagnosis, _ = diagnose_response(lambda a, b: 5 * a, create_sender("ab"), slow_part=slow_part)
+    a, b = diagnosis.limits
+    assert 0 < 5 * a.high + 40 * a.high * b.high <= 1.25 * MIN_EFFECT
+
+
+def test_sustained_push_without_readings_leaves_the_limit_incomplete():
+    def freeze_sensor(experiment, times, values):
+        if experiment.is_sustained:
+            values[:] = 100
+
+    diagnosis, _ = diagnose_response(lambda a: 8 * a, edit_readings=freeze_sensor)
+    assert (diagnosis.incomplete_receivers, diagnosis.sustained_seconds) == ({"receiver": "inconclusive"}, 0)
+
+
+@pytest.mark.parametrize(("a_sign", "b_sign"), [(1, -1), (-1, 1)])
+def test_limits_hold_for_an_interaction_on_opposite_sides(a_sign, b_sign):
+    def compute_effect(a, b):
+        return 4 * max(a, 0) + 12 * max(a_sign * a, 0) * max(b_sign * b, 0)
+
+    for seed in SEEDS:
+        diagnosis, _ = diagnose_response(compute_effect, sender := create_sender("ab"), seed=seed)
+        a, b = diagnosis.limits
+        corners = itertools.product((a.low, a.high), (b.low, b.high))
+        assert max(itertools.starmap(compute_effect, corners)) <= 1.25 * MIN_EFFECT
+        # The curves of single parameters lack the interaction.
+        assert compute_harm_in_operation(diagnosis, sender, a=0.35 * a_sign, b=b_sign).harmful_share == 1
+
+
+@pytest.mark.parametrize("names", ["ab", "abc", "abcdefghijkl"])
+def test_few_corners_cover_all_sides_of_any_two_parameters(names):
+    orthants = list_covering_orthants(Case(create_sender(names), [], []), [])
+    pairs = {pair for orthant in orthants for pair in itertools.combinations(orthant, 2)}
+    assert len(pairs) == 2 * len(names) * (len(names) - 1)
+    assert len(orthants) <= 3 * np.ceil(np.log2(len(names))) + 1
+
+
+def test_side_that_no_probe_names_is_unmeasured():
+    sender = create_sender(probes=({"a": "high"},))
+    diagnosis, _ = diagnose_response(lambda a: 8 * a, sender)
+    harms = [compute_harm_in_operation(diagnosis, sender, a=x) for x in (-0.5, 0.05, 0.9, 1.5)]
+    assert [(x.harmful_share, x.unmeasured_share) for x in harms] == [(1, 1), (0, 0), (1, 0), (1, 0)]
+
+
+def test_single_outlier_is_no_cause():
+    def add_outlier(experiment, times, values):
+        for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
+            if push == {"b": -0.67}:
+                values[(pulse.start < times) & (times < pulse.end)] -= 12
+
+    diagnosis, _ = diagnose_response(lambda a, b: 8 * a, create_sender("ab"), edit_readings=add_outlier)
+    a, b = diagnosis.channels[0].curves
+    assert min(point.effect for point in b.points) < -8
+    assert ([side.shape for side in b.sides], a.sides[1].shape) == (["none", "none"], "linear")
+    assert a.sides[1].largest_effect == pytest.approx(8, abs=3 * a.sides[1].largest_effect_error)
+
+
+def test_weak_response_is_a_cause_even_if_its_shape_is_unknown():
+    diagnoses = [diagnose_response(lambda a: 3 * max(a, 0), seed=seed)[0] for seed in SEEDS]
+    assert "none" not in [diagnosis.channels[0].curves[0].sides[1].shape for diagnosis in diagnoses]
