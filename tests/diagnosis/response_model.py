@@ -1,6 +1,7 @@
 """Runs a diagnosis against a function, with the real planner and without a coordinator."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from vantra.detection.receiver import ChannelSummary
 from vantra.diagnosis.assessment import Assessment
@@ -37,10 +38,11 @@ def diagnose_response(
     walk_sigma=0.0,
     edit_readings=None,
     max_hold_seconds=1800,
+    apply_value=float,
 ):
     """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag.
 
-    `slow_part` is a second (compute_effect, lag), which the verdict lacks.
+    `slow_part` is a second (compute_effect, lag), which the verdict lacks. `apply_value` is the actuator.
     """
     parts = [(compute_effect, lag), *([slow_part] if slow_part else [])]
     sender, rng = sender or create_sender(), np.random.default_rng(seed)
@@ -85,17 +87,19 @@ def diagnose_response(
         times = np.arange(plan.start + 7.5, plan.end, 15)
         edges = [(pulse.start, pulse.end) for pulse in experiment.pulses]
         response = rng.normal(0, walk_sigma, len(times)).cumsum() if walk_sigma else np.zeros(len(times))
+        applied = [{n: apply_value(v) for n, v in x.items()} for x in experiment.compute_pulse_values(sender)]
         for compute_part, part_lag in parts:
             steps = part_lag.compute_step_responses(times, np.ravel(edges))
-            sizes = [compute_part(**values) for values in experiment.compute_pulse_values(sender)]
+            sizes = [compute_part(**values) for values in applied]
             response += sizes @ (steps[::2] - steps[1::2])
         values = rng.normal(100 + response) if moment == "mean" else rng.normal(100, 1 + response)
         if edit_readings:
             edit_readings(experiment, times, values)
         pushes = [convert_values(sender, values) for values in experiment.push_values]
         series = {"c": Series(plan.start, times.tolist(), values.tolist())}
-        recordings.append(
-            Recording("sender", "receiver", [round_id], pushes, edges, series, experiment.is_sustained)
+        recording = Recording(
+            "sender", "receiver", [round_id], pushes, edges, series, experiment.is_sustained
         )
+        recordings.append(replace(recording, applied_pushes=[convert_values(sender, x) for x in applied]))
         experiments.append(experiment)
     return build_diagnosis(assessment, 2, 0.0, {}), experiments

@@ -59,6 +59,18 @@ def test_limits_hold_with_all_parameters_at_them_together(compute_effect):
     assert max(harms) <= 1.25
 
 
+def test_range_ends_at_the_furthest_value_that_was_in_force():
+    diagnosis, _ = diagnose_response(lambda a: 8 * a, apply_value=lambda value: max(value, -0.6))
+    (limit,), (curve,) = diagnosis.limits, diagnosis.channels[0].curves
+    assert (limit.low, limit.low_cause, curve.values[0], curve.points[0].value) == (-0.6, None, -0.6, -0.6)
+
+
+def test_actuator_that_rounds_is_measured_only_at_its_steps():
+    diagnosis, _ = diagnose_response(lambda a: 20.0 * (a > 0.55), apply_value=lambda x: int(4 * x) / 4)
+    assert {4 * point.value % 1 for point in diagnosis.channels[0].curves[0].points} == {0}
+    assert (0.5 <= diagnosis.limits[0].high <= 0.55, diagnosis.incomplete_receivers) == (True, {})
+
+
 def test_pushes_stay_on_the_sides_of_declared_probes():
     sender = create_sender("abc", probes=({"a": "high", "b": "low"}, {"c": "high"}))
     _, experiments = diagnose_response(lambda a, b, c: 8 * a + 8 * c, sender)

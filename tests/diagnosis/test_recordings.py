@@ -15,7 +15,9 @@ from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse
 STARTS = {"1-0": 60, "1-1": 150}
 
 
-def record_pulses(second_state=LeaseState.COMPLETED, neighbor_hold=(0, 300), other_leases=()):
+def record_pulses(
+    second_state=LeaseState.COMPLETED, neighbor_hold=(0, 300), other_leases=(), applied_values=()
+):
     loops = (
         create_sender(),
         replace(create_sender(), id="neighbor"),
@@ -30,6 +32,7 @@ def record_pulses(second_state=LeaseState.COMPLETED, neighbor_hold=(0, 300), oth
         leases.append(
             Lease(name, "sender", state, start, "", ("r",), start - 5, 0, start + 31, applied, None, (0, 300))
         )
+        leases[-1] = replace(leases[-1], applied_values=applied_values)
     recordings = {name: {"c": ("neighbor",)} for name in STARTS}
     plan = RoundPlan(
         1,
@@ -49,6 +52,12 @@ def test_consecutive_experiments_form_one_recording_within_the_neighbors_hold():
     (recording,), voids = record_pulses(neighbor_hold=(30, 240))
     times = recording.series["c"].times
     assert (recording.tokens, times[0], times[-1], voids) == ([60, 150], 37.5, 232.5, {})
+
+
+@pytest.mark.parametrize(("value", "expected"), [(0.5, (("a", 0.5),)), (1 / 3, (("a", 0.33),)), (0, ())])
+def test_push_counts_at_the_level_that_was_in_force(value, expected):
+    (recording,), _ = record_pulses(applied_values=({"a": value},))
+    assert (recording.pushes, recording.get_measured_pushes()) == ([(("a", 0.5),)] * 2, [expected] * 2)
 
 
 def test_recording_ends_before_a_push_with_a_stale_token():

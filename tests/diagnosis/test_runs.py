@@ -6,11 +6,13 @@ from itertools import pairwise
 import pytest
 from msgspec.structs import replace
 
+from tests.coordinator.scripted_cluster import ScriptedAgent
 from tests.diagnosis.virtual_plant import HOUR, SAFE_LOAD, Harness
 from vantra import AsyncAgent
 from vantra.agent.machine import AgentMachine
 from vantra.fleet.model import Parameter, Settings
 from vantra.protocol.diagnoses import DiagnosisPolicy, DiagnosisRequest, Tolerance
+from vantra.protocol.messages import Hello
 from vantra.protocol.sweeps import ConflictError, PairScope, SweepPolicy, SweepState
 
 
@@ -208,6 +210,21 @@ def test_cancelled_diagnosis_reports_no_pair_as_harmless():
         await asyncio.sleep(2 * HOUR)
         assert (await harness.get_view()).operation
         assert sorted(await list_states()) == [("first", "incomplete"), ("second", "incomplete")]
+
+
+def test_tuner_gets_its_range_after_a_second_process_has_connected_and_exited():
+    harness = Harness()
+
+    @harness.run_script
+    async def run_test():
+        for node in harness.deployment.nodes:
+            duplicate = ScriptedAgent(node.coordinator)
+            duplicate.send_message(Hello("sender", "second", supports_diagnosis=True))
+            await asyncio.sleep(60)
+            duplicate.connection.close()
+        await harness.run_diagnosis()
+        await asyncio.sleep(2 * HOUR)
+        assert max(values["load"] for _, values, _ in harness.plant.writes[-200:]) <= SAFE_LOAD + 0.5
 
 
 def test_released_agent_is_sent_no_explicit_push(monkeypatch):
