@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from vantra.detection.receiver import ChannelSummary
 from vantra.diagnosis.assessment import Assessment
 from vantra.diagnosis.cases import Case, list_targets
-from vantra.diagnosis.directions import convert_values
+from vantra.diagnosis.directions import convert_values, round_direction
 from vantra.diagnosis.recordings import Recording, Series
 from vantra.diagnosis.report import build_diagnosis
 from vantra.experiment.lag import Lag
@@ -100,6 +100,8 @@ def diagnose_response(
         recording = Recording(
             "sender", "receiver", [round_id], pushes, edges, series, experiment.is_sustained
         )
-        recordings.append(replace(recording, applied_pushes=[convert_values(sender, x) for x in applied]))
+        recordings.append(
+            replace(recording, applied_pushes=[round_direction(convert_values(sender, x)) for x in applied])
+        )
         experiments.append(experiment)
     return build_diagnosis(assessment, 2, 0.0, {}), experiments

@@ -66,8 +66,11 @@ def test_range_ends_at_the_furthest_value_that_was_in_force():
 
 
 def test_actuator_that_rounds_is_measured_only_at_its_steps():
-    diagnosis, _ = diagnose_response(lambda a: 20.0 * (a > 0.55), apply_value=lambda x: int(4 * x) / 4)
+    diagnosis, experiments = diagnose_response(
+        lambda a: 20.0 * (a > 0.55), apply_value=lambda x: int(4 * x) / 4
+    )
     assert {4 * point.value % 1 for point in diagnosis.channels[0].curves[0].points} == {0}
+    assert sum(len(experiment.pulses) for experiment in experiments) < 50
     assert (0.5 <= diagnosis.limits[0].high <= 0.55, diagnosis.incomplete_receivers) == (True, {})
 
 

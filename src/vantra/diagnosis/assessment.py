@@ -149,7 +149,7 @@ class Assessment:
         self.joint_estimates: dict[Target, Estimates] = {}
         self.sustained_tests: dict[Target, SustainedTest] = {}
         self._request_missing(list_scan_pushes(case, self.max_level), 1, case.targets, is_joint=False)
-        if not self._request_refinement(limits, is_joint=False):
+        if not self._request_refinement([x for x in limits if not self._is_limit_at_step(x)], is_joint=False):
             self._check_corners()
         for target in [] if self.requests else targets:
             self._search_slow_harm(target)
@@ -181,16 +181,25 @@ class Assessment:
     def _list_recorded_pushes(self, target: Target, is_joint: bool) -> list[Direction]:
         return [push for recording in self._select_recordings(target, is_joint) for push in recording.pushes]
 
-    def _find_max_level(self, side: Direction) -> int:
-        """An actuator that rounds, or another controller, may keep the furthest push short."""
-        furthest = scale_direction(side, self.max_level)
-        levels = [
-            find_level(side, applied) or 0
+    def _list_applied_levels(self, side: Direction) -> list[tuple[int, int]]:
+        """Return the requested level of each short pulse on `side`, and the level that was in force."""
+        return [
+            (level, find_level(side, applied) or 0)
             for recording in self._recordings
             for push, applied in zip(recording.pushes, recording.get_measured_pushes(), strict=True)
-            if push == furthest and not recording.is_sustained
+            if not recording.is_sustained and (level := find_level(side, push))
         ]
+
+    def _find_max_level(self, side: Direction) -> int:
+        """An actuator that rounds, or another controller, may keep the furthest push short."""
+        levels = [applied for level, applied in self._list_applied_levels(side) if level == self.max_level]
         return min(max(levels, default=self.max_level), self.max_level)
+
+    def _is_limit_at_step(self, limit: Limit) -> bool:
+        """Return whether the harm probably starts before the actuator's next step, which no push can resolve."""
+        pairs = self._list_applied_levels(limit.direction)
+        end = max((level for level, applied in pairs if applied <= limit.level < level), default=0)
+        return end > 0 and limit.is_safe_level_below(end)
 
     def _lower_levels(self, levels: Mapping[Direction, int], cause: Target | None) -> None:
         for side, level in levels.items():

@@ -61,6 +61,9 @@ class Limit:
         elif self.cause and np.median(self._harms[self.cause].max(axis=1)) < HARMLESS_FRACTION / 2:
             self.uncertain_targets = [self.cause]  # Most probably an outlier, and no limit is needed.
 
+    def is_safe_level_below(self, level: int) -> bool:
+        return bool(np.quantile(self._safe_levels, 1 - EXCEEDANCE_PROBABILITIES[1.0]) <= level)
+
     def rank_pushes(self, targets: Collection[Target], count: int) -> list[tuple[float, Direction]]:
         """Choose `count` pushes greedily, each with its expected reduction of the safe level's variance.
 
