@@ -196,7 +196,7 @@ class Assessment:
         return min(max(levels, default=self.max_level), self.max_level)
 
     def _is_limit_at_step(self, limit: Limit) -> bool:
-        """Return whether the harm probably starts before the actuator's next step, which no push can resolve."""
+        """Return whether the harm probably starts between two steps of the actuator, where no push goes."""
         pairs = self._list_applied_levels(limit.direction)
         end = max((level for level, applied in pairs if applied <= limit.level < level), default=0)
         return end > 0 and limit.is_safe_level_below(end)

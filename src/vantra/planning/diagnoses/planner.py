@@ -10,6 +10,7 @@ from msgspec.structs import replace
 from vantra.diagnosis.assessment import PushRequest
 from vantra.diagnosis.directions import compute_values
 from vantra.fleet.topology import Topology
+from vantra.planning.diagnoses.groups import JobGroup, group_jobs, list_recorded_resources
 from vantra.planning.diagnoses.jobs import Job, compute_cap_cells, size_job
 from vantra.planning.rounds.demand import RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
@@ -37,72 +38,55 @@ class _Schedule:
         self.holds: dict[str, tuple[int, int]] = {}
         self.jobs: list[ScheduledJob] = []
 
-    def add_jobs(self, jobs: Sequence[Job]) -> None:
-        """After each job, add those that can share its holds, before others take their resources."""
-        jobs_by_loop: dict[str, list[Job]] = defaultdict(list)
-        for job in jobs:
-            for loop_id in job.loops:
-                jobs_by_loop[loop_id].append(job)
-        pending, tried_senders = sorted(jobs, key=lambda job: len(job.loops) * job.length), set()
-        while pending:
-            if (job := pending.pop()).sender not in tried_senders:
-                tried_senders.add(job.sender)
-                if self._add_job(job):
-                    sharing = (x for loop_id in job.loops for x in jobs_by_loop.pop(loop_id, ()))
-                    pending += sorted(sharing, key=lambda other: sum(x in self.holds for x in other.loops))
-
-    def _add_job(self, job: Job) -> bool:
-        """Leave `job` for a later round if it would hold more here than on its own."""
-        topology = self._topology
-        locks = topology.list_locks(job.sender)
-        resources = {
-            r for x in job.targets for r in topology.loops[x.receiver].get_channel_resources(x.channel)
-        }
+    def add_group(self, group: JobGroup) -> None:
+        """Leave `group` for a later round if it would hold more here than on its own."""
+        topology, length = self._topology, max(group.hold_lengths.values())
         indexes = range(min(topology.settings.max_concurrent_pushes or 0, len(self.jobs) + 1))
         index = min(indexes, key=self._pushed_cells.__getitem__, default=None)
-        claims: list[str | int] = [*locks] if index is None else [*locks, index]
-        busy_cells, mask = 0, (1 << job.length) - 1
-        for lock in (*claims, *resources):
+        concurrency_claims: list[str | int] = [] if index is None else [index]
+        busy_cells, mask = 0, (1 << length) - 1
+        for lock in (*group.locks, *group.resources, *concurrency_claims):
             busy_cells |= self._pushed_cells[lock]
-        for lock in locks:
+        for lock in group.locks:
             busy_cells |= self._recorded_cells[lock]
         starts = {0, *(cell + 1 for cell in range(busy_cells.bit_length()) if busy_cells >> cell & 3 == 1)}
-        for first, last in filter(None, map(self.holds.get, job.loops)):
-            starts.update((first - job.length, first, last - job.length, last))
+        for loop_id, hold_length in group.hold_lengths.items():
+            starts.update(x for edge in self.holds.get(loop_id, ()) for x in (edge - hold_length, edge))
         if self._held_limit < len(self._caps):
             starts.update((np.flatnonzero(np.diff(self._held_counts) < 0) + 1).tolist())
         costs = [
-            (self._count_added_cells(job, start), start)
+            (self._count_added_cells(group, start), start)
             for start in starts
-            if 0 <= start <= self._length - job.length and not busy_cells & mask << start
+            if 0 <= start <= self._length - length and not busy_cells & mask << start
         ]
         for cost, start in sorted(costs):
-            if cost <= len(job.loops) * job.length and self._extend_holds(job, start):
-                for lock in claims:
-                    self._pushed_cells[lock] |= mask << start
-                for resource in resources:
-                    self._recorded_cells[resource] |= mask << start
-                self.jobs.append((start, index, job))
-                return True
-        return False
+            if cost <= group.held_cells and self._extend_holds(group, start):
+                for job in group.jobs:
+                    cells = (1 << job.length) - 1 << start
+                    for lock in (*topology.list_locks(job.sender), *concurrency_claims):
+                        self._pushed_cells[lock] |= cells
+                    for resource in list_recorded_resources(topology, job):
+                        self._recorded_cells[resource] |= cells
+                    self.jobs.append((start, index, job))
+                return
 
     def _merge_hold(self, loop_id: str, start: int, end: int) -> tuple[int, int]:
         first, last = self.holds.get(loop_id, (start, end))
         return min(first, start), max(last, end)
 
-    def _count_added_cells(self, job: Job, start: int) -> float:
+    def _count_added_cells(self, group: JobGroup, start: int) -> float:
         count = 0
-        for loop_id in job.loops:
-            first, last = self._merge_hold(loop_id, start, start + job.length)
+        for loop_id, length in group.hold_lengths.items():
+            first, last = self._merge_hold(loop_id, start, start + length)
             if last - first > self._caps[loop_id]:
                 return math.inf
             old_first, old_last = self.holds.get(loop_id, (0, 0))
             count += last - first - (old_last - old_first)
         return count
 
-    def _extend_holds(self, job: Job, start: int) -> bool:
+    def _extend_holds(self, group: JobGroup, start: int) -> bool:
         """Return False, and change nothing, if too many loops would hold at once."""
-        holds = {x: self._merge_hold(x, start, start + job.length) for x in job.loops}
+        holds = {x: self._merge_hold(x, start, start + length) for x, length in group.hold_lengths.items()}
         counts = self._held_counts.copy()
         for loop_id, (first, last) in holds.items():
             counts[first : last + self._margin] += 1
@@ -154,7 +138,9 @@ class DiagnosisPlanner:
         # Sustained pushes wait for each other, because they can share holds only if they start together.
         for is_sustained in (False, True):
             schedule = _Schedule(self._topology, fleet, demand)
-            schedule.add_jobs([job for job in jobs if job.is_sustained == is_sustained])
+            selected_jobs = [job for job in jobs if job.is_sustained == is_sustained]
+            for group in group_jobs(self._topology, selected_jobs, fleet.held_limit):
+                schedule.add_group(group)
             if schedule.jobs:
                 return self._build_plan(request, demand, schedule)
         return None
