@@ -95,6 +95,17 @@ async def test_diagnosis_starts_only_after_its_cost_is_accepted(server, run_comm
     assert "(diagnosis), running" in await run_command("status")
 
 
+async def diagnose_displayed_pair(page):
+    card = page.get_by_role("region", name="Diagnosis")
+    await card.get_by_role("button", name="Diagnose pair").click()
+    await expect(page.get_by_role("dialog")).to_contain_text("held loop-hours on 3 loops")
+    await submit_dialog(page, "Diagnose pair")
+    await expect(page.get_by_role("heading", name="(diagnosis): running")).to_be_visible()
+    await page.go_back()
+    await expect(card).to_contain_text("A diagnosis of this pair is running")
+    await expect(card).not_to_contain_text("Not diagnosed")
+
+
 @pytest.mark.skipif(CHROMIUM_PATH is None, reason="no chromium on PATH")
 async def test_pair_page_plots_the_curve_and_starts_a_diagnosis(server):
     async with open_browser_page() as page:
@@ -110,12 +121,7 @@ async def test_pair_page_plots_the_curve_and_starts_a_diagnosis(server):
         await expect(
             card.get_by_role("row", name=re.compile(r"Sustained for \d\d min.*Passed")).first
         ).to_be_visible()
-        await card.get_by_role("button", name="Diagnose pair").click()
-        await expect(page.get_by_role("dialog")).to_contain_text("held loop-hours on 3 loops")
-        await submit_dialog(page, "Diagnose pair")
-        await expect(page.get_by_role("heading", name="(diagnosis): running")).to_be_visible()
-        await open_route(page, server, "pair?sender=sender&receiver=first")
-        await expect(card).to_contain_text("A diagnosis of this pair is running")
+        await diagnose_displayed_pair(page)
     assert (await server.operator.get("/v1/status"))["sweep"]["diagnosis"]["pairs"] == [["sender", "first"]]
 
 
@@ -150,11 +156,4 @@ async def test_harms_page_shows_its_filter_and_what_is_unknown(server):
         await expect(page.get_by_role("main")).not_to_contain_text("archived")
         await page.get_by_role("link", name="List them").click()
         await page.get_by_role("link", name="sender → second").click()
-        card = page.get_by_role("region", name="Diagnosis")
-        await card.get_by_role("button", name="Diagnose pair").click()
-        await expect(page.get_by_role("dialog")).to_contain_text("held loop-hours")
-        await submit_dialog(page, "Diagnose pair")
-        await expect(page.get_by_role("heading", name="(diagnosis): running")).to_be_visible()
-        await open_route(page, server, "pair?sender=sender&receiver=second")
-        await expect(card).to_contain_text("A diagnosis of this pair is running")
-        await expect(card).not_to_contain_text("Not diagnosed")
+        await diagnose_displayed_pair(page)
