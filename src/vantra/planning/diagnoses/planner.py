@@ -135,10 +135,10 @@ class DiagnosisPlanner:
                 ):
                     jobs.append(job)
                     break
-        # Sustained pushes wait for each other, because they can share holds only if they start together.
-        for is_sustained in (False, True):
+        # Sustained pushes share holds only if they start together, so they wait until most senders have one.
+        short_jobs = [job for job in jobs if not job.is_sustained]
+        for selected_jobs in (short_jobs, jobs) if 2 * len(short_jobs) > len(jobs) else (jobs,):
             schedule = _Schedule(self._topology, fleet, demand)
-            selected_jobs = [job for job in jobs if job.is_sustained == is_sustained]
             for group in group_jobs(self._topology, selected_jobs, fleet.held_limit):
                 schedule.add_group(group)
             if schedule.jobs:
