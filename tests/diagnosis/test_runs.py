@@ -13,6 +13,7 @@ from vantra.agent.machine import AgentMachine
 from vantra.fleet.model import Parameter, Settings
 from vantra.protocol.diagnoses import DiagnosisPolicy, DiagnosisRequest, Tolerance
 from vantra.protocol.messages import Hello
+from vantra.protocol.rounds import Experiment
 from vantra.protocol.sweeps import ConflictError, PairScope, SweepPolicy, SweepState
 
 
@@ -225,6 +226,26 @@ def test_tuner_gets_its_range_after_a_second_process_has_connected_and_exited():
         await harness.run_diagnosis()
         await asyncio.sleep(2 * HOUR)
         assert max(values["load"] for _, values, _ in harness.plant.writes[-200:]) <= SAFE_LOAD + 0.5
+
+
+@pytest.mark.parametrize(("max_seconds", "reasons"), [(700, set()), (200, {"repeated_voids"})])
+def test_sustained_push_that_is_always_void_gets_shorter_or_is_given_up(monkeypatch, max_seconds, reasons):
+    harness, compute_values = Harness(), Experiment.compute_pulse_values
+
+    def refuse_long_pulses(experiment, loop):
+        return (
+            compute_values(experiment, loop)
+            if all(x.end - x.start < max_seconds for x in experiment.pulses)
+            else []
+        )
+
+    @harness.run_script
+    async def run_test():
+        monkeypatch.setattr(Experiment, "compute_pulse_values", refuse_long_pulses)
+        await harness.run_diagnosis()
+        view = await harness.get_view()
+        assert set(view.diagnosis.incomplete_receivers.values()) == reasons
+        assert view.sustained_seconds == (0 if reasons else pytest.approx(570, abs=60))
 
 
 def test_released_agent_is_sent_no_explicit_push(monkeypatch):

@@ -56,6 +56,7 @@ class PushRequest(NamedTuple):
     pushes: list[Direction]  # The most useful first.
     lags: dict[Target, Lag]  # Of the targets that must record them.
     is_sustained: bool = False  # Only the last push is sustained. The others precede it if they fit.
+    cap_fraction: float = 1.0  # Of the hold cap, for a sustained push.
 
 
 def split_by_lag(lags: Mapping[Target, Lag]) -> list[dict[Target, Lag]]:

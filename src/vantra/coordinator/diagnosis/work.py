@@ -30,6 +30,10 @@ from vantra.store.diagnoses import PairCounts
 from vantra.store.interface import Compare
 from vantra.store.sweeps import require_commit
 
+# The fraction of the hold cap for each attempt at a sustained push, by the number of earlier ones that were
+# void. Frequent faults, or a lower cap in an agent, would void every push of the full length.
+SUSTAINED_CAP_FRACTIONS = (1.0, 1.0, 0.5, 0.5, *[0.25] * 8)
+
 
 @dataclass
 class _OpenSender:
@@ -38,6 +42,22 @@ class _OpenSender:
     is_stale: bool = True  # It needs an assessment.
     amplitude: float = 1.0  # For which `requests` were made.
     abandoned: dict[str, str] = field(default_factory=dict)  # Reasons by receiver.
+    recording_count: int = 0
+    has_sustained_attempt: bool = False  # Planned since the last assessment.
+    void_count: int = 0  # Of sustained pushes. A new leader starts from 0.
+
+    def count_voids(self, recording_count: int) -> None:
+        self.void_count += self.has_sustained_attempt and recording_count == self.recording_count
+        self.recording_count, self.has_sustained_attempt = recording_count, False
+        if self.void_count >= len(SUSTAINED_CAP_FRACTIONS):
+            self.abandoned = (
+                dict.fromkeys(self.list_open_receivers(), UndecidedReason.REPEATED_VOIDS.value)
+                | self.abandoned
+            )
+
+    def list_requests(self) -> list[PushRequest]:
+        fraction = SUSTAINED_CAP_FRACTIONS[min(self.void_count, len(SUSTAINED_CAP_FRACTIONS) - 1)]
+        return [request._replace(cap_fraction=fraction) for request in self.requests]
 
     def list_open_receivers(self) -> set[str]:
         receivers = {target.receiver for request in self.requests for target in request.lags}
@@ -60,12 +80,13 @@ class ComponentPlanner:
         return DiagnosisPlanner(self._topology)
 
     def _get_requests(self) -> dict[str, list[PushRequest]]:
-        return {loop_id: sender.requests for loop_id, sender in self._senders.items()}
+        return {loop_id: sender.list_requests() for loop_id, sender in self._senders.items()}
 
     def plan_round(self, request: RoundRequest) -> RoundPlan | None:
         plan = self._planner.plan_round(request, self._get_requests())
         for experiment in plan.experiments if plan else ():
-            self._senders[experiment.sender].is_stale = True
+            sender = self._senders[experiment.sender]
+            sender.is_stale, sender.has_sustained_attempt = True, experiment.is_sustained
         return plan
 
     def measure_workload(self, demands: Mapping[str, ReceiverDemand]) -> Workload:
@@ -182,6 +203,7 @@ class DiagnosisWork:
     async def _update_sender(self, sender: _OpenSender, amplitude: float) -> None:
         repository, loop_id, sweep_id = self._service.repository, sender.case.sender.id, self._sweep_id
         recordings = await repository.load_recordings(sweep_id, loop_id)
+        sender.count_voids(len(recordings))
         assessment = await self._run_blocking(
             Assessment, sender.case, recordings, amplitude, sender.abandoned
         )

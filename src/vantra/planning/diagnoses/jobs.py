@@ -88,6 +88,7 @@ def size_job(
     loops = list(dict.fromkeys([*loops, *neighbors]))[: fleet.held_limit]
     if request.is_sustained:
         cap = min(map(get_cap, loops))
+        cap = min(cap, max(round(request.cap_fraction * cap), 2 * (timing.lead + timing.width + timing.tail)))
         cells = _place_sustained_pulses(timing, cap, min(len(request.pushes), pulse_limit) > 1)
         return Job(sender, targets, loops, cap, request.pushes[-len(cells) :], cells, is_sustained=True)
 
