@@ -28,12 +28,23 @@ def build_fleet(loops, **settings):
 class SweepHarness(Deployment):
     """Loop "a" raises the channel of loop "b"; no other pair is coupled. Time 0 is Monday 00:00 UTC."""
 
-    def __init__(self, loops=None, node_count=1, gain=10.0, shape="quadratic", previous=None, **settings):
+    def __init__(
+        self,
+        loops=None,
+        node_count=1,
+        gain=10.0,
+        shape="quadratic",
+        previous=None,
+        active_hours=(0.0, 24.0),
+        **settings,
+    ):
         loops = loops or [build_loop(loop_id) for loop_id in "abc"]
         channels = {
             loop.id: {x.id: ChannelModel(sigma=1.0, offset=100.0) for x in loop.channels} for loop in loops
         }
-        plant = PlantModel(channels, (Coupling("a", "cap", "feed", "b", "draw", shape, gain),))
+        plant = PlantModel(
+            channels, (Coupling("a", "cap", "feed", "b", "draw", shape, gain, active_hours=active_hours),)
+        )
         super().__init__(
             Scenario(build_fleet(loops, **settings), plant), seed=1, node_count=node_count, previous=previous
         )

@@ -308,6 +308,9 @@ class ComponentRunner:
         if is_final and await self.receivers.update_lag_policies(topology, is_final):
             self._open_pairs = None
             return
+        if is_final and self._timing.find_deadline() < awaited_time < math.inf:
+            await self._abandon_overdue_pairs(constraints)
+            return
         default = self._explain_stall(has_full_window)
         if self.effort.stalled_seconds >= timeout_seconds:
             await self._abandon_pairs(demands, constraints.conditions, default)
