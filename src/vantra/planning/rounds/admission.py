@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
-from vantra.planning.rounds.arrays import gather_rows, group_values
+from vantra.planning.rounds.arrays import gather_rows, group_values, reduce_groups
 from vantra.planning.rounds.cohorts import SENDER_SLOT_COUNT, Cohorts, assign_cohorts, estimate_collisions
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
@@ -22,6 +22,8 @@ from vantra.planning.rounds.held_limit import mark_fitting_requests
 MAX_COLLISION_FRACTION = 0.15
 # A request through another resource joins a cohort's pulses if it needs at most this multiple of them.
 MAX_JOINING_RATIO = 1.5
+# A cohort waits for the rest of its last receiver. That time is lost, whereas its work is only deferred.
+WAIT_EXPONENT = 4
 
 
 class _Choice(NamedTuple):
@@ -31,25 +33,25 @@ class _Choice(NamedTuple):
 
 
 def _rank_cohorts(
-    fleet: FleetArrays, demand: RoundDemand, requests: Requests, cohorts: Cohorts, rng: np.random.Generator
+    requests: Requests, cohorts: Cohorts, waits: FloatArray, rng: np.random.Generator
 ) -> FloatArray:
-    """Return each cohort's priority: its work, if it is dense and its receivers have rested."""
+    """Return each cohort's priority, which is 0 unless it is dense. `waits` are in rounds."""
     indexes, count = cohorts.request_cohorts, len(cohorts.resources)
-    ready_at = demand.ready_at[requests.receivers]
-    is_rested = ready_at <= ready_at.min(initial=np.inf) + fleet.settings.min_rest_seconds / 4
-    rested_fractions = np.bincount(indexes, is_rested, count) / np.bincount(indexes, None, count).clip(min=1)
     work = np.bincount(indexes, requests.cells, count) * cohorts.is_dense
-    if (carried_work := np.bincount(indexes, requests.cells * requests.is_carried, count)).any():
-        work *= 1 + count * (carried_work > 0)
-    # A pulse waits for its last receiver, so a few that rest delay the whole cohort.
-    return np.asarray(work * (0.01 + rested_fractions**4) * rng.uniform(0.5, 1.0, count))
+    work *= 1 + count * (np.bincount(indexes, requests.is_carried, count) > 0)
+    return np.asarray(work / (1 + waits) ** WAIT_EXPONENT * rng.uniform(0.7, 1.0, count))
 
 
 def _choose_cohorts(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, cohorts: Cohorts, rng: np.random.Generator
 ) -> _Choice:
     """Admit dense cohorts by priority. `requests` are all for screening."""
-    priorities, count = _rank_cohorts(fleet, demand, requests, cohorts, rng), len(cohorts.resources)
+    count, ready_at = len(cohorts.resources), demand.ready_at[requests.receivers]
+    waits = (ready_at - ready_at.min(initial=np.inf)) / (fleet.cell_seconds * demand.round_cells)
+    waits = reduce_groups(np.maximum, cohorts.request_cohorts, waits, np.zeros(count))
+    priorities = _rank_cohorts(requests, cohorts, waits, rng)
+    # A cohort that would miss most of the first one's round leaves the capacity to another.
+    priorities *= waits <= waits[priorities.argmax()] + 0.5
     rows = group_values(cohorts.request_cohorts, np.arange(len(requests.senders)), count)
     collisions, losses = estimate_collisions(fleet, requests, cohorts), np.zeros(count)
     max_loss = MAX_COLLISION_FRACTION / max(1 - demand.lateness, 1e-9)

@@ -51,6 +51,13 @@ def reduce_groups(
     return result
 
 
+def count_distinct(groups: IntArray, values: IntArray) -> IntArray:
+    """Return the number of distinct non-negative `values` in each group."""
+    stride = int(values.max(initial=0)) + 1
+    keys = np.sort(groups * stride + values)  # Many times faster than the hash table of `np.unique`.
+    return np.bincount(keys[np.diff(keys, prepend=-1) > 0] // stride)
+
+
 def round_nearest(values: NDArray[Any]) -> IntArray:
     return np.asarray(np.rint(values), np.int64)
 

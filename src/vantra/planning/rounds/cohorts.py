@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.sparse import csr_array
 
-from vantra.planning.rounds.arrays import IntArray, RaggedArray, gather_rows
+from vantra.planning.rounds.arrays import IntArray, RaggedArray, count_distinct, gather_rows
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 
@@ -32,12 +32,6 @@ class Cohorts(NamedTuple):
     is_dense: NDArray[np.bool_]  # Most of its work is in widely shared pulses.
 
 
-def _count_receivers(groups: IntArray, receivers: IntArray) -> IntArray:
-    """Return the number of distinct `receivers` in each group."""
-    stride = int(receivers.max()) + 1
-    return np.bincount(np.unique(groups * stride + receivers) // stride)
-
-
 def assign_cohorts(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Cohorts:
     loops, locks = gather_rows(fleet.locks, np.arange(len(fleet.loop_ids)))
     part_size = max(fleet.held_limit - SENDER_SLOT_COUNT, fleet.held_limit // 2, 1)
@@ -56,7 +50,7 @@ def assign_cohorts(fleet: FleetArrays, demand: RoundDemand, requests: Requests) 
 
     groups = np.unique(requests.probe_keys * len(resources) + cohorts, return_inverse=True)[1]
     min_counts = np.maximum(MIN_SHARED_FRACTION * sizes - 1, MIN_SHARED_COUNT)
-    is_shared = _count_receivers(groups, requests.receivers)[groups] >= min_counts[cohorts]
+    is_shared = count_distinct(groups, requests.receivers)[groups] >= min_counts[cohorts]
     is_shared &= requests.cell_counts == 0
     is_dense = np.bincount(cohorts, requests.cells * (is_shared - 0.5), len(resources)) > 0
     lengths = demand.estimate_pulse_cells(requests) + 1

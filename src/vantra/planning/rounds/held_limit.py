@@ -3,7 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.planning.rounds.arrays import IntArray, gather_rows, group_values
+from vantra.planning.rounds.arrays import IntArray, count_distinct, gather_rows, group_values
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 
@@ -26,12 +26,12 @@ def _list_needed_loops(
 
 def mark_fitting_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> NDArray[np.bool_]:
     """Mark requests so that no probe's pulses need more than `fleet.held_limit` loops."""
-    is_kept, loop_count = np.ones(len(requests.senders), bool), len(fleet.loop_ids)
-    if fleet.held_limit >= loop_count or not len(is_kept):
+    is_kept = np.ones(len(requests.senders), bool)
+    if fleet.held_limit >= len(fleet.loop_ids) or not len(is_kept):
         return is_kept
     rows, loops = _list_needed_loops(fleet, demand, requests)
     groups = np.unique(requests.probe_keys, return_inverse=True)[1][rows]
-    counts = np.bincount(np.unique(groups * loop_count + loops) // loop_count)
+    counts = count_distinct(groups, loops)
     by_group, by_row = group_values(groups, rows, len(counts)), group_values(rows, loops, len(is_kept))
     for group in np.flatnonzero(counts > fleet.held_limit).tolist():
         held: set[int] = set()

@@ -155,11 +155,15 @@ def sum_lock_lengths(jobs: IntArray, locks: IntArray, lengths: IntArray, job_cou
 def _shorten_saturated_blocks(
     fleet: FleetArrays, demand: RoundDemand, senders: IntArray, blocks: Blocks
 ) -> Blocks:
-    """Defer the repeated screening pulses of the senders whose locks have more work than fits a hold."""
-    is_saturated = compute_lock_loads(fleet, senders, blocks.lengths) > demand.cap_cells[senders]
-    max_counts = np.maximum((MAX_SATURATED_BLOCK_CELLS // blocks.width_cells + 1) // 2, 1)
-    is_shortened = is_saturated & (blocks.train_cell_counts == 0) & (blocks.pulse_counts > max_counts)
-    return blocks._replace(pulse_counts=np.where(is_shortened, max_counts, blocks.pulse_counts))
+    """Defer repeated screening pulses, as far as their senders' locks still have work for a whole hold."""
+    counts = np.maximum((MAX_SATURATED_BLOCK_CELLS // blocks.width_cells + 1) // 2, 1)
+    deferred_counts = (blocks.pulse_counts - counts).clip(min=0) * (blocks.train_cell_counts == 0)
+    shortest = blocks._replace(pulse_counts=blocks.pulse_counts - deferred_counts)
+    loads, least_loads = (compute_lock_loads(fleet, senders, x.lengths) for x in (blocks, shortest))
+    fractions = (loads - demand.cap_cells[senders]) / (loads - least_loads).clip(min=1)
+    return blocks._replace(
+        pulse_counts=blocks.pulse_counts - round_nearest(fractions.clip(0, 1) * deferred_counts)
+    )
 
 
 def _assign_jobs(keys: IntArray, blocks: Blocks, limits: _Limits, max_lengths: FloatArray) -> IntArray:

@@ -72,10 +72,11 @@ def _compute_start_ranges(
     max_cells = FAULTY_ROUND_CELLS if demand.void_fraction > MAX_PLAIN_VOID_FRACTION else MAX_ROUND_CELLS
     horizon = max(min(demand.cap_cells[loops].max(), max_cells), (earliest_starts + job_afters).max())
     horizon = int(min(horizon, demand.window_cells))
-    if is_sparse or fleet.held_limit < len(fleet.loop_ids):
+    if is_sparse or fleet.held_limit < len(fleet.loop_ids) or fleet.is_mixed.any():
         waits = round_up((demand.ready_at[loops] - demand.ready_at[loops].min()) / fleet.cell_seconds)
         earliest_starts = reduce_groups(np.maximum, job_indexes, befores + waits, earliest_starts)
-        # A few resting neighbors do not lengthen a full round. Their jobs come late, or not at all.
+        # A full round waits for the jobs of half of its participants. The others come late, or not at all.
+        waits = reduce_groups(np.maximum, job_indexes, waits, np.zeros_like(jobs.lengths))[job_indexes]
         shortest = (earliest_starts + job_afters)[job_indexes].min()
         horizon = max(horizon + int(waits.max() if is_sparse else np.median(waits)), shortest)
     latest_starts = horizon - job_afters
