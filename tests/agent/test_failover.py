@@ -172,8 +172,8 @@ async def test_only_an_agent_that_needs_the_service_leaves_a_briefly_stalled_nod
     for is_urgent, stall_seconds, leaves in (
         (True, 2.3, False),
         (True, 2.5, True),
-        (False, 6.3, False),
-        (False, 6.5, True),
+        (False, 4.3, False),
+        (False, 4.5, True),
     ):
         connection = WebSocketConnection(StalledSocket(stall_seconds), "a", EndpointQueue(["a"]), 1.6)
         connection.is_urgent = lambda result=is_urgent: result

@@ -11,7 +11,7 @@ from aiohttp import web
 
 from tests.agent.harness import use_virtual_time
 from tests.api.harness import create_headers, serve_api, wait_until
-from vantra.api import memory
+from vantra.api import agent_socket, memory
 from vantra.api.credentials import Role
 from vantra.protocol.messages import AGENT_PATH
 
@@ -20,9 +20,8 @@ def count_sockets():
     return sum(type(item) is web.WebSocketResponse for item in gc.get_objects())
 
 
-async def test_closed_sockets_are_freed_without_an_automatic_collection(tmp_path, monkeypatch, request):
-    monkeypatch.setattr(memory, "CHECK_INTERVAL_SECONDS", 0.05)
-    monkeypatch.setattr(memory, "MAX_UNCOLLECTED_SOCKETS", 10)
+async def test_closed_sockets_are_freed_without_a_collection(tmp_path, monkeypatch, request):
+    monkeypatch.setattr(agent_socket, "RELEASE_DELAY_SECONDS", 0.5)
     gc.collect()
     gc.disable()
     request.addfinalizer(gc.enable)

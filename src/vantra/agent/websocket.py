@@ -24,9 +24,11 @@ from vantra.protocol.messages import (
 
 # An agent that needs the service pings after this much silence and waits half as long for the pong: 2.4 s.
 HEARTBEAT_SECONDS = 1.6
-# Any other pings after this many intervals and waits for one more: 6.4 s. So a worker that stalls briefly
-# keeps most of its agents, and the senders of a silent node reconnect first.
-IDLE_HEARTBEAT_COUNT = 3
+PONG_TIMEOUT_HEARTBEATS = 0.5
+# Any other takes 4.4 s, so that it still fails over within 5 s. A worker that stalls briefly then keeps most
+# of its agents, and the senders of a silent node reconnect first.
+IDLE_HEARTBEAT_COUNT = 2
+IDLE_PONG_TIMEOUT_HEARTBEATS = 0.75
 # If the agent's own process stalled, its timer fires before the pong is read.
 BUFFERED_FRAME_SECONDS = 0.02
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
@@ -113,8 +115,9 @@ class WebSocketConnection:
                 return await self._socket.receive(self._heartbeat_seconds)
             if is_urgent := self.is_urgent():
                 break
+        heartbeat_count = PONG_TIMEOUT_HEARTBEATS if is_urgent else IDLE_PONG_TIMEOUT_HEARTBEATS
         with suppress(TimeoutError):
-            async with asyncio.timeout(self._heartbeat_seconds / (2 if is_urgent else 1)):
+            async with asyncio.timeout(heartbeat_count * self._heartbeat_seconds):
                 await self._socket.ping()
                 return await self._socket.receive()
         return await self._socket.receive(BUFFERED_FRAME_SECONDS)

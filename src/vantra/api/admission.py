@@ -135,8 +135,11 @@ class ReadAdmission:
             wait_seconds, lambda: None if waiter.done() else waiter.set_result(False)
         )
         try:
-            if not await waiter:
+            is_admitted = await waiter
+            if not is_admitted and is_long:
                 raise _build_refusal(f"this worker is serving its limit of {self.read_limit} reads")
+            if not is_admitted:  # A client then tries another node.
+                raise ApiError(503, "unavailable", f"no earlier read has finished within {wait_seconds:g} s")
         except asyncio.CancelledError:
             if not waiter.cancelled() and waiter.result():
                 self._release_slot()

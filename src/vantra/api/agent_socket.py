@@ -26,6 +26,8 @@ routes = RouteTable()
 # A connection that is silent for this long is pinged, and closed after half as long again.
 HEARTBEAT_SECONDS = 20.0
 CLOSE_TIMEOUT_SECONDS = 1.0
+# After this time, aiohttp has finished closing a socket whose handler has returned.
+RELEASE_DELAY_SECONDS = 10 * CLOSE_TIMEOUT_SECONDS
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_QUEUED_MESSAGES = 1000
 FRAMES_PER_YIELD = 32
@@ -134,4 +136,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
         access.untrack_connection(principal, writer.close)
         writer.is_closing = True
         session.close()
+        # aiohttp leaves the socket in a reference cycle with 130 KB of TLS buffers, which only a full
+        # collection would free.
+        asyncio.get_running_loop().call_later(RELEASE_DELAY_SECONDS, vars(socket).clear)
     return socket

@@ -1,7 +1,7 @@
-"""Returns the memory of closed connections and finished rounds to the operating system.
+"""Returns the memory of old reference cycles to the operating system.
 
-aiohttp leaves each closed WebSocket in a reference cycle with its TLS buffers, about 130 KB, and a cancelled
-task group does the same with the leader's round. Only a full collection frees them.
+A cancelled task group leaves the leader's round in a cycle, which only a full collection frees. A worker
+that serves agents accumulates little, because closed connections are freed by their reference counts.
 """
 
 import asyncio
@@ -15,11 +15,12 @@ from vantra.coordinator.node import Coordinator
 # A full collection traverses every connection's objects, so it is made rare. The others are kept short.
 GC_THRESHOLDS = (2000, 1, 7500)
 CHECK_INTERVAL_SECONDS = 5.0
-MAX_UNCOLLECTED_SOCKETS = 1000
+# Bounds the leak if another version of aiohttp has other cycles.
+MAX_UNCOLLECTED_SOCKETS = 5000
 # The mean intervals between other full collections.
-SERVER_COLLECTION_SECONDS = 900.0
+SERVER_COLLECTION_SECONDS = 3600.0
 PLANNER_COLLECTION_SECONDS = 60.0
-# A collection blocks the worker for 0.1 s per 2,000 connections, so it keeps this distance from a round.
+# A collection blocks the worker for up to 0.6 s in a large fleet, so it keeps this distance from a round.
 ROUND_MARGIN_SECONDS = 2.0
 MAX_DELAY_SECONDS = 400.0
 

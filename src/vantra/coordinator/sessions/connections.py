@@ -111,6 +111,7 @@ class AgentConnection:
             self._is_closed = True
             if self.session:
                 self._connections.remove_session(self.session)
+                self.session = None  # It refers back to this connection.
 
     def _handle_hello(self, hello: Hello) -> None:
         _validate_hello(hello, self._authorized_loop)
