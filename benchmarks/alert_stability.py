@@ -16,8 +16,8 @@ from vantra.simulation.scenario import Scenario, load_scenario
 from vantra.simulation.virtual.deployment import SWEEP_INTERVAL_SECONDS
 from vantra.simulation.virtual.runner import SimulationResult, run_simulation
 from vantra.simulation.virtual.snapshot import StoreSnapshot
-from vantra.store import receivers
 from vantra.store.alerts import Alert, AlertKind, Pair
+from vantra.store.receivers import ReceiverRepository
 
 MAX_NOTIFIED_FRACTION = 0.01
 
@@ -26,15 +26,16 @@ def record_sweep(
     scenario: Scenario, seed: int, previous: StoreSnapshot | None
 ) -> tuple[SimulationResult, list[Verdict]]:
     """Return the result, and every verdict that the sweep saved, provisional ones included."""
-    verdicts, check_verdict_order = [], receivers.check_verdict_order
+    verdicts, commit_write = {}, ReceiverRepository.commit_write
 
-    def check_and_record(old_verdicts, new_verdicts):
-        check_verdict_order(old_verdicts, new_verdicts)
-        versions = {verdict.sender: verdict.version for verdict in old_verdicts}
-        verdicts.extend(x for x in new_verdicts if x.version != versions.get(x.sender))
+    async def commit_and_record(repository, write, *arguments):
+        if revision := await commit_write(repository, write, *arguments):
+            [state] = await repository.load_map_states([write.receiver])
+            verdicts.update(((x.receiver, x.sender, x.version), x) for x in state.verdicts)
+        return revision
 
-    with patch.object(receivers, "check_verdict_order", check_and_record):  # Every save calls it.
-        return run_simulation(scenario, seed, previous=previous), verdicts
+    with patch.object(ReceiverRepository, "commit_write", commit_and_record):
+        return run_simulation(scenario, seed, previous=previous), list(verdicts.values())
 
 
 def list_notifications(before: tuple[Alert, ...], after: tuple[Alert, ...]) -> list[str]:
