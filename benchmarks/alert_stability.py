@@ -13,7 +13,6 @@ from vantra.coordinator.alerts.rules import compute_alerts
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import Verdict
 from vantra.simulation.scenario import Scenario, load_scenario
-from vantra.simulation.virtual.deployment import SWEEP_INTERVAL_SECONDS
 from vantra.simulation.virtual.runner import SimulationResult, run_simulation
 from vantra.simulation.virtual.snapshot import StoreSnapshot
 from vantra.store.alerts import Alert, AlertKind, Pair
@@ -58,7 +57,7 @@ def main() -> int:
         snapshot, counts, notified_pairs = result.snapshot, Counter[str](), set()
         for verdict in verdicts:
             before = alerts.get(pair := (verdict.sender, verdict.receiver), ())
-            alerts[pair] = compute_alerts(topology, before, verdict, [], index * SWEEP_INTERVAL_SECONDS)
+            alerts[pair] = compute_alerts(topology, before, verdict, [], snapshot.unix_time)
             if notifications := list_notifications(before, alerts[pair]):
                 counts.update(notifications)
                 notified_pairs.add(pair)
