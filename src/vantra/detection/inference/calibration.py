@@ -18,6 +18,7 @@ from vantra.detection.signal.regression import SegmentFit
 from vantra.experiment.lag import FloatArray
 
 MIN_DIFFERENCE_COUNT = 24
+MIN_PRECISE_COUNT = 75  # Changes from which the noise unit has a standard error of a tenth.
 # The spectrum is fitted to about this many readings.
 MAX_SPECTRUM_COUNT = 1200
 # Between its spikes a channel may be constant. No reading is trusted beyond this fraction of the noise unit.
@@ -193,7 +194,10 @@ def _collect_differences(
 
 def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit]) -> int:
     """Return the number of readings during which every neighbor with a known response held."""
-    senders = {sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size}
+    limit = channel.model.noise.unit / 2  # A smaller response cannot explain the unit.
+    senders = {
+        sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size > limit
+    }
     count = 0
     for fit in fits:
         explorers = fit.design.explorers.tolist()
@@ -204,19 +208,25 @@ def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit])
     return count
 
 
+def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
+    """Let the unit rise only on readings that tell more noise from a known neighbor's misfit."""
+    noise = channel.model.noise
+    if _count_reference_readings(channel, fits) >= MIN_DIFFERENCE_COUNT:
+        noise.reference_unit = noise.unit
+    elif noise.reference_unit and noise.unit > MAX_UNIT_RATIO * noise.reference_unit:
+        noise.unit = noise.reference_unit
+        noise.difference_count *= len(fits) >= HOLDS_PER_FALLBACK  # Until then, the neighbors hold.
+    elif noise.difference_count >= MIN_PRECISE_COUNT:
+        noise.reference_unit = min(noise.reference_unit or math.inf, noise.unit)
+
+
 def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     """Estimate the channel's spectrum, scale and noise unit."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
     differences, series, is_calibrated = _collect_differences(channel, fits)
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
-    if is_calibrated and _count_reference_readings(channel, fits) >= MIN_DIFFERENCE_COUNT:
-        noise.reference_unit = noise.unit
-    elif noise.reference_unit and noise.unit > MAX_UNIT_RATIO * noise.reference_unit:
-        # Only readings during the coupled neighbors' holds tell more noise from their misfit.
-        noise.unit, noise.difference_count = (
-            noise.reference_unit,
-            0 if len(fits) < HOLDS_PER_FALLBACK else noise.difference_count,
-        )
+    if is_calibrated:
+        _limit_unit(channel, fits)
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:

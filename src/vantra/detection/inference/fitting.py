@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, ChannelModel, Segment
 from vantra.detection.inference import calibration, neighbors
+from vantra.detection.signal.design import subtract_curves
 from vantra.detection.signal.lines import find_lines
 from vantra.detection.signal.noise import is_red
 from vantra.detection.signal.regression import SegmentFit, share_lines
@@ -24,7 +25,6 @@ REFIT_GROWTH = 3.3
 # The noise is fitted until its scale changes by less than this factor, or this many times.
 MAX_SCALE_RATIO = 1.35
 MAX_NOISE_PASS_COUNT = 3
-MIN_PRECISE_COUNT = 75  # Changes from which the noise unit has a standard error of a tenth.
 
 
 class ChannelFit(NamedTuple):
@@ -106,13 +106,13 @@ class _Fitter:
         elif (
             noise.placebo_factor > 1
             or is_red(channel.build_spectrum())
-            or noise.difference_count < MIN_PRECISE_COUNT
+            or noise.difference_count < calibration.MIN_PRECISE_COUNT
         ):
             growth **= 1 / 2  # Its tests are expensive, and a few readings often make them seem more so.
         return self._count_readings() >= growth * noise.fitted_count
 
     def _find_lines(self) -> None:
-        segments = self.model.segments
+        segments = [subtract_curves(x, self.model.neighbors) for x in self.model.segments]
         self.model.noise.lines = find_lines(segments, self.channel.period_seconds, self.model.noise.unit)
 
     def fit_noise(self) -> None:

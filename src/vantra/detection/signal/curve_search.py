@@ -27,6 +27,7 @@ from vantra.detection.signal.curves import (
     evaluate_terms,
     filter_trials,
 )
+from vantra.detection.signal.design import LINE_COUNT
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.stepwise import select_columns
 from vantra.experiment.compilation import compile_kernel
@@ -93,6 +94,9 @@ def _whiten_segment(fit: SegmentFit) -> tuple[FloatArray, FloatArray, FloatArray
         fit.coefficients**2 > FREE_LOOK_SCORE**2 * fit.covariance.diagonal()
     )
     is_free &= ~design.is_curve_error
+    # A tuner may oscillate. If it cannot hold, only its log tells that from periodic noise.
+    if fit.model.lines and (design.explorers["is_unavailable"] & design.explorers["has_log"]).any():
+        is_free[-2 * LINE_COUNT :] = False
     whitened = kalman.whiten_series(
         rows, np.column_stack([design.columns[:, is_free], design.values + design.subtracted])
     )

@@ -5,6 +5,7 @@ from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vantra.detection.evidence import (
@@ -208,6 +209,24 @@ def compute_median(values: FloatArray) -> float:
     return float(np.sort(values)[len(values) // 2])
 
 
+def _list_covariates(
+    segment: Segment, neighbors: Mapping[int, Neighbor]
+) -> tuple[list[ParameterLog], list[Curve]]:
+    logs = [x for x in segment.logs if x.sender in neighbors and x.parameter in neighbors[x.sender].curves]
+    return logs, [neighbors[log.sender].curves[log.parameter] for log in logs]
+
+
+def subtract_curves(segment: Segment, neighbors: Mapping[int, Neighbor]) -> Segment:
+    """Return `segment` without the known responses to its logs."""
+    logs, curves = _list_covariates(segment, neighbors)
+    if not logs:
+        return segment
+    times, values = segment.get_readings()
+    for log, curve in zip(logs, curves, strict=True):
+        values -= curve.compute_response(times, *log.get_trials())
+    return replace(segment, values=values.astype("<f4").tobytes(), logs=[])
+
+
 def build_design(
     segment: Segment, model: SignalModel, look_effects: FloatArray, look_spreads: FloatArray
 ) -> Design | None:
@@ -216,10 +235,7 @@ def build_design(
     if len(times) < 3:
         return None
     scale = max(model.scale, 1e-7 * float(np.abs(values).max()))  # Above the error of float32.
-    covariates = [
-        x for x in segment.logs if (owner := model.neighbors.get(x.sender)) and x.parameter in owner.curves
-    ]
-    curves = [model.neighbors[log.sender].curves[log.parameter] for log in covariates]
+    covariates, curves = _list_covariates(segment, model.neighbors)
     parts = [
         curve.compute_response(times, *log.get_trials())[:, None] / scale
         for log, curve in zip(covariates, curves, strict=True)
