@@ -93,6 +93,11 @@ def build_verdict(sender, receiver, channel, effect, version):
 async def archive_map(server):
     """Archive the live map as a cancelled sweep, and return its id."""
     sweep_id = (await server.operator.post("/v1/sweeps"))["id"]
+
+    async def is_opened():
+        return (await server.coordinator.sweeps.repository.load_control())[0].is_opened
+
+    await wait_until(is_opened)
     await server.operator.post("/v1/sweeps/cancel")
 
     async def is_finished():
