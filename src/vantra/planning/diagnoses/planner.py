@@ -19,6 +19,12 @@ from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse
 
 ROUND_LENGTH_CAPS = 3  # A round lasts at most this many times the longest hold.
 MAX_PLAIN_VOID_FRACTION = 0.05
+# Sustained pushes share holds only if they start together, so they wait until this fraction of senders has
+# one. Under faults, some senders' short pulses take until the deadline, so half is enough.
+MIN_SUSTAINED_FRACTION = 0.9
+# Faults void a push in proportion to its length. Beyond this fraction, sustained pushes shrink accordingly.
+MAX_SUSTAINED_VOID_FRACTION = 0.2
+MIN_SUSTAINED_CAP_FRACTION = 0.25
 
 ScheduledJob = tuple[int, int | None, Job]  # With the start and the concurrency index.
 
@@ -125,25 +131,35 @@ class DiagnosisPlanner:
         """Serve the first feasible of each sender's `push_requests`. Return None if there is none."""
         fleet, rng = self._fleet, np.random.default_rng(request.seed)
         demand, jobs = RoundDemand(fleet, replace(request, demands={})), []
+        cap_fraction = max(
+            MAX_SUSTAINED_VOID_FRACTION / max(request.void_fraction, MAX_SUSTAINED_VOID_FRACTION),
+            MIN_SUSTAINED_CAP_FRACTION,
+        )
         for sender, alternatives in push_requests.items():
             amplitude = request.constraints.get(sender, LoopConstraint()).amplitude
             for alternative in alternatives:
                 allowed = [push for push in alternative.pushes if all(abs(x) <= amplitude for _, x in push)]
                 pulse_limit = int(demand.pulse_limits[fleet.loop_indexes[sender]])
                 if job := size_job(
-                    fleet, sender, alternative._replace(pushes=allowed), demand.cap_cells, pulse_limit, rng
+                    fleet,
+                    sender,
+                    alternative._replace(
+                        pushes=allowed, cap_fraction=min(alternative.cap_fraction, cap_fraction)
+                    ),
+                    demand.cap_cells,
+                    pulse_limit,
+                    rng,
                 ):
                     jobs.append(job)
                     break
-        # Sustained pushes share holds only if they start together, so they wait until most senders have one.
-        short_jobs = [job for job in jobs if not job.is_sustained]
-        for selected_jobs in (short_jobs, jobs) if 2 * len(short_jobs) > len(jobs) else (jobs,):
-            schedule = _Schedule(self._topology, fleet, demand)
-            for group in group_jobs(self._topology, selected_jobs, fleet.held_limit):
-                schedule.add_group(group)
-            if schedule.jobs:
-                return self._build_plan(request, demand, schedule)
-        return None
+        schedule = _Schedule(self._topology, fleet, demand)
+        min_fraction = MIN_SUSTAINED_FRACTION if request.void_fraction <= MAX_PLAIN_VOID_FRACTION else 0.5
+        for is_sustained in (False, True):
+            selected_jobs = [job for job in jobs if job.is_sustained == is_sustained]
+            if not (schedule.jobs and len(selected_jobs) < min_fraction * len(jobs)):
+                for group in group_jobs(self._topology, selected_jobs, fleet.held_limit):
+                    schedule.add_group(group)
+        return self._build_plan(request, demand, schedule) if schedule.jobs else None
 
     def measure_jobs(
         self, push_requests: Mapping[str, Sequence[PushRequest]]
