@@ -95,7 +95,9 @@ def summarize_loop_usage(
         elif failure is not None or not seconds > 0:
             failure = failure or VoidReason.MISSING_PHASE
             takeover = compute_takeover_seconds(index.topology.loops[loop_id], index.topology.settings)
-            end = min(end, hold.start + seconds + takeover)
+            # The report may be a replacement's, or truncated, and so end before pulses that count for a day.
+            if not (pulse_counts.get(loop_id) and index.topology.loops[loop_id].max_pushes_per_day):
+                end = min(end, hold.start + seconds + takeover)
         usages[loop_id] = LoopUsage(
             end,
             seconds,
