@@ -1,5 +1,7 @@
 # Fault runs on unseen seeds
 
+The findings of the fault schedules are superseded by [their fixes](remaining-promise-holes.md).
+
 The fault schedules had passed on the seeds that were used to debug them. New seeds showed what that hid.
 
 ## Schedules 200000 to 209999, at commit 8b831d6

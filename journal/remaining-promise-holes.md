@@ -46,3 +46,16 @@ a trial during the rest before a round, for loops with a guardrail only.
 
 Writing the tuner's values again at once raced with its next trial, and one read took a running controller for the late write.
 So the agent waits a trial, does nothing if the tuner has written, and with a read-back needs two matching readings.
+
+## Fault schedules
+
+| commit | schedules | failures |
+| --- | --- | --- |
+| 916f957 | 3,000 from seed 400000 | 400639, above. 401873: a replacement without a marker prolonged a hold of unknown age by its dwell time. |
+| fbcc881, 1b338f2 | 2,300 with 3 to 5 loops, and mostly faults of tuners, actuators and clocks | None. |
+| eb45827 | 600 from seed 410000 | 410264: the check took an interrupted ramp back for a second push. |
+| 421f8ca | 2,400 from seed 430000 | 430449: a replacement's refusal dated its predecessor's pulses to the start of the hold. |
+
+Schedules with one sender and only faults of its actuator and process found two more: a restart past the cap waited for a hung
+ramp, and no rest followed the end of another process's push. All of these are fixed. The hold cap of 309407 needed no change of the
+check, because the late write of neutral is now replaced.
