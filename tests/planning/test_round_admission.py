@@ -92,3 +92,15 @@ def test_carried_pair_is_served_in_the_first_round_and_others_fill_it(max_held_f
         experiments = [x for x in plan.experiments if x.sender == topology.list_senders(receiver)[11]]
         assert sum(receiver in list_receivers(topology, plan, x) for x in experiments) == 2
         assert len(plan.experiments) > 5
+
+
+@pytest.mark.parametrize(("remaining_hours", "is_fast_first"), [(168, False), (0.5, True)])
+def test_fast_cohort_goes_first_only_if_the_requests_do_not_fit_before_the_deadline(
+    remaining_hours, is_fast_first
+):
+    def list_channels(resources):
+        return (Channel("c", lag_seconds=120.0 * (resources != ["tier0-1"])),)
+
+    topology = build_topology(60, 30, list_channels=list_channels, max_held_fraction=0.5)
+    plan = plan_round(topology, remaining_seconds=3600.0 * remaining_hours)
+    assert {x.loop for x in plan.holds} == set(topology.senders_by_resource[f"tier0-{int(is_fast_first)}"])

@@ -14,6 +14,10 @@ from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
 FLEET = FleetArrays(Topology(build_uniform_scenario(SignalKind(), Settings(), 60, 0, 0, 0).fleet))
 
 
+def build_demand(**fields):
+    return RoundDemand(FLEET, RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands={}, **fields))
+
+
 def build_requests(rows):
     """Each row is (sender, receiver, probe, cell count). Every loop has one channel."""
     senders, receivers, probes, cell_counts = np.array(rows).T
@@ -30,13 +34,13 @@ def build_requests(rows):
 )
 def test_train_waits_for_many_retests(screening_senders, is_due):
     retests = [(sender, receiver, 0, 0) for sender in screening_senders for receiver in range(50, 60)]
-    due_requests = select_due_requests(FLEET, build_requests([(0, 49, 0, 8), *retests]))
+    due_requests = select_due_requests(FLEET, build_demand(), build_requests([(0, 49, 0, 8), *retests]))
     assert (due_requests.cell_counts == 0).sum() == len(retests)
     assert due_requests.cell_counts.any() == is_due
 
 
 def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
-    demand = RoundDemand(FLEET, RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands={}))
+    demand = build_demand()
     demand.lag_cells[4] = 5.0
     requests = build_requests([(0, 1, 0, 8), (0, 2, 0, 0), (0, 3, 1, 0), (0, 4, 0, 0)])
     train, same_probe, other_probe, slower = group_requests(FLEET, demand, requests)
@@ -46,4 +50,4 @@ def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
 
 def test_no_train_waits_near_the_deadline():
     requests = build_requests([(0, 49, 0, 8), *((0, receiver, 0, 0) for receiver in range(50, 60))])
-    assert select_due_requests(FLEET, requests, lateness=1.0).cell_counts.any()
+    assert select_due_requests(FLEET, build_demand(remaining_fraction=0.0), requests).cell_counts.any()

@@ -92,13 +92,15 @@ class IdealSweep:
     def _plan_requests(self, demands: Mapping[str, ReceiverDemand], start: float) -> RoundPlan | None:
         rest_seconds = self.topology.settings.min_rest_seconds
         rests = {x: LoopConstraint(available_at=end + rest_seconds) for x, end in self._hold_ends.items()}
+        remaining_seconds = self._sweep_start + DEFAULT_DEADLINE_SECONDS - self.time
         request = RoundRequest(
             round_id=self._round_id,
             sweep_id=self._sweep_id,
             earliest_start=start,
             demands=demands,
             constraints=rests | self.constraints,
-            remaining_fraction=1 - (self.time - self._sweep_start) / DEFAULT_DEADLINE_SECONDS,
+            remaining_fraction=remaining_seconds / DEFAULT_DEADLINE_SECONDS,
+            remaining_seconds=remaining_seconds,
             seed=self._rng.getrandbits(63),
         )
         return self._planner.plan_round(request)

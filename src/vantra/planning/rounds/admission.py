@@ -33,11 +33,14 @@ class _Choice(NamedTuple):
 
 
 def _rank_cohorts(
-    requests: Requests, cohorts: Cohorts, waits: FloatArray, rng: np.random.Generator
+    requests: Requests, cohorts: Cohorts, waits: FloatArray, lateness: FloatArray, rng: np.random.Generator
 ) -> FloatArray:
     """Return each cohort's priority, which is 0 unless it is dense. `waits` are in rounds."""
     indexes, count = cohorts.request_cohorts, len(cohorts.resources)
     work = np.bincount(indexes, requests.cells, count) * cohorts.is_dense
+    # The most work goes first, for the shortest sweep. If that will not fit, the cheapest requests do.
+    mean_cells = (work / np.bincount(indexes, None, count).clip(min=1)).clip(min=1)
+    work = work * (mean_cells.max() / mean_cells) ** (2 * lateness)
     work *= 1 + count * (np.bincount(indexes, requests.is_carried, count) > 0)
     return np.asarray(work / (1 + waits) ** WAIT_EXPONENT * rng.uniform(0.7, 1.0, count))
 
@@ -49,17 +52,20 @@ def _choose_cohorts(
     count, ready_at = len(cohorts.resources), demand.ready_at[requests.receivers]
     waits = (ready_at - ready_at.min(initial=np.inf)) / (fleet.cell_seconds * demand.round_cells)
     waits = reduce_groups(np.maximum, cohorts.request_cohorts, waits, np.zeros(count))
-    priorities = _rank_cohorts(requests, cohorts, waits, rng)
+    lateness = reduce_groups(
+        np.maximum, cohorts.request_cohorts, demand.lateness[requests.senders], np.zeros(count)
+    )
+    priorities = _rank_cohorts(requests, cohorts, waits, lateness, rng)
     # A cohort that would miss most of the first one's round leaves the capacity to another.
     priorities *= waits <= waits[priorities.argmax()] + 0.5
     rows = group_values(cohorts.request_cohorts, np.arange(len(requests.senders)), count)
     collisions, losses = estimate_collisions(fleet, requests, cohorts), np.zeros(count)
-    max_loss = MAX_COLLISION_FRACTION / max(1 - demand.lateness, 1e-9)
     is_chosen, is_member = np.zeros(count, bool), np.zeros(len(fleet.loop_ids), bool)
     free_count = fleet.held_limit
     busy_resources: set[int] = set()
     for cohort in np.argsort(-priorities)[: np.count_nonzero(priorities)].tolist():
-        if losses[cohort] > max_loss or cohorts.resources[cohort] in busy_resources:
+        is_colliding = losses[cohort] * (1 - lateness[cohort]) > MAX_COLLISION_FRACTION
+        if is_colliding or cohorts.resources[cohort] in busy_resources:
             continue
         indexes = rows.values[rows.offsets[cohort] : rows.offsets[cohort + 1]]
         loops, slot_count = np.unique(requests.receivers[indexes]), SENDER_SLOT_COUNT
@@ -111,7 +117,7 @@ def admit_requests(
     if is_admitted.any():
         # Other requests are shared by more later, so they only run if half of the capacity is free.
         is_other &= ~(cohorts.is_dense[cohorts.request_cohorts] & is_screening)
-        is_other &= requests.is_carried | (2 * choice.free_count >= fleet.held_limit)
+        is_other &= demand.mark_urgent_requests(requests) | (2 * choice.free_count >= fleet.held_limit)
     if is_limited:  # Further receivers would make the jobs of a cohort's senders too large.
         is_other &= (np.bincount(requests.senders, is_admitted, loop_count) == 0)[requests.senders]
     is_subtracting = np.bincount(requests.channels, is_admitted, len(fleet.channel_loops)) > 0

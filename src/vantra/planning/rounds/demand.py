@@ -11,7 +11,14 @@ from vantra.experiment import demand
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.validation import MAX_PROBES_PER_LOOP
-from vantra.planning.rounds.arrays import IntArray, RaggedArray, gather_rows, group_values, round_nearest
+from vantra.planning.rounds.arrays import (
+    IntArray,
+    RaggedArray,
+    gather_rows,
+    group_values,
+    reduce_groups,
+    round_nearest,
+)
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
 
@@ -20,6 +27,9 @@ MAX_CELLS = 1e6
 MAX_HOLD_SLACK_FRACTION = 0.025
 BATCH_SIZE = 500_000  # Bounds the temporary arrays, which take hundreds of bytes per request.
 LATE_FRACTION = 0.75  # Of the time to the deadline; with less left, a sweep starts to hurry.
+LOCK_DUTY_FRACTION = 0.7  # Of the time, for which a lock can be busy. Rests and references take the rest.
+# With more lateness no train waits, so that the couplings are on the map if time runs out.
+MAX_WAITING_LATENESS = 0.45
 # Carried pairs have no current verdict, so they come first. This last part of the time to the deadline is
 # shared, so that pairs that never finish cannot keep all others from being measured.
 SHARED_DEADLINE_FRACTION = 1 / 4
@@ -95,15 +105,20 @@ class RoundDemand:
     def __init__(self, fleet: FleetArrays, request: RoundRequest) -> None:
         self._fleet = fleet
         self.void_fraction = request.void_fraction
-        # From 0 to 1: how much the sweep's duration matters more than its held time.
-        self.lateness = min(max(1 - request.remaining_fraction / LATE_FRACTION, 0.0), 1.0)
         self._read_constraints(request)
         self._read_payloads(request)
+        # By sender, from 0 to 1: how much the sweep's duration matters more than its held time.
+        self.lateness = self._compute_lateness(request)
 
     def estimate_pulse_cells(self, requests: Requests) -> FloatArray:
         """Return the width of one useful pulse for each request, however many pulses it needs."""
         widths = SATURATING_LAG_COUNT * self.lag_cells + AVERAGING_CELLS
         return np.asarray(np.minimum(requests.cells, widths[requests.channels]))
+
+    def mark_urgent_requests(self, requests: Requests) -> NDArray[np.bool_]:
+        """Mark the requests that do not wait to be shared by more."""
+        is_late = (self.lateness > MAX_WAITING_LATENESS)[requests.senders]
+        return np.asarray(requests.is_carried | is_late & (requests.cell_counts > 0))
 
     def restrict_holds(
         self, requests: Requests, is_restricted: NDArray[np.bool_], may_hold: NDArray[np.bool_]
@@ -128,6 +143,19 @@ class RoundDemand:
         for loop, sender in np.column_stack([loops[owners[is_selected]], senders[is_selected]]).tolist():
             neighbors.setdefault(loop, []).append(self._fleet.loop_ids[sender])
         return {loop: tuple(loop_ids) for loop, loop_ids in neighbors.items()}
+
+    def _compute_lateness(self, request: RoundRequest) -> FloatArray:
+        """A sender is late near the deadline, or while the requests on one of its locks do not fit."""
+        fleet, requests = self._fleet, self.requests
+        keys = 2 * requests.probe_keys + (requests.cell_counts > 0)
+        # Requests for one probe share their pulses. A need of more than a hold is too uncertain to count.
+        cells = np.minimum(requests.cells, self.cap_cells[requests.receivers]) + 1
+        cells = reduce_groups(np.maximum, keys, cells, np.zeros(2 * PROBE_KEY_COUNT * len(fleet.loop_ids)))
+        senders, locks = gather_rows(fleet.locks, np.arange(len(fleet.loop_ids)))
+        loads = np.bincount(locks, cells.reshape(len(fleet.loop_ids), -1).sum(axis=1)[senders])
+        available_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)
+        lateness = np.full(len(fleet.loop_ids), 1 - request.remaining_fraction / LATE_FRACTION)
+        return reduce_groups(np.maximum, senders, loads[locks] / available_cells - 1, lateness).clip(0, 1)
 
     def _read_constraints(self, request: RoundRequest) -> None:
         fleet, default = self._fleet, LoopConstraint()

@@ -4,7 +4,16 @@ import numpy as np
 
 from vantra.experiment.demand import compute_held_limit, compute_layout_checksum
 from vantra.fleet.topology import Topology
-from vantra.planning.rounds.arrays import build_ragged_array, compute_offsets, round_up
+from vantra.planning.rounds.arrays import (
+    build_ragged_array,
+    compute_offsets,
+    gather_rows,
+    reduce_groups,
+    round_up,
+)
+
+# A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
+CROWDED_MEMBER_COUNT = 150
 
 
 class FleetArrays:
@@ -19,6 +28,10 @@ class FleetArrays:
         self.lock_indexes = {lock: i for i, lock in enumerate(sorted({x for row in locks for x in row}))}
         self.locks = build_ragged_array([[self.lock_indexes[lock] for lock in row] for row in locks])
         self.member_counts = np.bincount(self.locks.values, minlength=len(self.lock_indexes))
+        members, member_locks = gather_rows(self.locks, np.arange(len(loops)))
+        self.largest_member_counts = reduce_groups(  # By loop, over its locks.
+            np.maximum, members, self.member_counts[member_locks], np.zeros(len(loops), np.int64)
+        )
         senders = [topology.list_senders(loop.id) for loop in loops]
         self.senders = build_ragged_array([[self.loop_indexes[s] for s in row] for row in senders])
         self.checksums = [

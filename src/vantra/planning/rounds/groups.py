@@ -4,7 +4,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.planning.rounds.arrays import IntArray, reduce_groups
-from vantra.planning.rounds.demand import PROBE_KEY_COUNT, Requests, RoundDemand
+from vantra.planning.rounds.demand import MAX_WAITING_LATENESS, PROBE_KEY_COUNT, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import compute_lock_loads
 
@@ -14,26 +14,22 @@ MAX_OPEN_RETESTS = 4
 MAX_OPEN_RETEST_FRACTION = 0.03
 # They wait further while more senders than this keep one of its locks busy with screening.
 MAX_SCREENING_SENDERS = 30
-# Nearer to the deadline no train waits, so that the couplings are on the map if time runs out.
-MAX_WAITING_LATENESS = 0.45
 # Requests that need this many times longer pulses than the sender's easiest get their own experiment.
 SPLIT_RATIO = 3.5
 # Each receiver of a train brings neighbors that must hold, so sharing one saves less.
 TRAIN_SPLIT_RATIO = 1.8
 
 
-def select_due_requests(fleet: FleetArrays, requests: Requests, lateness: float = 0.0) -> Requests:
+def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Requests:
     """Leave out the trains that will be shared by more requests if they wait."""
-    if lateness > MAX_WAITING_LATENESS:
-        return requests
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
     limits = np.maximum(MAX_OPEN_RETESTS, MAX_OPEN_RETEST_FRACTION * np.diff(fleet.senders.offsets))
     has_many_retests = np.bincount(requests.senders, is_screening, loop_count) > limits
     sender_counts = compute_lock_loads(fleet, np.arange(loop_count), has_many_retests.astype(np.int64))
-    can_confirm = sender_counts <= MAX_SCREENING_SENDERS
+    can_confirm = (sender_counts <= MAX_SCREENING_SENDERS) | (demand.lateness > MAX_WAITING_LATENESS)
     return requests.select_rows(
         np.where(has_many_retests[requests.senders], is_screening, can_confirm[requests.senders])
-        | requests.is_carried
+        | demand.mark_urgent_requests(requests)
     )
 
 

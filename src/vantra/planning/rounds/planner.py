@@ -43,7 +43,7 @@ class RoundPlanner:
         """Return the next round, or None if the constraints allow no experiment."""
         fleet, rng = self._fleet, np.random.default_rng(request.seed)
         demand = RoundDemand(fleet, request)
-        due_requests = select_due_requests(fleet, demand.requests, demand.lateness)
+        due_requests = select_due_requests(fleet, demand, demand.requests)
         admitted_demand, requests = admit_requests(fleet, demand, due_requests, rng)
         plan = self._plan_requests(request, admitted_demand, requests, rng)
         if plan is None and requests is not demand.requests:

@@ -12,20 +12,12 @@ from vantra.planning.rounds.arrays import (
     round_up,
 )
 from vantra.planning.rounds.demand import MAX_ROUND_CELLS, Requests, RoundDemand
-from vantra.planning.rounds.fleet import FleetArrays
-from vantra.planning.rounds.jobs import MAX_PLAIN_VOID_FRACTION, Jobs, sum_lock_lengths
+from vantra.planning.rounds.fleet import CROWDED_MEMBER_COUNT, FleetArrays
+from vantra.planning.rounds.jobs import MAX_PLAIN_VOID_FRACTION, Jobs
 from vantra.planning.rounds.participants import Participants, list_participants
 from vantra.planning.rounds.schedule import HOLD_OVERHEAD, Problem
+from vantra.planning.rounds.urgency import compute_urgencies
 
-# A job's urgency is what running it in this round is worth beyond its own held time. It trades held
-# time against the sweep's duration: a fraction of that time, plus a term for the busiest locks.
-URGENCY = 0.06
-CRITICAL_URGENCY = 0.6
-# A train that waits may be shared by more suspects.
-TRAIN_URGENCY_RATIO = 0.3
-LATE_URGENCY = 4.0  # At the deadline, for all jobs and again for trains.
-# A lock with more members takes most of a week, so its rounds are filled even if loops then hold idly.
-CROWDED_MEMBER_COUNT = 150
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
 # While faults are frequent: a crashed loop leaves its locks idle for the rest of the round.
@@ -99,23 +91,11 @@ def build_problem(
     job_indexes, loops, befores, afters = participants
     if not len(loops):
         return None
-    costs = np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count)
+    costs = np.asarray(np.bincount(job_indexes, befores + afters + HOLD_OVERHEAD, job_count), float)
     lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
     lock_keys = lock_jobs * lock_count + locks
-    member_counts = reduce_groups(np.maximum, lock_jobs, fleet.member_counts[locks], np.zeros(job_count))
-    # The rest of the fleet keeps its own pace, although a crowded lock ends the sweep much later.
-    is_uncrowded = member_counts <= CROWDED_MEMBER_COUNT
-    is_counted = ((costs > 0) & is_uncrowded)[lock_jobs]
-    loads = sum_lock_lengths(lock_jobs, locks, jobs.lengths[lock_jobs] * is_counted, job_count)
-    load_ratios = np.where(is_uncrowded, loads / max(loads.max(), 1.0), 1.0)
-    urgencies = URGENCY * costs + CRITICAL_URGENCY * np.sqrt(costs * jobs.lengths) * load_ratios**3
-    urgencies *= np.where(jobs.is_train, TRAIN_URGENCY_RATIO + LATE_URGENCY * demand.lateness**2, 1.0)
-    urgencies *= 1 + LATE_URGENCY * demand.lateness
-    urgencies += costs * (member_counts / CROWDED_MEMBER_COUNT - 1).clip(min=0)
-    if requests.is_carried.any():  # No other job is worth more of a lock's time.
-        max_rate = ((costs + urgencies) / jobs.lengths.clip(min=1)).max()
-        is_carried = (np.bincount(request_jobs, requests.is_carried, job_count) > 0) & (costs > 0)
-        urgencies += max_rate * jobs.lengths * is_carried
+    urgencies = compute_urgencies(fleet, demand, requests, request_jobs, jobs, costs)
+    is_uncrowded = fleet.largest_member_counts[jobs.senders] <= CROWDED_MEMBER_COUNT
     is_first = np.bincount(request_jobs, requests.is_first, job_count) > 1
     is_sparse = is_first[is_uncrowded | ~is_uncrowded.any()].mean() <= SPARSE_ROUND_FRACTION
     earliest_starts, latest_starts, horizon = _compute_start_ranges(
