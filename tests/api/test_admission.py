@@ -21,6 +21,7 @@ async def occupy_slots(server, slots, monkeypatch):
     control = server.services.admission
     monkeypatch.setattr(admission, "INCREASE_COUNT", 0)
     monkeypatch.setattr(admission, "LONG_QUEUE_LENGTH", 0)
+    monkeypatch.setattr(admission, "MAX_LONG_READ_COUNT", 0)
     for priority, count in (
         (Priority.READ, control.read_limit),
         (Priority.EXPORT, admission.MAX_EXPORT_COUNT),
@@ -74,6 +75,7 @@ async def test_read_limit_falls_while_grants_are_slow_and_recovers():
             except ApiError:
                 counts["refused"] += 1
 
+    control.read_limit = admission.MAX_READ_COUNT  # As after an earlier burst of cheap reads.
     tasks = [asyncio.create_task(job()) for job in (control.run, *[read_repeatedly] * 100)]
     for _ in range(200):
         control.record_latency(LEASE_GRANT, 0.2)
@@ -123,6 +125,17 @@ async def test_few_readers_are_not_refused_during_an_election():
     control, election = ReadAdmission(), asyncio.create_task(asyncio.sleep(2, b"map"))
     reads = [control.share_read(Priority.READ, f"/v1/loop?id={x}", lambda: election) for x in range(30)]
     assert await asyncio.gather(*reads) == [b"map"] * 30
+
+
+@use_virtual_time
+async def test_long_scans_do_not_block_short_reads():
+    control = ReadAdmission()
+    control.read_limit = admission.MIN_READ_COUNT
+    scans = asyncio.gather(*(control.share_read(Priority.READ, x, lambda: asyncio.sleep(60)) for x in "abc"))
+    await asyncio.sleep(0.1)
+    assert await control.share_read(Priority.READ, "d", lambda: asyncio.sleep(0, b"map")) == b"map"
+    assert not scans.done()
+    await scans
 
 
 @use_virtual_time

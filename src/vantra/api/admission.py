@@ -13,11 +13,13 @@ from enum import Enum, auto
 from vantra.api.errors import ApiError
 from vantra.coordinator.statistics import LEASE_GRANT
 
-# One slow read must not block all others.
 MIN_READ_COUNT = 2
 INITIAL_READ_COUNT = 8
 MAX_READ_COUNT = 256
 MAX_EXPORT_COUNT = 4
+# Up to this many reads return their slots after this time, so that scans of the whole map block no others.
+MAX_LONG_READ_COUNT = 8
+LONG_READ_SECONDS = 0.5
 # In a long queue, a read waits less than the delay after which a client also asks another node. A short
 # queue means a stalled store, as in an election, where a refusal would only add `Retry-After` to the stall.
 LONG_QUEUE_LENGTH = 32
@@ -46,11 +48,12 @@ class ReadAdmission:
     def __init__(self) -> None:
         self.read_limit = INITIAL_READ_COUNT
         self._read_count = 0
+        self._long_count = 0
         self._export_count = 0
         self._waiters: deque[asyncio.Future[bool]] = deque()
         self._waiting_reads: dict[tuple[Priority, str], asyncio.Task[bytes]] = {}
         self._has_slow_grant = False
-        self._is_limited = asyncio.Event()
+        self._is_busy = asyncio.Event()
 
     def record_latency(self, name: str, seconds: float) -> None:
         if name == LEASE_GRANT and seconds > MAX_GRANT_SECONDS:
@@ -89,10 +92,25 @@ class ReadAdmission:
             self._read_count += 1
         else:
             await self._wait_for_slot(priority)
+        if self._read_count > INITIAL_READ_COUNT:
+            self._is_busy.set()
+        is_long = False
+
+        def mark_long() -> None:
+            nonlocal is_long
+            if is_long := self._long_count < MAX_LONG_READ_COUNT:
+                self._long_count += 1
+                self._release_slot()
+
+        timer = asyncio.get_running_loop().call_later(LONG_READ_SECONDS, mark_long)
         try:
             yield
         finally:
-            self._release_slot()
+            timer.cancel()
+            if is_long:
+                self._long_count -= 1
+            else:
+                self._release_slot()
 
     @asynccontextmanager
     async def _admit_export(self) -> AsyncIterator[None]:
@@ -106,20 +124,21 @@ class ReadAdmission:
             self._export_count -= 1
 
     async def run(self) -> None:
-        """Adjust `read_limit` while it binds."""
+        """Adjust `read_limit` while it binds, or while more than `INITIAL_READ_COUNT` reads run."""
         event_loop = asyncio.get_running_loop()
         while True:
-            await self._is_limited.wait()
+            await self._is_busy.wait()
             self._has_slow_grant = False
             due_time = event_loop.time() + CONTROL_INTERVAL_SECONDS
             await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
             if self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
-                self.read_limit = max(int(DECREASE_FACTOR * self.read_limit), MIN_READ_COUNT)
-            else:
+                used_count = min(self.read_limit, max(self._read_count, INITIAL_READ_COUNT))
+                self.read_limit = max(int(DECREASE_FACTOR * used_count), MIN_READ_COUNT)
+            elif self._waiters:
                 self.read_limit = min(self.read_limit + INCREASE_COUNT, MAX_READ_COUNT)
             self._assign_slots()
-            if not self._waiters:
-                self._is_limited.clear()
+            if not self._waiters and self._read_count <= INITIAL_READ_COUNT:
+                self._is_busy.clear()
 
     async def _wait_for_slot(self, priority: Priority) -> None:
         event_loop = asyncio.get_running_loop()
@@ -128,7 +147,7 @@ class ReadAdmission:
             self._waiters.appendleft(waiter)
         else:
             self._waiters.append(waiter)
-        self._is_limited.set()
+        self._is_busy.set()
         is_long = len(self._waiters) > LONG_QUEUE_LENGTH
         wait_seconds = MAX_WAIT_SECONDS if is_long else SHORT_QUEUE_WAIT_SECONDS
         timer = event_loop.call_later(
