@@ -5,6 +5,7 @@ import pytest
 
 from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
+from vantra.planning.rounds.arrays import group_values
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.groups import MAX_SCREENING_SENDERS, group_requests, select_due_requests
@@ -51,3 +52,16 @@ def test_train_serves_retests_of_its_probe_unless_their_channel_is_slower():
 def test_no_train_waits_near_the_deadline():
     requests = build_requests([(0, 49, 0, 8), *((0, receiver, 0, 0) for receiver in range(50, 60))])
     assert select_due_requests(FLEET, build_demand(remaining_fraction=0.0), requests).cell_counts.any()
+
+
+@pytest.mark.parametrize(
+    ("remaining_fraction", "required_count", "is_due"), [(1.0, 10, False), (0.0, 10, True), (0.0, 40, False)]
+)
+def test_train_of_an_unscreened_channel_runs_only_late_and_with_few_required_loops(
+    remaining_fraction, required_count, is_due
+):
+    demand = build_demand(remaining_fraction=remaining_fraction)
+    demand.is_unscreened[49] = True
+    demand.required_neighbors = group_values(np.full(required_count, 49), np.arange(required_count), 60)
+    due_requests = select_due_requests(FLEET, demand, build_requests([(0, 49, 0, 8), (1, 48, 0, 8)]))
+    assert due_requests.receivers.tolist() == [49] * is_due + [48]

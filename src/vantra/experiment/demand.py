@@ -90,6 +90,8 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     neighbors: bytes  # Sorted by channel.
     lag_reports: dict[str, LagReport] = msgspec.field(default_factory=dict)  # By resource kind.
     is_compressed: bool = False  # Of `requests` and `neighbors`. Only in the encoded form.
+    # Channels on which many senders are still screened. They must hold for its trains, which therefore wait.
+    unscreened_channels: tuple[int, ...] = ()
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

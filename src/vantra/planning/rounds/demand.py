@@ -192,6 +192,7 @@ class RoundDemand:
         fleet = self._fleet
         indexes, payloads = [], []
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
+        self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
             if summary and summary.open_count and summary.sweep_id == request.sweep_id:
@@ -199,6 +200,8 @@ class RoundDemand:
                 if payload.layout_checksum == fleet.checksums[index]:
                     indexes.append(index)
                     payloads.append(payload)
+                    for channel in payload.unscreened_channels:
+                        self.is_unscreened[fleet.channel_offsets[index] + channel] = True
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
                         is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)

@@ -8,6 +8,9 @@ from vantra.planning.rounds.demand import MAX_WAITING_LATENESS, PROBE_KEY_COUNT,
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import compute_lock_loads
 
+# At a lateness of 1, a train no longer waits for its channel's screening if it needs at most this fraction of
+# the loops that may hold. Two such trains can run at once.
+MAX_EARLY_HELD_FRACTION = 0.4
 # A sender's trains wait for its retests, whose suspects could share them, until at most this many
 # are left, or this many per neighbor.
 MAX_OPEN_RETESTS = 4
@@ -21,7 +24,15 @@ TRAIN_SPLIT_RATIO = 1.8
 
 
 def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Requests:
-    """Leave out the trains that will be shared by more requests if they wait."""
+    """Leave out the trains that will need fewer loops, or be shared by more requests, if they wait."""
+    max_counts = MAX_EARLY_HELD_FRACTION * fleet.held_limit * demand.lateness**2
+    trains = np.flatnonzero(requests.cell_counts)
+    trains = trains[demand.is_unscreened[requests.channels[trains]]]
+    required_counts = np.diff(demand.required_neighbors.offsets)[requests.channels[trains]]
+    is_due = np.ones(len(requests.senders), bool)
+    is_due[trains] = required_counts <= max_counts[requests.senders[trains]]
+    requests = requests.select_rows(is_due)
+
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
     limits = np.maximum(MAX_OPEN_RETESTS, MAX_OPEN_RETEST_FRACTION * np.diff(fleet.senders.offsets))
     has_many_retests = np.bincount(requests.senders, is_screening, loop_count) > limits
