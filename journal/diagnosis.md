@@ -1,5 +1,7 @@
 # Diagnosis: from a coupling to a limit
 
+[Sustained checks](sustained-checks.md) supersede the costs, the joint check, the neighbor threshold and the stopping loss below.
+
 ## Problem
 
 A verdict describes a push to an extreme. Finding the parameter and its threshold took manual edits of the fleet, and on one

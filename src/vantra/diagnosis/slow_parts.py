@@ -16,7 +16,6 @@ from scipy.special import ndtr
 
 from vantra.diagnosis.cases import Target, compute_harm
 from vantra.diagnosis.directions import Direction
-from vantra.diagnosis.limits import EXCEEDANCE_PROBABILITIES
 from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import (
     MIN_INFORMATION,
@@ -44,8 +43,8 @@ _SLOW_LAGS |= {Lag(x, index / 8): 0.025 for x in (1 / 32, 1 / 6) for index in ra
 # While a slow part is within this deviance of none, lags near the best one join, each with this probability.
 MAX_SEARCH_DEVIANCE = 10.0
 NEARBY_LAG_PROBABILITY = 0.01
-# A smaller slow part is within the margin that a limit has anyway.
-MIN_SLOW_FRACTION = max(EXCEEDANCE_PROBABILITIES) - 1.05
+# A smaller slow part is within the margin of 1.25 tolerances that a limit has anyway.
+MIN_SLOW_FRACTION = 0.2
 # The fit takes cubic time in a series' length, and more readings do not resolve a slow part better.
 MAX_READING_COUNT = 200
 

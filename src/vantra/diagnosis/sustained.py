@@ -37,6 +37,8 @@ from vantra.experiment.lag import FloatArray, Lag
 PLAUSIBLE_PROBABILITY = 0.1
 CONFIRMED_PROBABILITY = 0.9
 MAX_CONFIRMATION_COUNT = 3
+# A check fails without a repetition only if it also would with this multiple of its error.
+REPEAT_ERROR_FACTOR = 2.0
 MAX_ATTEMPT_COUNT = 3  # Holds whose readings give no estimate of one push.
 MAX_REFINEMENT_COUNT = 3  # Per side.
 MAX_REDUCTION_COUNT = 4
@@ -55,7 +57,7 @@ class _MissingResultError(Exception):
 
 
 def _is_slow_part_plausible(estimates: SustainedEstimates) -> bool:
-    """A probable slow part may also do harm on a side that no corner has."""
+    """One that is more probable than not may also do harm on a side that no corner has."""
     return estimates.risk > PLAUSIBLE_PROBABILITY or estimates.slow_probability > 0.5
 
 
@@ -178,7 +180,7 @@ class SustainedTest:
         holds = [(corner,) for corner in corners]
         self._measure_corners(holds)
         for result in [self.results[corner] for corner in corners]:
-            if is_check_ambiguous(self._target, result.effect, 2 * result.error):
+            if is_check_ambiguous(self._target, result.effect, REPEAT_ERROR_FACTOR * result.error):
                 self._measure_pushes([(result.push,)], 2)
         self._measure_corners(holds)
         results = (self.results[corner] for corner in corners)

@@ -13,6 +13,7 @@ from vantra.protocol.diagnoses import (
     UNDECIDED_REASON,
     ChannelHarm,
     DiagnosisRecord,
+    DiagnosisRequest,
     HarmRow,
     Operation,
     UnmeasuredPair,
@@ -25,6 +26,27 @@ from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 class HarmReport(NamedTuple):
     rows: list[HarmRow]  # The largest first.
     unmeasured_pairs: list[UnmeasuredPair]  # The harmful couplings without a row.
+
+
+class DiagnosisProgress(NamedTuple):
+    """Of the active sweep."""
+
+    request: DiagnosisRequest
+    finished_senders: Collection[str]
+
+
+def list_running_pairs(
+    couplings: Couplings, summaries: Mapping[str, DiagnosisRecord], progress: DiagnosisProgress | None
+) -> set[tuple[str, str]]:
+    """Return those of `couplings` that the active sweep has yet to diagnose."""
+    if progress is None:
+        return set()
+    selected = couplings.select_verdicts(
+        progress.request, summaries if progress.request.is_incremental else {}
+    )
+    return {
+        (x, verdict.receiver) for x in selected.keys() - progress.finished_senders for verdict in selected[x]
+    }
 
 
 def list_incomplete_receivers(diagnosis: DiagnosisRecord) -> dict[str, str]:
@@ -56,8 +78,9 @@ def build_harm_report(
     couplings: Couplings,
     summaries: Mapping[str, DiagnosisRecord],
     operations: Mapping[str, Operation],
-    running_pairs: Collection[tuple[str, str]],
+    progress: DiagnosisProgress | None,
 ) -> HarmReport:
+    running_pairs = list_running_pairs(couplings, summaries, progress)
     rows, unmeasured_pairs, topology = [], [], couplings.fleet.topology
     for sender, outgoing in sorted(couplings.outgoing.items()):
         summary, operation = summaries.get(sender), operations.get(sender)

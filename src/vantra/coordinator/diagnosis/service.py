@@ -7,7 +7,13 @@ from contextlib import aclosing, suppress
 import msgspec
 
 from vantra.coordinator.audit import AuditLog
-from vantra.coordinator.diagnosis.results import HarmReport, build_harm_report, load_incomplete_receivers
+from vantra.coordinator.diagnosis.results import (
+    DiagnosisProgress,
+    HarmReport,
+    build_harm_report,
+    list_running_pairs,
+    load_incomplete_receivers,
+)
 from vantra.coordinator.diagnosis.selection import Couplings, is_outdated
 from vantra.coordinator.maps.directory import resolve_name
 from vantra.coordinator.maps.snapshots import MapSnapshots
@@ -92,12 +98,11 @@ class DiagnosisService:
         topology = snapshot.fleet.topology
         sender = resolve_name("loop", sender, topology.loops)
         outgoing = snapshot.view_couplings().list_outgoing(sender, topology.list_receivers(sender))
-        # In this order, a sender that finishes meanwhile is never seen as neither running nor diagnosed.
-        running_pairs = await self._list_running_pairs(
-            Couplings(snapshot.fleet, {verdict.receiver: {sender: verdict} for verdict in outgoing})
-        )
-        running_receivers = tuple(sorted(receiver for _, receiver in running_pairs))
+        progress = await self._load_progress()
         record, _ = await self.repository.load_diagnosis(sender)
+        couplings = Couplings(snapshot.fleet, {verdict.receiver: {sender: verdict} for verdict in outgoing})
+        running_pairs = list_running_pairs(couplings, {sender: record} if record else {}, progress)
+        running_receivers = tuple(sorted(receiver for _, receiver in running_pairs))
         if record is None:
             return DiagnosisView(None, False, None, None, running_receivers)
         operation, _ = await self.repository.load_operation(sender)
@@ -146,12 +151,10 @@ class DiagnosisService:
         """Return the harm in ordinary operation of the coupled pairs, or of those from and to `loop`."""
         couplings = await self.load_couplings()
         loop = loop and resolve_name("loop", loop, couplings.fleet.topology.loops)
-        running_pairs = await self._list_running_pairs(couplings)
+        progress = await self._load_progress()
         summaries = {x.sender: x async for x in self.repository.iterate_summaries()}
         operations = {x.sender: x async for x in self.repository.iterate_operations()}
-        rows, pairs = await self._run_blocking(
-            build_harm_report, couplings, summaries, operations, running_pairs
-        )
+        rows, pairs = await self._run_blocking(build_harm_report, couplings, summaries, operations, progress)
         return HarmReport(
             [x for x in rows if not loop or loop in (x.sender, x.receiver)],
             [x for x in pairs if not loop or loop in (x.sender, x.receiver)],
@@ -217,14 +220,12 @@ class DiagnosisService:
             summaries = {summary.sender: summary async for summary in self.repository.iterate_summaries()}
         return await self._run_blocking(couplings.select_verdicts, request, summaries), summaries
 
-    async def _list_running_pairs(self, couplings: Couplings) -> set[tuple[str, str]]:
-        """Return those of `couplings` that the active sweep has yet to diagnose."""
+    async def _load_progress(self) -> DiagnosisProgress | None:
+        """Read it before the results, so that a sender that finishes meanwhile is running or diagnosed."""
         sweep = (await self._sweeps.repository.load_control())[0].active_sweep
-        if not (sweep and sweep.diagnosis):
-            return set()
-        selected, _ = await self._select_verdicts(couplings, sweep.diagnosis)
-        senders = selected.keys() - await self.repository.load_finished_senders(sweep.id)
-        return {(sender, verdict.receiver) for sender in senders for verdict in selected[sender]}
+        if sweep is None or sweep.diagnosis is None:
+            return None
+        return DiagnosisProgress(sweep.diagnosis, await self.repository.load_finished_senders(sweep.id))
 
     async def _validate_request(self, request: DiagnosisRequest) -> Couplings:
         couplings = await self.load_couplings()
