@@ -51,7 +51,7 @@ class _Fitter:
             sensor=replace(model.sensor),
         )
         self.is_refit = False
-        self._fits: dict[int, SegmentFit | None] = {}  # By the identity of a segment, under `_fitted_state`.
+        self._fits: dict[float, SegmentFit | None] = {}  # By the start of a segment, under `_fitted_state`.
         self._fitted_state: object = None
 
     def fit_segments(self, segments: Sequence[Segment]) -> list[SegmentFit]:
@@ -60,12 +60,12 @@ class _Fitter:
         if state != self._fitted_state:
             self._fits, self._fitted_state = {}, state
         for segment in segments:
-            if id(segment) not in self._fits:
+            if segment.start not in self._fits:
                 design = self.channel.build_design(segment, model)
-                self._fits[id(segment)] = fit = SegmentFit(segment, design, model) if design else None
+                self._fits[segment.start] = fit = SegmentFit(segment, design, model) if design else None
                 if fit:
                     fit.fit_exposure()
-        return [fit for segment in segments if (fit := self._fits[id(segment)])]
+        return [fit for segment in segments if (fit := self._fits[segment.start])]
 
     def add_segment(self, segment: Segment) -> None:
         if segment.is_fitted:
@@ -119,6 +119,7 @@ class _Fitter:
         noise = self.model.noise
         if not noise.scale:
             calibration.initialize_noise(self.channel, self.model.segments[-1])
+        neighbors.drop_unused_logs(self.channel)
         for _ in range(MAX_NOISE_PASS_COUNT):
             previous = noise.scale
             if fits := self.fit_segments(self.model.segments):

@@ -4,12 +4,15 @@ import math
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Sequence
 
+import numpy as np
+from msgspec.structs import replace
+
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import LogKey, Neighbor, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, LogKey, Neighbor, Segment
 from vantra.detection.signal import survey
 from vantra.detection.signal.curve_search import CurveStart, StackedReadings, fit_curves
 from vantra.detection.signal.curves import Curve
-from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit
 
 # The log-likelihood that a curve must gain, if its sender's pulses have shown a response and otherwise.
 EXPECTED_CURVE_PENALTY = -math.log(1e-3)
@@ -67,6 +70,18 @@ def _has_misfit(fit: SegmentFit) -> bool:
     )
 
 
+def _list_expected_senders(channel: ChannelState) -> set[int]:
+    """Return the senders that are likely to have a curve that is not known yet."""
+    # Unavailable loops are few, and a needless curve cannot make them hold.
+    explorers = np.frombuffer(channel.model.segments[-1].explorers, EXPLORER_DTYPE)
+    senders = set(explorers["sender"][explorers["is_unavailable"]].tolist())
+    senders.update(sender for sender, neighbor in channel.model.neighbors.items() if neighbor.size)
+    # A curve that is less clear than this may belong to another of its sender's parameters.
+    return senders - {
+        x for (x, _), curve in list_curves(channel).items() if curve.score**2 / 2 > 2 * CURVE_PENALTY
+    }
+
+
 class _CurveLearner:
     """Learns from the logs of a channel's newest segment."""
 
@@ -77,17 +92,7 @@ class _CurveLearner:
         for segment in channel.model.segments:
             for log in segment.logs:
                 self.reading_counts[log.key] += segment.reading_count
-        # Unavailable loops are few, and a needless curve cannot make them hold.
-        explorers = newest.design.explorers
-        self.expected_senders = {*explorers["sender"][explorers["is_unavailable"]].tolist()}
-        self.expected_senders.update(x for x, neighbor in channel.model.neighbors.items() if neighbor.size)
-        self.expected_senders -= self.list_explained_senders()
-
-    def list_explained_senders(self) -> set[int]:
-        """Return the senders with a curve that is too clear to belong to another of their parameters."""
-        return {
-            sender for (sender, _), curve in self.curves.items() if curve.score**2 / 2 > 2 * CURVE_PENALTY
-        }
+        self.expected_senders = _list_expected_senders(channel)
 
     def get_penalty(self, key: LogKey) -> float:
         return EXPECTED_CURVE_PENALTY if key[0] in self.expected_senders else CURVE_PENALTY
@@ -116,7 +121,7 @@ class _CurveLearner:
         if searched := [key for key in keys if is_due or key[0] in self.expected_senders]:
             lags = {key: self.newest.model.get_lag(key[0]) for key in searched}
             for key, (gain, _) in survey.survey_logs(StackedReadings([self.newest]), lags).items():
-                gains[key] = max(gains[key], gain - STORED_LOG_GAIN / 2)
+                gains[key] = max(gains[key], gain * (gain > SURVEY_EFFICIENCY * self.get_penalty(key)))
                 certain |= {key} if gain > CURVE_PENALTY else set()
         return gains, [
             key
@@ -184,13 +189,28 @@ def update_curves(channel: ChannelState, newest: SegmentFit, fit_segments: FitSe
         table = survey.add_segment(model.survey, fit_segments([segment])[0], logs)
     model.survey = table
     # A response that pulses have shown may need many readings to show in the logs.
-    expected = learner.expected_senders - learner.list_explained_senders()
+    expected = _list_expected_senders(channel)
     segment.logs = [
         log
         for log in segment.logs
         if log.key in learner.curves or gains.get(log.key, 0.0) > STORED_LOG_GAIN or log.sender in expected
     ]
     return ratio > (NEW_CURVE_RATIO if learner.curves.keys() - known.keys() else MISFIT_RATIO)
+
+
+def drop_unused_logs(channel: ChannelState) -> None:
+    """Drop the stored logs of parameters whose first readings suggested a response that later ones do not."""
+    model, curves = channel.model, list_curves(channel)
+    keys = sorted({log.key for segment in model.segments for log in segment.logs} - curves.keys())
+    gains = survey.compute_pooled_gains(model.survey, keys).tolist() if keys else []
+    expected = _list_expected_senders(channel)
+    unused = {
+        x for x, gain in zip(keys, gains, strict=True) if gain < STORED_LOG_GAIN and x[0] not in expected
+    }
+    if unused:
+        model.segments[:-1] = [
+            replace(x, logs=[log for log in x.logs if log.key not in unused]) for x in model.segments[:-1]
+        ]
 
 
 def update_holds(channel: ChannelState, fit: SegmentFit) -> None:
@@ -207,6 +227,9 @@ def update_holds(channel: ChannelState, fit: SegmentFit) -> None:
     # A misfit is smaller than the exploration itself.
     cause = max(variances, key=lambda sender: math.prod(variances[sender]), default=None)
     is_explained = cause is not None and variances[cause][0] > 8 * excess
+    if cause is not None and noise.disturbance_rate > MIN_RESPONSE_RATE / 2:
+        # Bursts of noise pass both for a response and for its misfit.
+        is_explained &= bool(neighbors[cause].curves or neighbors[cause].is_confirmed)
     for sender, (_, count) in variances.items():
         neighbor = neighbors[sender]
         # Older readings count for less, since the curve has improved.

@@ -1,7 +1,7 @@
 """The regression model of one segment: every term that can explain its readings, with its prior."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -78,43 +78,55 @@ class Design(NamedTuple):
 class _Terms:
     """Collects lagged responses, so that one kernel call computes them all."""
 
-    def __init__(self, pulses: FloatArray, rows: FloatArray) -> None:
-        self.pulses = [pulses]
-        self.rows = [rows]  # Time constant, delay, prior deviation, owner, source, and a column to subtract.
-        self.count = len(rows)
+    def __init__(self) -> None:
+        self.pulses: list[float] = []  # Flat rows for `compute_responses`.
+        # Flat rows of time constant, delay, prior deviation, owner, source, and a column to subtract.
+        self.rows: list[float] = []
+        self.count = 0
         self.curve_errors: list[int] = []
 
-    def add_term(self, edges: object, lag: Lag, deviation: float, *indexes: int) -> None:
-        pulses = np.ones((len(edges := np.asarray(edges)), 4))
-        pulses[:, 0], pulses[:, 1:3] = self.count, edges
-        self.pulses.append(pulses)
-        row = [lag.time_constant, lag.delay, deviation, *indexes, NO_INDEX, NO_INDEX, NO_INDEX]
-        self.rows.append(np.array([row[:6]]))
+    def add_term(
+        self,
+        edges: Iterable[tuple[float, float]],
+        lag: Lag,
+        deviation: float,
+        owner: int = NO_INDEX,
+        source: int = NO_INDEX,
+        subtracted: int = NO_INDEX,
+    ) -> None:
+        for start, end in edges:
+            self.pulses += self.count, start, end, 1.0
+        self.rows += lag.time_constant, lag.delay, deviation, owner, source, subtracted
         self.count += 1
 
 
-def _add_look_terms(terms: _Terms, model: SignalModel, looks: Table) -> list[int]:
+def _add_look_terms(
+    terms: _Terms, model: SignalModel, looks: Table, pulses: Table, deviations: list[float]
+) -> list[int]:
     """Give known neighbors their lags, and allow for the error of the lag where the response is strong.
 
     Returns the column that has each look's response with the own lag.
     """
-    pulses, rows, own_lag_columns = terms.pulses[0], terms.rows[0], list(range(len(looks)))
-    for index, sender in enumerate(looks["sender"].tolist()):
-        if sender not in model.neighbors:
-            continue
-        lag, edges = model.get_lag(sender), pulses[pulses[:, 0] == index, 1:3]
-        deviation, owner = rows[index, 2:4].tolist()
+    edges: list[list[tuple[float, float]]] = [[] for _ in deviations]
+    for look, start, end in pulses.tolist():
+        edges[look].append((start, end))
+    known, own_lag_columns = [], list(range(len(looks)))
+    for index, (sender, _, is_valid) in enumerate(looks.tolist()):
+        lag, owner = model.own_lag, sender if is_valid else NO_INDEX
+        if sender in model.neighbors:
+            known.append((index, lag := model.get_lag(sender), owner))
+        terms.add_term(edges[index], lag, deviations[index], owner, index)
+    for index, lag, owner in known:
         if lag != model.own_lag:
-            rows[index, :2] = lag.time_constant, lag.delay
             own_lag_columns[index] = terms.count
-            terms.add_term(edges, model.own_lag, 0.0, owner, index)
-        if deviation > 20 and lag.time_constant:
+            terms.add_term(edges[index], model.own_lag, 0.0, owner, index)
+        if deviations[index] > 20 and lag.time_constant:
             step = (lag.time_constant + model.trial_seconds) / 10
             for other in (
                 Lag(lag.time_constant + step, lag.delay),
                 Lag(lag.time_constant, lag.delay + step / 2),
             ):
-                terms.add_term(edges, other, deviation / 2, owner, index, index)
+                terms.add_term(edges[index], other, deviations[index] / 2, owner, index, index)
     return own_lag_columns
 
 
@@ -165,7 +177,12 @@ def _compute_delayed_variances(
     """Return the variance from unknown trials whose effect arrives after a hold or a log has begun."""
     variances = np.zeros(len(times))
     for sender, neighbor in model.neighbors.items():
-        if neighbor.size and neighbor.lag and all(log.sender != sender for log in covariates):
+        if (
+            neighbor.size
+            and neighbor.lag
+            and neighbor.lag.delay
+            and all(log.sender != sender for log in covariates)
+        ):
             start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
             is_exposed = (times > start) & (times < start + neighbor.lag.delay)
             variances += is_exposed * _compute_exploration_variance(model, sender, neighbor.size / scale)
@@ -246,24 +263,22 @@ def build_design(
         subtracted += (level := compute_median(values))
         values -= level
     looks, stored = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
-    pulses, rows, own_lag = np.ones((len(stored), 4)), np.empty((len(looks), 6)), model.own_lag
-    pulses[:, 0], pulses[:, 1], pulses[:, 2] = stored["look"], stored["start"], stored["end"]
-    rows[:] = own_lag.time_constant, own_lag.delay, 0, 0, 0, NO_INDEX
-    rows[:, 2], rows[:, 4] = 2 / scale * np.abs(look_effects), np.arange(len(looks))
-    rows[:, 3] = np.where(looks["is_valid"], looks["sender"].astype(int), NO_INDEX)
-    terms, explorers = _Terms(pulses, rows), np.frombuffer(segment.explorers, EXPLORER_DTYPE)
-    own_lag_columns = _add_look_terms(terms, model, looks)
+    terms, explorers = _Terms(), np.frombuffer(segment.explorers, EXPLORER_DTYPE)
+    own_lag_columns = _add_look_terms(
+        terms, model, looks, stored, (2 / scale * np.abs(look_effects)).tolist()
+    )
     explorer_variances = _add_explorer_terms(terms, model, explorers, covariates, scale)
     for neighbor in model.neighbors.values():
         if neighbor.size and neighbor.lag:  # Its exploration before the hold settles at its own rate.
             terms.add_term([(-np.inf, 0.0)], neighbor.lag, neighbor.size / scale / 2)
-    rows = np.concatenate(terms.rows)
-    columns = compute_responses(times, np.concatenate(terms.pulses), rows[None, :, :2].copy())
+    rows, pulses = np.array(terms.rows, float).reshape(-1, 6), np.array(terms.pulses, float).reshape(-1, 4)
+    columns = compute_responses(times, pulses, rows[None, :, :2].copy())
     if len(derivatives := (rows[:, 5] != NO_INDEX).nonzero()[0]):
         columns[:, derivatives] -= columns[:, rows[derivatives, 5].astype(int)]
     drifts, drift_deviations, added_variances = _build_drift_columns(segment, model, times, values)
     own_lag_responses = columns.take(own_lag_columns, axis=1)
-    added_variances += own_lag_responses**2 @ (look_spreads / scale) ** 2
+    if look_spreads.any():
+        added_variances += own_lag_responses**2 @ (look_spreads / scale) ** 2
     added_variances += _compute_delayed_variances(model, times, explorers, covariates, scale)
     deviations = [rows[:, 2], drift_deviations, np.array([_compute_curve_error(x) for x in curves])]
     if model.lines:
@@ -282,7 +297,7 @@ def build_design(
         values,
         subtracted,
         looks,
-        pulses,
+        pulses[: len(stored)],
         explorers,
         columns,
         own_lag_responses,

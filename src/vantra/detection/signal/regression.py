@@ -8,6 +8,7 @@ import math
 from collections.abc import Sequence
 
 import numpy as np
+from scipy.linalg import lapack
 
 from vantra.detection.evidence import Segment
 from vantra.detection.signal import kalman
@@ -21,12 +22,18 @@ MIN_RESPONSE_RATE = 0.02
 MIN_DISTURBANCE_RATE = 0.001
 # A smaller variance of the explorers is not worth estimating, unless the readings contradict it.
 NEGLIGIBLE_EXPOSURE = 0.25
+_EXPOSURES = np.append(0.0, NEGLIGIBLE_EXPOSURE * 4.0 ** np.arange(30))
 
 
 def list_penalties(model: SignalModel, reading_count: int, column_count: int) -> FloatArray:
     """Return the argument of `kalman.select_terms`: the negative logarithm of each term's prior."""
     rate = min(max(model.disturbance_rate, MIN_DISTURBANCE_RATE), MIN_RESPONSE_RATE / 2)
-    return np.asarray(-np.log(np.repeat([rate, MIN_RESPONSE_RATE], [2 * reading_count, column_count])))
+    penalties = np.empty(2 * reading_count + column_count)
+    penalties[: 2 * reading_count], penalties[2 * reading_count :] = (
+        -math.log(rate),
+        -math.log(MIN_RESPONSE_RATE),
+    )
+    return penalties
 
 
 class SegmentFit:
@@ -85,7 +92,12 @@ class SegmentFit:
 
     def solve_equations(self, equations: FloatArray) -> None:
         """Set the coefficients from normal `equations`, whose last column is the right-hand side."""
-        self.covariance: FloatArray = np.asarray(np.linalg.inv(equations[:, :-1]), float)
+        factor, error_code = lapack.dpotrf(equations[:, :-1])
+        if error_code:  # Rounding has made nearly equal columns indefinite.
+            self.covariance: FloatArray = np.asarray(np.linalg.inv(equations[:, :-1]), float)
+        else:
+            factor = lapack.dtrtri(factor, overwrite_c=True)[0]
+            self.covariance = factor @ factor.T
         self.coefficients = self.covariance @ equations[:, -1]
         self.coefficients += self.covariance @ (equations[:, -1] - equations[:, :-1] @ self.coefficients)
 
@@ -94,16 +106,16 @@ class SegmentFit:
         is_plausible = self.variance_factor == 1 and self.disturbance_count < 2
         if not self._expected or (is_plausible and self._expected < NEGLIGIBLE_EXPOSURE):
             return
-        largest = max(4 * self._expected, float(self.residuals.var()) * 8, 1.0)
-        exposures = np.append(0.0, 4.0 ** np.arange(-2, math.log(largest, 4)))
-        spectra = np.tile(self.model.spectrum, (len(exposures), 1))
+        largest = max(4 * self._expected, float(self.residuals.max() - self.residuals.min()) ** 2 / 2, 1.0)
+        exposures = _EXPOSURES[: _EXPOSURES.searchsorted(largest)]
+        spectra = self.model.spectrum[None].repeat(len(exposures), axis=0)
         for _ in range(2):
             extras = self.extras.copy()
             extras[kalman.EXPOSURE] = self.profile
             scores = kalman.score_noise(self.trials, self.residuals, spectra, extras, exposures).sum(axis=0)
             scores[np.abs(exposures - self.exposure).argmin()] -= 4  # Two standard errors.
             exposure = float(exposures[scores.argmin()])
-            if abs(exposure - self.exposure) <= 0.6 * exposure + exposures[1] / 2:
+            if abs(exposure - self.exposure) <= 0.6 * exposure + NEGLIGIBLE_EXPOSURE / 2:
                 break
             self.exposure = exposure
             self._fit_terms()

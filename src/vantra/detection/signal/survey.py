@@ -20,10 +20,10 @@ from vantra.experiment.lag import FloatArray, Lag
 SURVEY_DTYPE = np.dtype(
     [
         ("key", "<u8"),  # See `_encode_keys`.
-        ("weight", "<f4"),  # Of the changes during which the parameter changed.
-        ("scores", "<f4", 2),
-        ("products", "<f4", 3),  # Odd with odd, odd with even, and even with even.
-        ("null_variance", "<f4"),  # Of the first score, without a response.
+        ("weight", "<f8"),  # Of the changes during which the parameter changed.
+        ("scores", "<f8", 2),
+        ("products", "<f8", 3),  # Odd with odd, odd with even, and even with even.
+        ("null_variance", "<f8"),  # Of the first score, without a response.
     ]
 )
 _ODD_AND_EVEN = np.array([(RAMP, 0, 1, -1), (RAMP, 0, 1, 1)], float)
@@ -140,14 +140,11 @@ def add_segment(survey: bytes, fit: SegmentFit, logs: Sequence[ParameterLog]) ->
 
 def _explain_changes(table: Table) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return, by row: the sum of squares explained, its mean per shape by chance, and the shape count."""
-    (odd, even), (norm, product, even_norm) = (
-        table["scores"].T.astype(float),
-        table["products"].T.astype(float),
-    )
-    norm += 1e-300
-    rest = even_norm - product**2 / norm
+    (odd, even), (norm, product, even_norm) = table["scores"].T, table["products"].T
+    norm = norm + 1e-300
+    rest = even_norm - product * (product / norm)
     has_even = rest > 0.01 * even_norm  # A tuner that stays on one side does not tell the shapes apart.
-    explained = odd**2 / norm + has_even * (even - product / norm * odd) ** 2 / np.maximum(rest, 1e-300)
+    explained = odd**2 / norm + (even - product / norm * odd) ** 2 / np.where(has_even, rest, np.inf)
     return explained, np.maximum(table["null_variance"] / norm, 0.1) * (explained > 0), 1.0 + has_even
 
 
