@@ -8,11 +8,13 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, LogKey, Neighbor, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, LogKey, Neighbor, Segment, Table
 from vantra.detection.signal import survey
 from vantra.detection.signal.curve_search import CurveStart, StackedReadings, fit_curves
 from vantra.detection.signal.curves import Curve
 from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit
+from vantra.experiment.lag import FloatArray
+from vantra.fleet.model import Loop
 
 # The log-likelihood that a curve must gain, if its sender's pulses have shown a response and otherwise.
 EXPECTED_CURVE_PENALTY = -math.log(1e-3)
@@ -196,6 +198,25 @@ def update_curves(channel: ChannelState, newest: SegmentFit, fit_segments: FitSe
         if log.key in learner.curves or gains.get(log.key, 0.0) > STORED_LOG_GAIN or log.sender in expected
     ]
     return ratio > (NEW_CURVE_RATIO if learner.curves.keys() - known.keys() else MISFIT_RATIO)
+
+
+def predict_effects(channel: ChannelState, tests: Table, get_loop: Callable[[int], Loop]) -> FloatArray:
+    """Return the effect that the curves predict for each of `tests`; 0 if below half of `min_effect`.
+
+    Exploration does not reach the extremes, so this may make a suspect, but never clears a test.
+    """
+    effects = np.zeros(len(tests))
+    for (sender, name), curve in list_curves(channel).items():
+        if curve.score**2 / 2 < CURVE_PENALTY or not (
+            rows := (tests["sender"] == sender).nonzero()[0].tolist()
+        ):
+            continue
+        probes, targets = get_loop(sender).list_probes(), curve.compute_targets(np.array([-1.0, 1.0]))
+        for row in rows:
+            if (probe := int(tests["probe"][row])) < len(probes):
+                level = probes[probe].get(name)
+                effects[row] += targets[0] if level == "low" else targets[1] if level == "high" else 0.0
+    return np.asarray(effects * (np.abs(effects) > channel.min_effect / 2))
 
 
 def drop_unused_logs(channel: ChannelState) -> None:
