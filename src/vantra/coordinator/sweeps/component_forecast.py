@@ -19,7 +19,6 @@ from vantra.planning.sweeps.projections import (
 )
 from vantra.planning.sweeps.rules import SweepRules
 from vantra.planning.sweeps.workload import Workload
-from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.sweeps import DeadlineWarning
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 
@@ -54,12 +53,12 @@ class ComponentForecaster:
             )
         progress.deadline_warning = warning
 
-    def include_round(self, progress: ComponentProgress, plan: RoundPlan) -> None:
-        """The sweep ends no sooner than a round that is planned, whose rest may exceed its requests."""
+    def postpone_end(self, progress: ComponentProgress, time: float) -> None:
+        """Expect the component to end no sooner than `time`."""
         if progress.end_seconds is not None:
             timing = self.timing
             seconds = count_active_seconds(
-                timing.context.calendar, timing.cluster.service_clock.get_time(), plan.end
+                timing.context.calendar, timing.cluster.service_clock.get_time(), time
             )
             progress.end_seconds = max(
                 progress.end_seconds, timing.publisher.compute_active_seconds() + seconds

@@ -97,6 +97,8 @@ class ComponentRunner:
                 continue
             intervals = self._timing.iterate_start_intervals(window)
             due = await self.cluster.run_blocking(select_due_demands, topology, demands, intervals)
+            window = self._timing.shorten_window(window, due.next_start, self._progress.end_seconds)
+            self._forecaster.postpone_end(self._progress, due.last_start + self.component.max_hold_seconds)
             if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():
                 await self._abandon_overdue_pairs(constraints)
             elif senders := due.unreachable_senders:
@@ -257,6 +259,7 @@ class ComponentRunner:
             blocked_resources=constraints.blocked_resources,
             hold_slack_seconds=SCHEDULING_DELAY_SECONDS * max(0.0, clock.speed - 1),
             void_fraction=self.effort.void_fraction,
+            remaining_seconds=self._timing.compute_remaining_seconds(),
             remaining_fraction=self._timing.compute_remaining_fraction(),
             seed=self.rng.getrandbits(63),
         )
@@ -273,7 +276,7 @@ class ComponentRunner:
         active_round = await self.rounds.save_round(self.context, plan)
         self._round_id, self._open_pairs = 0, None
         self._rebuilt_receivers.clear()
-        self._forecaster.include_round(self._progress, plan)
+        self._forecaster.postpone_end(self._progress, plan.end)
         self._publish_wait(())
         logger.info(
             "Planned round %d of sweep %d: hold_count=%d experiment_count=%d open_count=%d",

@@ -10,6 +10,7 @@ from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.rounds import compute_report_timeout
 from vantra.planning.sweeps.deadline import add_active_seconds, iterate_active_intervals
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, SweepLedger
+from vantra.planning.sweeps.selection import WINDOW_MARGIN_SECONDS
 
 # Event-loop seconds in which a saved round must reach its agents.
 DELIVERY_SECONDS = 1.0
@@ -72,6 +73,18 @@ class ComponentTiming:
         """Yield the intervals in which a round can start, from `window` on, for a whole weekly calendar."""
         start = max(window[0], self._find_earliest_start())
         yield from iterate_active_intervals(self.context.calendar, start, start + WEEK_SECONDS + DAY_SECONDS)
+
+    def shorten_window(
+        self, window: tuple[float, float], awaited_time: float, end_seconds: float | None
+    ) -> tuple[float, float]:
+        """Let a round and its rest end soon after `awaited_time`, unless the next day is early enough.
+
+        `end_seconds` is the active time at which the other pairs are expected to be decided.
+        """
+        if (end_seconds or 0.0) > self.publisher.compute_active_seconds() + DAY_SECONDS:
+            return window
+        end = awaited_time + WINDOW_MARGIN_SECONDS - self.component.topology.settings.min_rest_seconds
+        return window[0], min(window[1], end)
 
     def _find_earliest_start(self) -> float:
         """Return when all loops have rested, and a round that is planned now could have reached them."""

@@ -127,10 +127,7 @@ class ProgressPublisher:
             remaining_held_loop_hours=self.sweep.progress.remaining_held_loop_hours,
         )
         if end_seconds := [x.end_seconds for x in components if x.end_seconds is not None]:
-            # No component ends before the time of day for which it waits.
-            awaited_time = max((x.awaited_time or now for x in components), default=now)
-            awaited_seconds = count_active_seconds(self._context.calendar, now, awaited_time)
-            seconds = max(awaited_seconds, max(end_seconds) - self._active_seconds)
+            seconds = max(0.0, max(end_seconds) - self._active_seconds)
             progress = replace(
                 progress,
                 expected_end_at=add_active_seconds(self._context.calendar, now, seconds),

@@ -1,6 +1,5 @@
 """Which of the receivers' requests the next round may serve."""
 
-import itertools
 import math
 from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
@@ -10,20 +9,24 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from vantra.detection.inference.screening import compute_first_deficit
 from vantra.experiment.demand import REQUEST_DTYPE, decode_payload
 from vantra.fleet.topology import Topology
-from vantra.protocol.verdicts import DAY_SECONDS, ReceiverDemand, TimeSpan
+from vantra.protocol.verdicts import DAY_SECONDS, TIME_OF_DAY_TOLERANCE_SECONDS, ReceiverDemand, TimeSpan
 
 # A round starts before this last part of a required window, which leaves time for its pulses to start in it.
-WINDOW_MARGIN_FRACTION = 1 / 3
+WINDOW_MARGIN_SECONDS = TIME_OF_DAY_TOLERANCE_SECONDS / 3
+# A look that leaves a window open costs a day, so it is sized like this many first looks.
+WINDOW_LOOK_COUNT = 2
 
 Interval = tuple[float, float]
 
 
 class DueDemands(NamedTuple):
     demands: Mapping[str, ReceiverDemand]  # Without the requests that need another time of day.
-    next_start: float  # The earliest time at which one of those is due; infinite if there is none.
-    unreachable_senders: dict[str, list[str]]  # By receiver: those of them that no interval allows.
+    next_start: float  # The earliest time at which a further window opens; infinite if there is none.
+    last_start: float  # The time by which every pair has been due; 0 if none waits.
+    unreachable_senders: dict[str, list[str]]  # By receiver: those whose windows no interval allows.
 
 
 def select_due_demands(
@@ -32,20 +35,28 @@ def select_due_demands(
     """Rounds may start in `intervals`, which are finite and sorted. The next starts with the first."""
     timed_demands = [demand for demand in demands.values() if demand.required_windows]
     if not (timed_demands and (intervals := list(intervals))):
-        return DueDemands(demands, math.inf, {})
-    due_demands, next_start = dict(demands), math.inf
+        return DueDemands(demands, math.inf, 0.0, {})
+    due_demands, now, next_start, last_start = dict(demands), intervals[0][0], math.inf, 0.0
     unreachable_senders: dict[str, list[str]] = {}
+    min_deficit = WINDOW_LOOK_COUNT * compute_first_deficit(1 - topology.settings.detection_probability)
     for demand in timed_demands:
-        senders = topology.list_senders(demand.receiver)
-        is_due = np.ones(len(senders), bool)
-        for index, sender in enumerate(senders):
-            windows = demand.required_windows.get(sender)
-            if windows and (start := _find_start(windows, intervals)) > intervals[0][0]:
-                is_due[index], next_start = False, min(next_start, start)
-                if start == math.inf:
+        due_indexes, waiting_indexes = list[int](), list[int]()
+        for index, sender in enumerate(topology.list_senders(demand.receiver)):
+            if starts := [_find_start(x, intervals) for x in demand.required_windows.get(sender, ())]:
+                (due_indexes if now in starts else waiting_indexes).append(index)
+                next_start = min([next_start, *(start for start in starts if start > now)])
+                if min(starts) == math.inf:
                     unreachable_senders.setdefault(demand.receiver, []).append(sender)
-        due_demands[demand.receiver] = _select_requests(demand, is_due[_decode_requests(demand)["sender"]])
-    return DueDemands(due_demands, next_start, unreachable_senders)
+                elif now not in starts:
+                    last_start = max(last_start, min(starts))
+        requests = _decode_requests(demand)
+        requests = requests[~np.isin(requests["sender"], waiting_indexes)]
+        is_raised = np.isin(requests["sender"], due_indexes) & (requests["cell_count"] == 0)
+        requests["deficit"][is_raised] = requests["deficit"][is_raised].clip(min=min_deficit)
+        # The planner serves carried pairs first, so their pulses start early in the round.
+        demand = replace(demand, carried_senders=(*demand.carried_senders, *due_indexes))
+        due_demands[demand.receiver] = _replace_requests(demand, requests)
+    return DueDemands(due_demands, next_start, last_start, unreachable_senders)
 
 
 def limit_failing_senders(
@@ -66,18 +77,18 @@ def limit_failing_senders(
         for turn, receiver in enumerate(receivers):
             is_selected = ~marks[receiver]
             is_selected[marks[receiver].argmax()] = turn == failure_count % len(receivers)
-            limited_demands[receiver] = _select_requests(limited_demands[receiver], is_selected)
+            demand = limited_demands[receiver]
+            limited_demands[receiver] = _replace_requests(demand, _decode_requests(demand)[is_selected])
     return limited_demands
 
 
-def _find_start(windows: Sequence[TimeSpan], intervals: Sequence[Interval]) -> float:
-    """Return the first time in `intervals` at which a round can serve one of the daily `windows`."""
+def _find_start(window: TimeSpan, intervals: Sequence[Interval]) -> float:
+    """Return the first time in `intervals` at which a round can serve the daily `window`."""
+    start, end = window[0], window[1] - WINDOW_MARGIN_SECONDS
     for first, last in intervals:
-        days = range(math.floor(first / DAY_SECONDS) - 1, math.ceil(last / DAY_SECONDS))
-        for day, (start, end) in itertools.product(days, sorted(windows)):
-            earliest = max(first, day * DAY_SECONDS + start)
-            if earliest <= min(last, day * DAY_SECONDS + end - WINDOW_MARGIN_FRACTION * (end - start)):
-                return earliest
+        midnight = DAY_SECONDS * math.ceil((first - end) / DAY_SECONDS)
+        if (earliest := max(first, midnight + start)) <= last:
+            return earliest
     return math.inf
 
 
@@ -85,7 +96,6 @@ def _decode_requests(demand: ReceiverDemand) -> NDArray[np.void]:
     return np.frombuffer(decode_payload(demand.payload).requests, REQUEST_DTYPE)
 
 
-def _select_requests(demand: ReceiverDemand, is_selected: NDArray[np.bool_]) -> ReceiverDemand:
-    payload = decode_payload(demand.payload)
-    requests = np.frombuffer(payload.requests, REQUEST_DTYPE)[is_selected]
-    return replace(demand, payload=msgspec.msgpack.encode(replace(payload, requests=requests.tobytes())))
+def _replace_requests(demand: ReceiverDemand, requests: NDArray[np.void]) -> ReceiverDemand:
+    payload = replace(decode_payload(demand.payload), requests=requests.tobytes())
+    return replace(demand, payload=msgspec.msgpack.encode(payload))
