@@ -1,4 +1,4 @@
-"""Measures the largest size of etcd's keys and values during a simulated sweep."""
+"""Measures the largest size of etcd's keys and values during simulated sweeps."""
 
 import argparse
 import asyncio
@@ -25,7 +25,6 @@ async def measure_prefixes(deployment):
 
 
 async def measure_sweep(deployment):
-    await deployment.start_hosts()
     waiting = asyncio.create_task(
         deployment.wait_for_sweep(await deployment.start_sweep(), MAX_SWEEP_SECONDS)
     )
@@ -38,19 +37,25 @@ async def measure_sweep(deployment):
         "loops": loop_count,
         "pairs": waiting.result().progress.pair_count,
         "coupled": waiting.result().progress.coupled_count,
-        "hours": round(deployment.event_loop.now / 3600),
         "peak_bytes_per_loop": peak.total() // loop_count,
         "by_prefix": {prefix: size // loop_count for prefix, size in peak.most_common(8)},
     }
+
+
+async def measure_sweeps(deployment, sweep_count):
+    await deployment.start_hosts()
+    for _ in range(sweep_count):
+        print(json.dumps(await measure_sweep(deployment)), flush=True)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path, help="A scenario directory.")
     parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--sweeps", type=int, default=2)
     arguments = parser.parse_args()
     deployment = Deployment(load_scenario(arguments.scenario), arguments.seed)
-    print(json.dumps(run_strictly(deployment.event_loop, measure_sweep(deployment))))
+    run_strictly(deployment.event_loop, measure_sweeps(deployment, arguments.sweeps))
 
 
 if __name__ == "__main__":
