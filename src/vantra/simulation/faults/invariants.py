@@ -9,7 +9,6 @@ from operator import attrgetter, itemgetter
 
 import msgspec
 
-from vantra.agent.position_monitor import FINAL_READ_LEAD_TRIALS
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.views import VerdictRow
@@ -31,6 +30,8 @@ _ZERO_COUNTS = (
     "loops_left_held",
     "pairs_without_verdict",
 )
+# Not the agent's constant, or an agent that reads earlier would also relax its check.
+MAX_UNREAD_TRIALS = 0.1
 REPLACEMENT_KINDS = (Kind.DUPLICATE_PROCESS, Kind.STATE_LOSS)
 _WATCHDOG_FAILURE_KINDS = (*WRITE_FAULTS, Kind.STATE_LOSS, Kind.SECOND_WRITER)
 
@@ -83,14 +84,17 @@ class PromiseChecker:
         """
         agent_writes = {(write.loop, write.time, write.actuation.token) for write in self.history.writes}
         step_seconds = self.topology.settings.trial_seconds / 4
-        read_seconds = 2 * FINAL_READ_LEAD_TRIALS * self.topology.settings.trial_seconds
+        read_seconds = MAX_UNREAD_TRIALS * self.topology.settings.trial_seconds
         rows = sorted(self.history.actuations, key=attrgetter("loop", "time"))
         replaced = {
             row
-            for row, following in pairwise(rows)
+            for previous, row, following in zip(rows[:1] + rows, rows, rows[1:], strict=False)
             if row.loop == following.loop
-            and following.time - row.time
-            < (step_seconds if self.topology.loops[row.loop].compute_ramp_seconds() else read_seconds)
+            and (
+                following.time - row.time < step_seconds
+                if self.topology.loops[row.loop].compute_ramp_seconds()
+                else following.time - row.time < read_seconds and following.mode != previous.mode
+            )
             and (row.loop, row.time, row.token) not in agent_writes
             and (row.loop, following.time, following.token) in agent_writes
             and self.has_other_writer(row.loop, row.time, row.time)

@@ -1,0 +1,67 @@
+"""Each exemption of the fault checks accepts its own case, and rejects the faults that resemble it."""
+
+from collections import defaultdict
+from types import SimpleNamespace
+
+import pytest
+
+from tests.simulation.schedules import create_loop, create_scenario
+from vantra.agent.actuation import Actuation
+from vantra.fleet.model import Parameter
+from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import Experiment, Pulse
+from vantra.simulation.faults.history import Grant
+from vantra.simulation.faults.invariants import PromiseChecker
+from vantra.simulation.faults.plant_safety import PlantSafetyChecker
+from vantra.simulation.faults.schedule import FaultSchedule, Kind
+from vantra.simulation.run_record import ActuationRow, FaultRow
+from vantra.simulation.virtual.actuator import AppliedWrite
+
+NEUTRAL = 18
+TOKEN = 7
+OTHER_WRITER = None  # As a setpoint: a write that is not the agent's.
+RAMPED_PARAMETERS = {"setpoint": Parameter(16, NEUTRAL, 22, max_slew_rate=1)}
+
+
+def create_checker(writes, targets, **loop_fields):
+    """`writes` are pairs of a time and a setpoint. A guardrail voids the experiment with `targets`."""
+    pulses = tuple(Pulse(100 * k, 100 * k + 60, 0) for k in range(1, len(targets) + 1))
+    experiment = Experiment("1-0", "a", pulses, push_values=tuple({"setpoint": x} for x in targets))
+    history = SimpleNamespace(
+        actuations=[],
+        writes=[],
+        faults=[FaultRow(t, t + 10, Kind.SECOND_WRITER, "a") for t, x in writes if x is OTHER_WRITER],
+        grants={("a", TOKEN): Grant(experiment, void_reasons={VoidReason.GUARDRAIL: 0})},
+        clock_errors=defaultdict(float),
+        clock_steps=[],
+        stops=[],
+    )
+    previous_values = {"setpoint": NEUTRAL}
+    for time, setpoint in [(0, NEUTRAL), *writes]:
+        mode = {OTHER_WRITER: "optimize", NEUTRAL: "hold"}.get(setpoint, "push")
+        actuation = Actuation({"setpoint": setpoint or 17.5}, TOKEN if mode == "push" else None)
+        history.actuations.append(ActuationRow(time, "a", mode, actuation.token))
+        if setpoint is not OTHER_WRITER:
+            history.writes.append(AppliedWrite(time, "a", previous_values, actuation, is_delayed=False))
+        previous_values = dict(actuation)
+    history.actuations.append(ActuationRow(1000, "a", "optimize"))
+    return PromiseChecker(
+        FaultSchedule(0, create_scenario([create_loop("a", **loop_fields)], []), ()), history
+    )
+
+
+def collect_failed_checks(checker):
+    return {violation.check for violation in PlantSafetyChecker(checker).find_violations()}
+
+
+@pytest.mark.parametrize(
+    ("writes", "is_hold_interrupted"),
+    [
+        pytest.param([(99.86, OTHER_WRITER), (100, 22)], False, id="after_the_final_read"),
+        pytest.param([(98.4, OTHER_WRITER), (100, 22)], True, id="before_the_final_read"),
+        pytest.param([(100, 22), (130, OTHER_WRITER), (130.5, 22)], True, id="overwritten_within_a_phase"),
+    ],
+)
+def test_other_writer_is_ignored_only_just_before_an_edge(writes, is_hold_interrupted):
+    checker = create_checker([*writes, (160, NEUTRAL)], [22])
+    assert (len(checker.timeline.holds["a"]) > 1) == is_hold_interrupted
