@@ -65,3 +65,17 @@ def collect_failed_checks(checker):
 def test_other_writer_is_ignored_only_just_before_an_edge(writes, is_hold_interrupted):
     checker = create_checker([*writes, (160, NEUTRAL)], [22])
     assert (len(checker.timeline.holds["a"]) > 1) == is_hold_interrupted
+
+
+@pytest.mark.parametrize(
+    ("later_writes", "is_violation"),
+    [
+        pytest.param([(104, 20), (106, NEUTRAL)], False, id="step_back_equals_another_target"),
+        pytest.param([(104, 20), (106, NEUTRAL), (200, 20), (260, NEUTRAL)], True, id="later_pulse"),
+        pytest.param([(104, 19), (106, 17), (108, 16), (200, NEUTRAL)], True, id="ramp_to_another_target"),
+    ],
+)
+def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_violation):
+    writes = [(100, 20.5), (102, 22), *later_writes]
+    checker = create_checker(writes, [22, 20, 16], parameters=RAMPED_PARAMETERS, min_dwell_seconds=30)
+    assert ("min_dwell_seconds" in collect_failed_checks(checker)) == is_violation

@@ -2,7 +2,7 @@
 
 import math
 from bisect import bisect_right
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from itertools import pairwise
 from operator import itemgetter
 
@@ -39,6 +39,14 @@ _URGENT_REASONS = (
 def _is_within_limits(channel: Channel, value: float | None) -> bool:
     minimum = -math.inf if channel.min is None else channel.min
     return value is not None and minimum <= value <= (math.inf if channel.max is None else channel.max)
+
+
+def _is_step_back(loop: Loop, previous_values: Mapping[str, float], values: Mapping[str, float]) -> bool:
+    """Return whether each of `values` lies between its previous value and neutral, in a loop that ramps."""
+    return bool(loop.compute_ramp_seconds()) and all(
+        (previous_values[name] - values[name]) * (values[name] - neutral) >= 0
+        for name, neutral in loop.get_neutral_values().items()
+    )
 
 
 class PlantSafetyChecker:
@@ -137,7 +145,10 @@ class PlantSafetyChecker:
             # A step of the ramp back may equal the target of another pulse.
             pulse_end = min((time for _, time in pulses if time > start), default=start)
             is_last_pulse &= not any(
-                w.time > pulse_end and w.actuation.token == write.actuation.token and w.actuation in targets
+                w.time > start
+                and w.actuation.token == write.actuation.token
+                and w.actuation in targets
+                and (w.time > pulse_end or not _is_step_back(loop, w.previous_values, w.actuation))
                 for w in changes
             )
             is_urgent = any(grant.void_reasons.get(reason, math.inf) <= end for reason in _URGENT_REASONS)
