@@ -79,3 +79,18 @@ def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_
     writes = [(100, 20.5), (102, 22), *later_writes]
     checker = create_checker(writes, [22, 20, 16], parameters=RAMPED_PARAMETERS, min_dwell_seconds=30)
     assert ("min_dwell_seconds" in collect_failed_checks(checker)) == is_violation
+
+
+@pytest.mark.parametrize(
+    ("later_writes", "is_violation"),
+    [
+        pytest.param([(161, OTHER_WRITER), (165, 19), (168, NEUTRAL)], False, id="interrupted_ramp_back"),
+        pytest.param([(161, NEUTRAL), (165, 19), (168, NEUTRAL)], True, id="no_other_writer"),
+        pytest.param([(161, OTHER_WRITER), (165, 19), (168, 22), (220, NEUTRAL)], True, id="second_pulse"),
+        pytest.param([(161, OTHER_WRITER), (165, 19), (168, 21.9), (220, NEUTRAL)], True, id="smaller_pulse"),
+    ],
+)
+def test_only_the_remainder_of_a_ramp_back_is_no_second_push(later_writes, is_violation):
+    writes = [(100, 20), (102, 22), (160, 20), *later_writes]
+    checker = create_checker(writes, [22], parameters=RAMPED_PARAMETERS, max_pushes_per_day=1)
+    assert ("max_pushes_per_day" in collect_failed_checks(checker)) == is_violation

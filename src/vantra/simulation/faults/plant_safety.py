@@ -117,10 +117,13 @@ class PlantSafetyChecker:
             if sender != loop.id or not loop.compute_ramp_seconds():
                 continue
             targets = grant.experiment.compute_pulse_values(loop)
+            writes = [w for w in self._history.writes if w.loop == loop.id and w.actuation.token == token]
             for start, end in self._promises.pulses[sender, token][len(targets) :]:
-                if self._promises.has_other_writer(loop.id, start, start) and not any(
-                    write.loop == loop.id and start <= write.time < end and write.actuation in targets
-                    for write in self._history.writes
+                if self._promises.has_other_writer(loop.id, start, start) and all(
+                    write.actuation not in targets
+                    and _is_step_back(loop, previous.actuation, write.actuation)
+                    for previous, write in pairwise(writes)
+                    if start <= write.time < end
                 ):
                     yield start, end
 
