@@ -275,6 +275,13 @@ def acknowledge_before_saving_a_revision(history):
 
 
 @expect_failures("P3 acknowledged verdicts")
+def acknowledge_before_saving_the_last_version_of_a_revision(history):
+    revise_coupling(history)
+    history.add_pair_read(3020, history.final_verdicts[0])
+    history.change_coupled_verdict(effect=4, version=4, revised_at=3000)
+
+
+@expect_failures("P3 acknowledged verdicts")
 def acknowledge_before_saving_a_confirmation_that_no_reader_sees(history):
     revise_coupling(history)
     history.add_pair_read(1620, None)

@@ -94,11 +94,10 @@ def check_acknowledged_verdicts(history: History) -> Iterator[str]:
     A version that completes a coupling's effects is attributed by `revised_at`, which older releases lack.
     """
     reads, versions = _collect_reads(history), _group_versions(history)
-    first_versions: dict[tuple[Pair, bool, tuple[int, ...], float, float | None], Verdict] = {}
+    first_versions: dict[tuple[Pair, tuple[int, ...], float, int | None], Verdict] = {}
     for verdict in sorted(history.verdicts, key=lambda x: x.version):
-        first_versions.setdefault(
-            (verdict.pair, verdict.coupled, verdict.tokens, verdict.decided_at, verdict.revised_at), verdict
-        )
+        version = None if verdict.coupled and verdict.revised_at is None else verdict.version
+        first_versions.setdefault((verdict.pair, verdict.tokens, verdict.decided_at, version), verdict)
     for verdict in first_versions.values():
         submissions = history.agents.submissions[verdict.receiver].values()
         if not any(x.service_end == verdict.decided_at for x in submissions) and (
