@@ -540,6 +540,27 @@ def answer_with_internal_error(history):
     history.add_request(700, "GET /v1/pair", status=500)
 
 
+@expect_failures()
+def refuse_equal_reads_after_a_wait(history):
+    history.add_request(700, "GET /v1/pair", seconds=history.recording.speed, status=429)
+    history.add_request(700.1, "GET /v1/pair", seconds=0, status=429)
+
+
+@expect_failures("HTTP statuses")
+def refuse_read_without_a_wait(history):
+    history.add_request(700, "GET /v1/pair", seconds=0, status=429)
+
+
+@expect_failures("HTTP statuses")
+def refuse_list_of_stops(history):
+    history.add_request(700, "GET /v1/stops", seconds=history.recording.speed, status=429)
+
+
+@expect_failures("HTTP statuses")
+def refuse_write(history):
+    history.add_request(700, "POST /v1/credentials/revoke", seconds=history.recording.speed, status=429)
+
+
 @expect_failures("completion")
 def leave_pair_undecided(history):
     history.final_verdicts.pop()

@@ -13,6 +13,9 @@ from verification.records import Injection, Request
 
 # Real seconds without a lease request after which the fleet counts as idle, not as unserved.
 IDLE_SECONDS = 2
+# HTTP 429 may refuse only these routes, and only after a wait of this many real seconds.
+REFUSABLE_ROUTES = (*MAP_ROUTES, "GET /v1/verdicts", "GET /v1/audit")
+MIN_REFUSAL_WAIT_SECONDS = 0.4
 
 
 class Failover(msgspec.Struct):
@@ -115,8 +118,20 @@ def check_failovers(failovers: list[Failover], limit_seconds: float) -> Iterator
 
 
 def check_statuses(history: History) -> Iterator[str]:
-    """A fault causes only the documented errors."""
+    """A fault causes only the documented errors. Equal reads share their wait, and so their refusal."""
+    min_seconds = MIN_REFUSAL_WAIT_SECONDS * history.recording.speed
+    waiting_reads = [
+        x
+        for x in history.requests
+        if x.status == 429 and x.route in REFUSABLE_ROUTES and x.end - x.start >= min_seconds
+    ]
     for request in history.requests:
+        if request.status == 429 and any(
+            (x.node, x.route, x.arguments) == (request.node, request.route, request.arguments)
+            and x.start <= request.start <= x.end
+            for x in waiting_reads
+        ):
+            continue
         if request.status >= 400 and request.status not in (410, 503, 507):
             yield f"unexpected status in {request}"
 
