@@ -114,6 +114,26 @@ def test_neighbors_too_weak_to_fit_stay_out_of_the_noise_unit():
     assert 0.85 < np.mean(units) < 1.15
 
 
+def test_weak_neighbors_that_report_nothing_and_cannot_hold_stay_out_of_the_noise_unit():
+    channel, segments = build_channel(), build_segments(9, [scale_shape("linear", 2)] * 4)
+    channel.tests["effect"], channel.tests["error"] = 2.0 * (channel.tests["sender"] < 4), 0.3
+    for segment in segments:
+        explorers = np.frombuffer(bytearray(segment.explorers), EXPLORER_DTYPE)
+        explorers["has_log"] = False
+        segment.explorers, segment.logs = explorers.tobytes(), []
+    assert add_segments(channel, segments).is_calibrated
+    assert 0.6 < channel.model.noise.unit < 1.25  # Their exploration doubles the deviation.
+
+
+def test_oscillating_unavailable_neighbor_is_not_taken_for_periodic_noise():
+    signs = (-1.0) ** np.arange(160)
+    channel, segments = build_channel(), build_segments(10, [(lambda _: 15 * signs, Lag(50.0))])
+    for segment in segments:
+        segment.logs = [replace(segment.logs[0], positions=(0.8 * signs).astype("<f2").tobytes())]
+        segment.explorers = np.array([(0, 0, 0, True, True)], EXPLORER_DTYPE).tobytes()
+    assert add_segments(channel, segments).model.noise.unit < 1.25
+
+
 def test_a_few_trials_that_match_a_disturbance_give_no_curve():
     for seed in range(10):
         rng = np.random.default_rng(seed)

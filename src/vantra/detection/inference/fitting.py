@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, ChannelModel, Segment
-from vantra.detection.inference import calibration, neighbors
+from vantra.detection.inference import calibration, neighbors, noise_unit
 from vantra.detection.signal.design import subtract_curves
 from vantra.detection.signal.lines import find_lines
 from vantra.detection.signal.noise import is_red
@@ -75,10 +75,10 @@ class _Fitter:
         self.model.segments.append(segment)
         if not noise.scale:
             calibration.initialize_noise(channel, segment)
-        is_due = False
-        if segment.logs and (fits := self.fit_segments([segment])):
-            is_due = neighbors.update_curves(channel, fits[0], self.fit_segments)
-        is_due = is_due or self._is_noise_due()
+        fits = self.fit_segments([segment]) if segment.logs else []
+        is_due = (
+            any(neighbors.update_curves(channel, x, self.fit_segments) for x in fits) or self._is_noise_due()
+        )
         line_count = len(noise.lines)
         if is_due or noise.lines:  # A frequency must fit the newest hold too.
             self._find_lines()
@@ -91,6 +91,7 @@ class _Fitter:
         return sum(segment.reading_count for segment in self.model.segments)
 
     def _is_noise_due(self) -> bool:
+        """Return whether the readings have grown enough, for how doubtful the noise model is."""
         channel, noise = self.channel, self.model.noise
         if not channel.is_calibrated and np.isfinite(channel.tests["error"]).all():
             return True
@@ -104,9 +105,9 @@ class _Fitter:
         if noise.is_stale or noise.is_unexplained or not channel.is_calibrated:
             growth **= 1 / 4
         elif (
-            noise.placebo_factor > 1
+            noise.placebo_factor > MAX_SCALE_RATIO
             or is_red(channel.build_spectrum())
-            or noise.difference_count < calibration.MIN_PRECISE_COUNT
+            or noise.difference_count < noise_unit.MIN_PRECISE_COUNT
         ):
             growth **= 1 / 2  # Its tests are expensive, and a few readings often make them seem more so.
         return self._count_readings() >= growth * noise.fitted_count

@@ -242,8 +242,8 @@ def update_holds(channel: ChannelState, fit: SegmentFit) -> None:
         return
     loss, counts = max(fit.compute_exposure_loss(), 1.0), fit.is_exploring.sum(axis=0).tolist()
     excess, variances = (fit.exposure + fit.variance_factor - 1) * fit.design.scale**2, {}
-    for (sender, _, _, has_log, is_unavailable), count in zip(explorers.tolist(), counts, strict=True):
-        if (neighbor := neighbors.get(sender)) and neighbor.largest_size and not is_unavailable and has_log:
+    for (sender, *_, is_unavailable), count in zip(explorers.tolist(), counts, strict=True):
+        if (neighbor := neighbors.get(sender)) and neighbor.largest_size and count and not is_unavailable:
             variances[sender] = neighbor.largest_size**2, count
     # A misfit is smaller than the exploration itself.
     cause = max(variances, key=lambda sender: math.prod(variances[sender]), default=None)
@@ -251,8 +251,8 @@ def update_holds(channel: ChannelState, fit: SegmentFit) -> None:
     if cause is not None and noise.disturbance_rate > MIN_RESPONSE_RATE / 2:
         # Bursts of noise pass both for a response and for its misfit.
         is_explained &= bool(neighbors[cause].curves or neighbors[cause].is_confirmed)
-    for sender, (_, count) in variances.items():
-        neighbor = neighbors[sender]
+    for sender in variances.keys() & explorers["sender"][explorers["has_log"]].tolist():
+        neighbor, count = neighbors[sender], variances[sender][1]
         # Older readings count for less, since the curve has improved.
         neighbor.explored_count += count
         weight = count / min(neighbor.explored_count + 1e-9, count + MIN_MISFIT_READING_COUNT)

@@ -20,7 +20,7 @@ from vantra.experiment.lag import FloatArray, Lag
 SURVEY_DTYPE = np.dtype(
     [
         ("key", "<u8"),  # See `_encode_keys`.
-        ("weight", "<f8"),  # Of the changes during which the parameter changed.
+        ("weight", "<f8"),  # Of the changes during which the parameter was not neutral.
         ("scores", "<f8", 2),
         ("products", "<f8", 3),  # Odd with odd, odd with even, and even with even.
         ("null_variance", "<f8"),  # Of the first score, without a response.
@@ -121,11 +121,12 @@ def add_segment(survey: bytes, fit: SegmentFit, logs: Sequence[ParameterLog]) ->
     correlation = float(changes[1:] @ changes[:-1]) / len(changes) / variance
     trials = (log.get_trials() for log in logs)
     parts = [filter_trials(design.times, x, evaluate_terms(y, _ODD_AND_EVEN), lags) for x, y in trials]
-    odd, even = np.diff(np.array(parts).T, axis=1)[:, is_usable]
+    responses = np.array(parts).T
+    odd, even = np.diff(responses, axis=1)[:, is_usable]
     rows, weight = np.zeros(len(logs), SURVEY_DTYPE), 1 / variance / design.scale**2
     rows["key"] = _encode_keys([log.key for log in logs])
     norms = (odd * odd).sum(axis=0)
-    rows["weight"] = weight * (np.abs(odd) > 1e-3 * np.abs(odd).max(axis=0)).sum(axis=0)
+    rows["weight"] = weight * (responses[1, 1:] > responses[1].max(axis=0) / 100)[is_usable].sum(axis=0)
     rows["scores"] = weight * design.scale * np.array([changes @ odd, changes @ even]).T
     rows["products"] = weight * np.array([norms, (odd * even).sum(axis=0), (even * even).sum(axis=0)]).T
     rows["null_variance"] = weight * (norms + 2 * correlation * (odd[1:] * odd[:-1]).sum(axis=0))

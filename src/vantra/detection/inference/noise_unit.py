@@ -1,0 +1,243 @@
+"""Measure a channel's noise unit, which sets `min_effect`, apart from the effects of its neighbors.
+
+An overestimate clears real couplings, and an underestimate only costs time. So a neighbor's exploration, and
+the misfit of its response, must not count. Bursts of the channel's own noise must.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+from scipy.ndimage import maximum_filter1d
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.inference.neighbors import list_curves
+from vantra.detection.signal import sensor, survey
+from vantra.detection.signal.design import EXPLORATION_VARIANCE, compute_median
+from vantra.detection.signal.kalman import MEDIAN_DEVIATION
+from vantra.detection.signal.noise import estimate_unit
+from vantra.detection.signal.regression import SegmentFit
+from vantra.experiment.lag import FloatArray
+
+MIN_DIFFERENCE_COUNT = 24
+MIN_PRECISE_COUNT = 75  # Changes from which the noise unit has a standard error of a tenth.
+# `_collect_differences` accepts each less strict source of the noise unit after this many more holds.
+HOLDS_PER_FALLBACK = 4
+# A neighbor that no probe reveals must not enter the noise unit. Unlike bursts, it lifts many changes.
+# These limit a hold's changes against those of stricter sources: with neighbors' logs, and without.
+MAX_CHANGE_RATIOS = (2.5, 1.5)
+# The largest fraction of the squared noise unit that is put down to responses too weak to be fitted.
+MAX_HIDDEN_FRACTION = 0.8
+# In scales. The misfit of a smaller response stays below the noise.
+MAX_EXACT_ACTIVITY = 5.0
+MISFIT_SCORE = 2.5  # Standard errors by which the changes beside large responses may rank higher.
+OUTLIER_SCORE = 4.0
+BOUND_SCORE = 1.5  # Standard errors in an upper bound that fails about as often as a test misses.
+MAX_UNIT_RATIO = 1.25  # To an earlier unit, of two estimates of the same noise.
+
+
+def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set[int]) -> NDArray[np.bool_]:
+    """Mark the undisturbed readings, in three rows from the strictest to the least strict.
+
+    In row 0, every neighbor held, apart from unavailable ones that report nothing. Row 1 allows those that
+    are subtracted or whose logs show no response, and row 2 those whose probes show none.
+    """
+    bounds, subtracted = [[-math.inf, math.inf] for _ in range(3)], [x.sender for x in fit.design.covariates]
+    # A neighbor that can add only a small part of this segment's variance does not disturb it.
+    limit = max(1.0, fit.variance_factor, float(np.diff(fit.residuals).var()) / 2) / 15
+    explorers = zip(fit.design.explorers.tolist(), fit.design.explorer_variances.tolist(), strict=True)
+    for (sender, start, end, has_log, is_unavailable), variance in explorers:
+        neighbor = channel.model.neighbors.get(sender)
+        count = 1 if has_log else 0 if is_unavailable else 3 if sender in unscreened else 2
+        if neighbor and neighbor.largest_size and variance > limit:
+            is_subtracted = subtracted.count(sender) == len(neighbor.curves)
+            count = 3 if not (has_log and is_subtracted) else 1 if neighbor.curves else 2
+        for row in bounds[:count]:
+            row[0], row[1] = max(row[0], start + channel.own_lag.total_seconds), min(row[1], end)
+    limits, design = np.array(bounds), fit.design
+    return np.asarray(
+        (design.times > limits[:, :1]) & (design.times <= limits[:, 1:]) & (design.added_variances < 0.1)
+    )
+
+
+def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
+    """Return, by reading, the size of the neighbors' recent responses, to which a misfit is proportional."""
+    design, sizes = fit.design, np.abs(fit.coefficients * fit.is_selected).tolist()
+    rows = [(start, end, sizes[int(look)]) for look, start, end, _ in design.pulses.tolist()]
+    holds = {sender: (start, end) for sender, start, end, *_ in design.explorers.tolist()}
+    subtracted = {log.sender for log in design.covariates}
+    for sender, neighbor in channel.model.neighbors.items():
+        start, end = holds.get(sender, (0.0, math.inf))
+        size = neighbor.largest_size / design.scale
+        size = min(size, 2 * MAX_EXACT_ACTIVITY) if sender in subtracted else size
+        rows += [(-math.inf, start, size), (end, math.inf, size)]
+    responses = np.abs(design.columns[:, design.is_curve_error]).max(axis=1, initial=0.0)
+    activities = np.maximum(responses, np.roll(responses, 1))
+    if rows := [row for row in rows if row[2] > MAX_EXACT_ACTIVITY]:
+        starts, ends, heights = np.array(rows).T[..., None]
+        # The lag may be twice as long as it seems.
+        seconds = 2 * channel.own_lag.total_seconds + channel.trial_seconds
+        decays = np.exp(-np.maximum(design.times - ends, 0.0) / seconds)
+        activities += (heights * (design.times > starts) * decays).max(axis=0)
+    return np.asarray(activities)
+
+
+def _mark_misplaced_steps(fit: SegmentFit) -> NDArray[np.bool_]:
+    """Mark the outlying changes beside a subtracted step that is about as large, and so may be mistimed."""
+    if not fit.design.covariates:
+        return np.zeros(len(fit.residuals) - 1, bool)
+    changes, steps = np.abs(np.diff([fit.residuals, fit.design.subtracted]))
+    is_outlier = changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION
+    return np.asarray(is_outlier & (changes < 3 * maximum_filter1d(steps, 3)))
+
+
+def _drop_misfits(changes: FloatArray) -> FloatArray:
+    """Return the columns of `changes` without those beside large responses, if those are clearly larger."""
+    differences, _, activities = changes
+    order = np.argsort(activities, kind="stable")
+    count = int((activities <= MAX_EXACT_ACTIVITY).sum())
+    count = count if count >= MIN_DIFFERENCE_COUNT else max(len(order) // 4, MIN_DIFFERENCE_COUNT)
+    if count + 3 > len(order) or activities[order[0]] == activities[order[-1]]:
+        return changes
+    # A misfit lifts many changes. Bursts of noise, which can pass for responses, lift few.
+    calm, active = (np.abs(differences[x]) for x in (order[:count], order[count:]))
+    pair_count = len(calm) * len(active)
+    excess = np.sort(calm).searchsorted(active).sum() - pair_count / 2  # Of Mann and Whitney's statistic.
+    is_lifted = excess > MISFIT_SCORE * math.sqrt(pair_count * len(order) / 12)
+    return changes[:, order[:count]] if is_lifted else changes
+
+
+def _summarize_changes(differences: FloatArray) -> FloatArray:
+    """Return the sizes that half, a tenth and two of `differences` exceed."""
+    count = len(differences)
+    return np.asarray(np.sort(np.abs(differences))[[count // 2, -1 - count // 10, -min(3, count)]])
+
+
+def _is_consistent(differences: FloatArray, limits: FloatArray, has_logs: bool) -> bool:
+    """Return whether `differences` are free of a hidden neighbor, given the `limits` on their summary.
+
+    A burst lifts few changes. A neighbor that does so too would show in its log.
+    """
+    median, upper, _ = _summarize_changes(differences)
+    return bool(upper <= limits[1] or (median <= limits[0] and (has_logs or upper <= limits[2])))
+
+
+def _compute_hidden_variances(
+    fit: SegmentFit, logged: dict[int, float], silent: dict[int, float]
+) -> FloatArray:
+    """Return, by reading, the sum of the explorers' variances, from `logged` or `silent` by their logs."""
+    explorers = fit.design.explorers.tolist()
+    variances = [
+        (logged if has_log else silent).get(sender, logged.get(sender, 0.0))
+        for sender, _, _, has_log, _ in explorers
+    ]
+    return np.asarray(fit.is_exploring @ np.array(variances))
+
+
+def _bound_exploration_variances(channel: ChannelState) -> dict[int, float]:
+    """Return, by sender, what its exploration would add to the squared unit if its response were linear.
+
+    This is for senders that report nothing and cannot all hold. The sum is an upper bound.
+    """
+    tests = channel.tests[np.isfinite(channel.tests["error"]) & ~channel.tests["is_variance"]]
+    tests = tests[[channel.get_probe_factor(*key) == 1 for key in tests[["sender", "probe"]].tolist()]]
+    squares, variances = tests["effect"].astype(float) ** 2, tests["error"].astype(float) ** 2
+    errors = 2 * variances**2 + 4 * variances * np.maximum(squares - variances, 0.0)
+    squares += BOUND_SCORE * errors / math.sqrt(errors.sum() + 1e-300) - variances
+    # A lag smooths the exploration, and so shrinks the changes between readings.
+    decay = math.exp(-channel.trial_seconds / (channel.own_lag.time_constant or 1e-9))
+    sums = np.bincount(tests["sender"], squares) * EXPLORATION_VARIANCE * (1 - decay) ** 2 / (1 + decay)
+    return dict(enumerate(sums.tolist()))
+
+
+def _collect_differences(
+    channel: ChannelState, fits: Sequence[SegmentFit]
+) -> tuple[FloatArray, list[FloatArray], bool]:
+    """Return changes between undisturbed residuals, the readings behind them, and whether they suffice.
+
+    The changes are scaled down by what responses that are too weak to be fitted add to them.
+    """
+    unscreened = set(channel.tests["sender"][np.isinf(channel.tests["error"])].tolist())
+    variances = survey.estimate_hidden_variances(
+        channel.model.survey, list(list_curves(channel)), channel.model.noise.unit
+    )
+    quiet_marks = [_mark_quiet_readings(channel, fit, unscreened) for fit in fits]
+    has_reference = sum(int(is_quiet[1].sum()) for is_quiet in quiet_marks) >= MIN_PRECISE_COUNT
+    bounds = {} if has_reference else _bound_exploration_variances(channel)
+    changes, marks, series = [], [], []
+    for fit, is_quiet in zip(fits, quiet_marks, strict=True):
+        design, count = fit.design, len(fit.design.looks)
+        responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
+        is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
+        is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
+        is_usable &= ~_mark_misplaced_steps(fit)
+        residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
+        hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
+        activities = _compute_activity(channel, fit)[1:]
+        changes.append(np.array([residuals[1:] - residuals[:-1], hidden, activities])[:, is_usable])
+        marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
+        if channel.model.sensor.quantum:
+            values = design.values + design.subtracted
+            fitted = values - fit.residuals
+            is_level = _mark_quiet_readings(channel, fit, set())[2] & (
+                np.abs(fitted - compute_median(fitted)) < 2
+            )
+            series.append(fit.segment.baseline + design.scale * values[is_level])
+    counts = np.concatenate(marks, axis=1).sum(axis=1)[: 2 + len(fits) // HOLDS_PER_FALLBACK]
+    if counts[-1] < MIN_DIFFERENCE_COUNT:
+        return np.concatenate(changes, axis=1)[0], series, False
+    row = int((counts >= MIN_DIFFERENCE_COUNT).argmax())
+    selected = [x[:, is_quiet[row]] for x, is_quiet in zip(changes, marks, strict=True)]
+    for index, ratio in list(enumerate(MAX_CHANGE_RATIOS))[row:]:
+        limits = (
+            ratio * _summarize_changes(np.concatenate(selected, axis=1)[0]) + channel.model.sensor.quantum
+        )
+        further = (x[:, rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
+        selected += [x for x in further if x.size and _is_consistent(x[0], limits, not index)]
+    differences, hidden, _ = _drop_misfits(np.concatenate(selected, axis=1))
+    channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
+    fraction = hidden.mean() / (differences @ differences / len(differences) / 2 + 1e-300)
+    return differences * math.sqrt(1 - min(max(fraction, 0.0), MAX_HIDDEN_FRACTION)), series, True
+
+
+def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit]) -> int:
+    """Return the number of readings during which every neighbor with a known response held."""
+    limit = channel.model.noise.unit / 2  # A smaller response cannot explain the unit.
+    senders = {
+        sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size > limit
+    }
+    count = 0
+    for fit in fits:
+        # Where one neighbor that reports nothing has a response, others are likely to have weaker ones.
+        explorers = fit.design.explorers
+        has_silent_response = bool(senders) and not explorers["has_log"].any()
+        is_known = np.isin(explorers["sender"], list(senders)) | has_silent_response
+        is_known &= explorers["has_log"] | ~explorers["is_unavailable"]
+        count += int((~fit.is_exploring[:, is_known].any(axis=1)).sum())
+    return count
+
+
+def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
+    """Let the unit rise only on readings that tell more noise from a known neighbor's misfit."""
+    noise = channel.model.noise
+    if _count_reference_readings(channel, fits) >= MIN_DIFFERENCE_COUNT:
+        noise.reference_unit = noise.unit
+    elif noise.reference_unit and noise.unit > MAX_UNIT_RATIO * noise.reference_unit:
+        noise.unit = noise.reference_unit
+        noise.difference_count *= len(fits) >= HOLDS_PER_FALLBACK  # Until then, the neighbors hold.
+    elif noise.difference_count >= MIN_PRECISE_COUNT:
+        noise.reference_unit = min(noise.reference_unit or math.inf, noise.unit)
+
+
+def update_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
+    """Estimate the noise unit, and the dither of a quantized sensor."""
+    noise, sensor_model = channel.model.noise, channel.model.sensor
+    differences, series, is_calibrated = _collect_differences(channel, fits)
+    noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
+    if is_calibrated:
+        _limit_unit(channel, fits)
+    if quantum := sensor_model.quantum:
+        sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
+        if sensor_model.is_coarse:
+            noise.unit = quantum * math.hypot(sensor_model.dither, 1 / math.sqrt(12))
