@@ -51,6 +51,9 @@ were unsafe at a delay of 300 s, and 29 of 40 with a time constant of 200 s adde
 | The longer short pulse and the lag search | 998 | 1,035 | 0.875, 0.850 |
 | Merge jobs into groups first, by the held time that they share | | 974 | 0.859 |
 
+Ending refinement at 18 lost levels was rejected. On seeds 2121 to 2123 it changed the cost from 914, 1,045 and 999 to 853, 1,064 and 967, and kept 0.837
+instead of 0.854. Also holding neighbors only from 4 tolerances gave 1,038 and 968 on the last two.
+
 Leaving out receivers that do not set the limit would save more, but they are the ones that no other measurement protects.
 Fleets with a cap of 3,600 s pay more: varied seeds 711 and 714 took 840 and 2,128 held loop-hours, where short pulses alone had taken 440 and 713. The second reached
 its deadline with 127 of 144 senders complete.
