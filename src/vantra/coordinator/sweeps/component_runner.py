@@ -97,7 +97,7 @@ class ComponentRunner:
                 continue
             intervals = self._timing.iterate_start_intervals(window)
             due = await self.cluster.run_blocking(select_due_demands, topology, demands, intervals)
-            window = self._timing.shorten_window(window, due.next_start, self._progress.end_seconds)
+            window = self._timing.shorten_window(window, due.next_opening, self._progress.end_seconds)
             self._forecaster.postpone_end(self._progress, due.last_start + self.component.max_hold_seconds)
             if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():
                 await self._abandon_overdue_pairs(constraints)

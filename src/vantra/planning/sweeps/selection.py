@@ -24,8 +24,9 @@ Interval = tuple[float, float]
 
 class DueDemands(NamedTuple):
     demands: Mapping[str, ReceiverDemand]  # Without the requests that need another time of day.
-    next_start: float  # The earliest time at which a further window opens; infinite if there is none.
-    last_start: float  # The time by which every pair has been due; 0 if none waits.
+    next_start: float  # When the first of those is due; infinite if there is none.
+    last_start: float  # When the last of them is due; 0 if there is none.
+    next_opening: float  # Of any window, also of a pair that is due in another.
     unreachable_senders: dict[str, list[str]]  # By receiver: those whose windows no interval allows.
 
 
@@ -35,8 +36,8 @@ def select_due_demands(
     """Rounds may start in `intervals`, which are finite and sorted. The next starts with the first."""
     timed_demands = [demand for demand in demands.values() if demand.required_windows]
     if not (timed_demands and (intervals := list(intervals))):
-        return DueDemands(demands, math.inf, 0.0, {})
-    due_demands, now, next_start, last_start = dict(demands), intervals[0][0], math.inf, 0.0
+        return DueDemands(demands, math.inf, 0.0, math.inf, {})
+    due_demands, now, next_opening, due_times = dict(demands), intervals[0][0], math.inf, []
     unreachable_senders: dict[str, list[str]] = {}
     min_deficit = WINDOW_LOOK_COUNT * compute_first_deficit(1 - topology.settings.detection_probability)
     for demand in timed_demands:
@@ -44,11 +45,11 @@ def select_due_demands(
         for index, sender in enumerate(topology.list_senders(demand.receiver)):
             if starts := [_find_start(x, intervals) for x in demand.required_windows.get(sender, ())]:
                 (due_indexes if now in starts else waiting_indexes).append(index)
-                next_start = min([next_start, *(start for start in starts if start > now)])
+                next_opening = min([next_opening, *(start for start in starts if start > now)])
                 if min(starts) == math.inf:
                     unreachable_senders.setdefault(demand.receiver, []).append(sender)
                 elif now not in starts:
-                    last_start = max(last_start, min(starts))
+                    due_times.append(min(starts))
         requests = _decode_requests(demand)
         requests = requests[~np.isin(requests["sender"], waiting_indexes)]
         is_raised = np.isin(requests["sender"], due_indexes) & (requests["cell_count"] == 0)
@@ -56,7 +57,8 @@ def select_due_demands(
         # The planner serves carried pairs first, so their pulses start early in the round.
         demand = replace(demand, carried_senders=(*demand.carried_senders, *due_indexes))
         due_demands[demand.receiver] = _replace_requests(demand, requests)
-    return DueDemands(due_demands, next_start, last_start, unreachable_senders)
+    next_start, last_start = min(due_times, default=math.inf), max(due_times, default=0.0)
+    return DueDemands(due_demands, next_start, last_start, next_opening, unreachable_senders)
 
 
 def limit_failing_senders(
