@@ -8,6 +8,7 @@ from collections import Counter
 
 from msgspec.structs import replace
 
+from vantra.experiment.demand import LagPolicy, LagReport
 from vantra.fleet.model import Fleet
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.estimate import calibrate_cost, extrapolate_cost
@@ -27,6 +28,24 @@ ASSUMED_MAX_EFFECT_RATIO = 6.0  # To `min_effect`; effects are log-uniform up to
 MAX_ROUND_COUNT = 1000
 
 
+class _SampleSweep(IdealSweep):
+    """The couplings outside the sample also show which lags to screen. A sample has too few for that."""
+
+    def __init__(self, scenario: Scenario, whole: Topology) -> None:
+        super().__init__(scenario, 0)
+        for kind, pair_count in (_count_pairs_by_kind(whole) - _count_pairs_by_kind(self.topology)).items():
+            coupling_count = round(ASSUMED_COUPLED_FRACTION * pair_count)
+            self._lag_totals[kind] = {"": LagReport(LagPolicy(), not_slower_count=coupling_count)}
+
+
+def _count_pairs_by_kind(topology: Topology) -> Counter[str]:
+    counts = Counter[str]()
+    for resource, senders in topology.senders_by_resource.items():
+        receiver_count = len(topology.receivers_by_resource.get(resource, ()))
+        counts[topology.resource_kinds[resource]] += len(senders) * max(receiver_count - 1, 0)
+    return counts
+
+
 def estimate_sweep(topology: Topology, previous: MeasuredSweep | None = None) -> SweepCost:
     """Return the expected cost without a deadline. `previous` replaces the assumptions about the plant."""
     if previous is None:
@@ -44,7 +63,7 @@ def estimate_sweep(topology: Topology, previous: MeasuredSweep | None = None) ->
 def _estimate_first_sweep(topology: Topology) -> SweepCost:
     rng = random.Random(0)
     sample = sample_fleet(topology, rng)
-    cost = _run_sweep(IdealSweep(_assume_plant(sample, rng), 0), topology)
+    cost = _run_sweep(_SampleSweep(_assume_plant(sample, rng), topology), topology)
     if sample is not topology:
         cost = extrapolate_cost(topology, sample, cost)
     # The first day's pulses need no wait.
