@@ -197,8 +197,9 @@ def _collect_differences(
         selected += [x for x in further if x.size and _is_consistent(x[0], limits, not index)]
     differences, hidden, _ = _drop_misfits(np.concatenate(selected, axis=1))
     channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
-    fraction = hidden.mean() / (differences @ differences / len(differences) / 2 + 1e-300)
-    return differences * math.sqrt(1 - min(max(fraction, 0.0), MAX_HIDDEN_FRACTION)), series, True
+    variance = float(differences @ differences) / len(differences) / 2
+    excess = min(max(float(hidden.mean()), 0.0), MAX_HIDDEN_FRACTION * variance)
+    return differences * math.sqrt(1 - excess / (variance or 1.0)), series, True
 
 
 def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit]) -> int:
