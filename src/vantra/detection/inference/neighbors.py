@@ -10,9 +10,10 @@ from msgspec.structs import replace
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, LogKey, Neighbor, Segment, Table
 from vantra.detection.signal import survey
-from vantra.detection.signal.curve_search import CurveStart, StackedReadings, fit_curves
+from vantra.detection.signal.curve_search import CurveStart, fit_curves
 from vantra.detection.signal.curves import Curve
 from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit
+from vantra.detection.signal.stacking import StackedReadings
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.model import Loop
 

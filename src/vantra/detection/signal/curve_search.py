@@ -13,7 +13,6 @@ from numpy.typing import NDArray
 from scipy.linalg import solve_triangular
 
 from vantra.detection.evidence import LogKey
-from vantra.detection.signal import kalman
 from vantra.detection.signal.curves import (
     HIGH,
     KNEE,
@@ -25,12 +24,10 @@ from vantra.detection.signal.curves import (
     STEP,
     Curve,
     evaluate_terms,
-    filter_trials,
 )
-from vantra.detection.signal.design import LINE_COUNT
-from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.stacking import StackedReadings as StackedReadings
+from vantra.detection.signal.stacking import Trials
 from vantra.detection.signal.stepwise import select_columns
-from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
 # Log-likelihood that a further term must gain: the log of the number of candidates, and of its precision.
@@ -45,11 +42,6 @@ MIN_READINGS_PER_TERM = 6
 # Trials beyond a knee. A term for fewer could describe a spike.
 MIN_TRIALS_PER_TERM = 3
 MAX_ITERATION_COUNT = 6
-# More disturbances in a segment may be a neighbor's steps. Then only those far above their median are masked.
-MAX_MASKED_COUNT = 2
-MASKED_SIZE_RATIO = 3.0
-# A look with a larger score is fitted freely, so that a tuner which reacts to it cannot explain it.
-FREE_LOOK_SCORE = 2.0
 
 _SIDES = ((1.0, 0.0), (0.0, 1.0))
 _SMOOTH_TERMS = np.array(
@@ -62,14 +54,6 @@ _LAG_OFFSETS = np.array([(x, y) for x in (0, -1, 1) for y in (0, -0.5, 0.5, -1, 
 _TIME_CONSTANT_TRIALS = (0.0, 0.5, 1.2, 3.0, 7.0, 17.0, 40.0)
 
 
-class Trials(NamedTuple):
-    """One parameter's log, on the timeline of a `StackedReadings`."""
-
-    starts: FloatArray
-    positions: FloatArray
-    is_logged: NDArray[np.bool_]  # By reading.
-
-
 class CurveStart(NamedTuple):
     """Where the search for a curve begins."""
 
@@ -78,118 +62,6 @@ class CurveStart(NamedTuple):
     expected_lag: Lag
     penalty: float  # The log-likelihood that the curve must gain.
     is_lag_known: bool  # Otherwise only the delay is, to within a trial.
-
-
-def _whiten_segment(fit: SegmentFit) -> tuple[FloatArray, FloatArray, FloatArray]:
-    """Return a filter, the whitened readings, and an orthonormal basis of the terms that are not curves."""
-    design, extras = fit.design, fit.extras.copy()
-    if fit.disturbance_count > MAX_MASKED_COUNT:
-        extras[kalman.SPIKES] -= design.added_variances
-        typical = np.sort(extras[:2], axis=None)[-1 - fit.disturbance_count // 2]
-        extras[:2] *= extras[:2] > MASKED_SIZE_RATIO**2 * typical
-        extras[kalman.SPIKES] += design.added_variances
-    rows = kalman.build_filter(fit.trials, fit.model.spectrum, extras)
-    is_look = np.arange(len(fit.is_selected)) < len(design.looks)
-    is_free = fit.is_selected | is_look & (
-        fit.coefficients**2 > FREE_LOOK_SCORE**2 * fit.covariance.diagonal()
-    )
-    is_free &= ~design.is_curve_error
-    # A tuner may oscillate. If it cannot hold, only its log tells that from periodic noise.
-    if fit.model.lines and (design.explorers["is_unavailable"] & design.explorers["has_log"]).any():
-        is_free[-2 * LINE_COUNT :] = False
-    whitened = kalman.whiten_series(
-        rows, np.column_stack([design.columns[:, is_free], design.values + design.subtracted])
-    )
-    columns, deviations = (
-        whitened[:, :-1],
-        np.where(design.deviations > 0, design.deviations, np.inf)[is_free],
-    )
-    products = columns.T @ columns
-    precisions = 1 / (deviations**2 + 4 * fit.coefficients[is_free] ** 2) + 1e-12 * (1 + products.diagonal())
-    values, vectors = np.linalg.eigh(products + np.diag(precisions))
-    basis = columns @ (vectors / np.sqrt(np.maximum(values, 1e-14 * values[-1])))
-    # `I - basis @ basis.T` is the precision that remains. Its square root has the same form.
-    values, vectors = np.linalg.eigh(basis.T @ basis)
-    return rows, whitened[:, -1], basis @ (vectors / np.sqrt(1 + np.sqrt(np.maximum(1 - values, 0.0))))
-
-
-@compile_kernel
-def _project_segments(
-    series: FloatArray, basis: FloatArray, bounds: NDArray[np.int64], weights: FloatArray
-) -> FloatArray:
-    """Remove from each segment of `series` its part along that segment's `basis`, and weight the rest."""
-    width = series.shape[1]
-    for segment in range(len(weights)):
-        products = np.zeros((bounds[segment, 2], width))
-        for index in range(bounds[segment, 0], bounds[segment, 1]):
-            for term in range(len(products)):
-                for column in range(width):
-                    products[term, column] += basis[index, term] * series[index, column]
-        for index in range(bounds[segment, 0], bounds[segment, 1]):
-            for term in range(len(products)):
-                for column in range(width):
-                    series[index, column] -= basis[index, term] * products[term, column]
-            for column in range(width):
-                series[index, column] *= weights[segment]
-    return series
-
-
-class StackedReadings:
-    """Segments on one timeline, transformed so that their noise is white with a variance of about 1."""
-
-    def __init__(self, fits: Sequence[SegmentFit]) -> None:
-        self.fits, self.trial_seconds = fits, fits[0].model.trial_seconds
-        # No lag carries a response across half of this.
-        self._spacing = 1e4 * self.trial_seconds + 4 * max(fit.design.times[-1] for fit in fits)
-        self.times = np.concatenate([fit.design.times + x * self._spacing for x, fit in enumerate(fits)])
-        rows, values, bases = zip(*map(_whiten_segment, fits), strict=True)
-        self._counts, widths = np.array([basis.shape for basis in bases]).T
-        ends = self._counts.cumsum()
-        self.bounds = np.column_stack([ends - self._counts, ends, widths])
-        self._rows, self._basis = np.concatenate(rows), np.zeros((ends[-1], widths.max()))
-        for (first, end, width), basis in zip(self.bounds.tolist(), bases, strict=True):
-            self._basis[first:end, :width] = basis
-        self._freedoms = np.maximum(
-            self._counts - 1 - np.add.reduceat(self._basis**2, ends - self._counts).sum(1), 1
-        )
-        scales, self._weights = np.array([fit.design.scale for fit in fits]), np.ones(len(fits))
-        self.values = self._project_series(np.concatenate(values).reshape(-1, 1))[:, 0]
-        self._weights /= scales
-        self.residuals = self.values.copy()
-        if any(fit.design.covariates for fit in fits):
-            subtracted = np.concatenate([fit.design.subtracted * fit.design.scale for fit in fits])
-            self.residuals -= self.transform_series(subtracted.reshape(-1, 1))[:, 0]
-        # A segment counts for less if it is noisier than the filter assumes.
-        factors = (
-            np.maximum(np.add.reduceat(self.residuals**2, ends - self._counts) / self._freedoms, 1) ** -0.5
-        )
-        self._weights *= factors
-        self.values *= np.repeat(factors, self._counts)
-        self.residuals *= np.repeat(factors, self._counts)
-
-    def _project_series(self, whitened: FloatArray) -> FloatArray:
-        return _project_segments(whitened, self._basis, self.bounds, self._weights)
-
-    def transform_series(self, series: FloatArray) -> FloatArray:
-        """`series` is in the channel's unit. The filter starts anew in each segment."""
-        return self._project_series(kalman.whiten_series(self._rows, series))
-
-    def count_freedoms(self, is_selected: NDArray[np.bool_]) -> float:
-        return float(self._freedoms @ is_selected[self.bounds[:, 0]])
-
-    def list_trials(self, key: LogKey) -> Trials:
-        starts, positions, is_logged = [], [], []
-        for index, fit in enumerate(self.fits):
-            log = next((x for x in fit.segment.logs if x.key == key), None)
-            times, values = log.get_trials() if log else (np.zeros(1), np.zeros(1))
-            times[0] = -self._spacing / 2
-            starts.append(np.maximum(times, times[0]) + index * self._spacing)
-            positions.append(values)
-            is_logged.append(log is not None)
-        return Trials(np.concatenate(starts), np.concatenate(positions), np.repeat(is_logged, self._counts))
-
-    def compute_columns(self, trials: Trials, targets: FloatArray, lags: FloatArray) -> FloatArray:
-        return self.transform_series(filter_trials(self.times, trials.starts, targets, lags))
 
 
 def _list_candidate_terms(terms: FloatArray, sides: Sequence[FloatArray]) -> FloatArray:
@@ -213,13 +85,13 @@ def _list_candidate_terms(terms: FloatArray, sides: Sequence[FloatArray]) -> Flo
 
 
 def _normalize_terms(terms: FloatArray) -> FloatArray:
-    """Return the distinct `terms` with a coefficient of 1."""
+    """Return `terms` with a coefficient of 1."""
     result = terms.copy()
     result[:, HIGH:] /= np.where(terms[:, HIGH], terms[:, HIGH], terms[:, LOW])[:, None]
     return result + 0.0
 
 
-def _to_rows(*lags: Lag) -> FloatArray:
+def _stack_lags(*lags: Lag) -> FloatArray:
     return np.array([(lag.time_constant, lag.delay) for lag in lags], float)
 
 
@@ -261,10 +133,10 @@ class _Search:
         The delay is negative if the tuner reports its trials late.
         """
         trial_seconds, floor = self.readings.trial_seconds, self.readings.trial_seconds / 3
-        best, limits = _to_rows(start)[0], 4 * _TIME_CONSTANT_TRIALS[-1] * trial_seconds
+        best, limits = _stack_lags(start)[0], 4 * _TIME_CONSTANT_TRIALS[-1] * trial_seconds
         for _ in range(4 * MAX_ITERATION_COUNT):
             lags = best + step * _LAG_OFFSETS * [best[0] + floor, trial_seconds]
-            lags = np.vstack([lags.clip((0.0, -trial_seconds), limits), _to_rows(expected)])
+            lags = np.vstack([lags.clip((0.0, -trial_seconds), limits), _stack_lags(expected)])
             gains = self.score_lags(terms, lags)
             index = int((gains[:-1] > gains[:-1].max() - 0.05).argmax())
             best = lags[index]
@@ -282,14 +154,14 @@ class _Search:
         grid = [
             (trials * trial_seconds, delay) for trials in _TIME_CONSTANT_TRIALS for delay in delays.tolist()
         ]
-        lags = np.vstack([_to_rows(start.expected_lag, start.lag), grid])
+        lags = np.vstack([_stack_lags(start.expected_lag, start.lag), grid])
         return Lag(*lags[self.score_lags(start.terms, lags).argmax()].tolist())
 
     def select_terms(self, terms: FloatArray, lag: Lag) -> tuple[FloatArray, float]:
         """Return the best terms near `terms` with their coefficients, and the sum of squares explained."""
         candidates = _list_candidate_terms(_normalize_terms(terms), self.sides)
         targets = evaluate_terms(self.trials.positions, candidates)
-        columns = self._project_series(self.readings.compute_columns(self.trials, targets, _to_rows(lag)))
+        columns = self._project_series(self.readings.compute_columns(self.trials, targets, _stack_lags(lag)))
         products = np.empty((len(candidates) + 1,) * 2)
         products[:-1, :-1], products[-1, -1] = columns.T @ columns, self.null_sum
         products[-1, :-1] = products[:-1, -1] = self.values @ columns
@@ -335,7 +207,7 @@ class _Search:
         # A few trials can match a large residual by chance, however calm the other readings are.
         is_active = self.mark_active_readings(lag)
         values = self.values[is_active]
-        residuals = values - self.compute_columns(terms, _to_rows(lag))[is_active, 0]
+        residuals = values - self.compute_columns(terms, _stack_lags(lag))[is_active, 0]
         freedoms = len(values) * self.freedoms / self.trials.is_logged.sum() - len(terms)
         total = float(values @ values)
         ratio = total / max(float(residuals @ residuals), 1e-9 * total, 1e-300)
@@ -360,7 +232,7 @@ class _Search:
         explained = []
         for curve in (new, old):
             column = (
-                self.compute_columns(curve.get_terms(), _to_rows(curve.lag))[:, 0]
+                self.compute_columns(curve.get_terms(), _stack_lags(curve.lag))[:, 0]
                 if curve
                 else 0 * self.values
             )
@@ -381,7 +253,7 @@ def fit_curves(
 
     def compute_columns(key: LogKey) -> FloatArray:
         targets = evaluate_terms(trials[key].positions, curves[key].get_terms())
-        return readings.compute_columns(trials[key], targets, _to_rows(curves[key].lag))
+        return readings.compute_columns(trials[key], targets, _stack_lags(curves[key].lag))
 
     columns = {key: compute_columns(key) for key in known if key in logged}
     for key, start in starts.items():

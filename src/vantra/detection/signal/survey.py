@@ -8,10 +8,11 @@ from numpy.typing import NDArray
 from scipy.signal import lfilter
 
 from vantra.detection.evidence import LogKey, ParameterLog, Table
-from vantra.detection.signal.curve_search import CurveStart, StackedReadings
+from vantra.detection.signal.curve_search import CurveStart
 from vantra.detection.signal.curves import RAMP, STEP, evaluate_terms, filter_trials
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.responses import MAX_LONG_DELAY_TRIALS
+from vantra.detection.signal.stacking import StackedReadings
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
