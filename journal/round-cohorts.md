@@ -68,6 +68,22 @@ A collision limit of 7% cost the same as 15%, and 50% cost 3.5% more. On 200 mix
 
 Seed 317 fits either way. It paid 1% and 6% for these, and had half of its couplings after 68 and 53 hours instead of 106.
 
+### Frequent faults
+
+The last loops of a sweep receive all of a scenario's faults, so `--harsh --faults --loops 16` is a model of that phase.
+These are whole simulations of 6 to 8 of the seeds 1 to 8.
+
+| pulses narrow once fewer than this fraction of the experiments complete | pairs open after a week, median |
+| --- | --- |
+| Never | 27% |
+| 0.35, as at e847266 (which itself left 17%) | 18% |
+| 0.7 | 4% |
+| 1.0 | 2% |
+| 1.4 of them, down to 0.15 of their width | 11% |
+
+They now narrow from 0.75, where experiments are also divided. Shorter or longer rounds, and more or no redundancy, changed
+nothing. [sweep-tail.md](sweep-tail.md) had only tried to narrow them less.
+
 ## What failed
 
 | attempt | result |
@@ -83,7 +99,7 @@ Seed 317 fits either way. It paid 1% and 6% for these, and had half of its coupl
 | Trains as urgent as retests | 8% more; half of the couplings only 8% sooner |
 | Staggered starts on every fleet | 1% to 2% more on unmixed, uncapped ones |
 
-[round-cohorts.diff](round-cohorts.diff) has these variants as switches.
+[round-cohorts.diff](round-cohorts.diff) applies to 0b25831, and has most of these variants as switches in the variable `X`.
 
 ## Left
 

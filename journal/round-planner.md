@@ -1,5 +1,7 @@
 # Planning rounds for varied fleets
 
+[round-cohorts.md](round-cohorts.md) supersedes the handling of the held limit, of repeated pulses and of the deadline.
+
 ## Problem
 
 On varied fleets f012e28 cost 9.7 times the roofline in the geometric mean, and half of its sweeps exceeded a week. Held time

@@ -21,8 +21,7 @@ MAX_JOB_FRACTION = 0.28
 # A fault voids a whole experiment. While that is frequent, a job repeats a part of about this length.
 MAX_PLAIN_VOID_FRACTION = 0.25
 PART_CELLS = 12
-# If fewer than this fraction of the parts complete, their pulses narrow in proportion, down to a floor.
-MIN_COMPLETED_FRACTION = 0.35
+# Its pulses narrow in proportion to the fraction of the parts that complete, down to this floor.
 MIN_WIDTH_RATIO = 0.25
 # Where its locks would be idle, a job grows to this many times its length, and to at least this length.
 REDUNDANCY = 3.0
@@ -191,7 +190,7 @@ def shape_jobs(
         np.maximum(MAX_JOB_FRACTION * limits.total_cells, 2 * PART_CELLS), limits.total_cells
     )
     if is_faulty := demand.void_fraction > MAX_PLAIN_VOID_FRACTION:
-        width_ratio = np.clip((1 - demand.void_fraction) / MIN_COMPLETED_FRACTION, MIN_WIDTH_RATIO, 1.0)
+        width_ratio = max((1 - demand.void_fraction) / (1 - MAX_PLAIN_VOID_FRACTION), MIN_WIDTH_RATIO)
         widths = round_up(width_ratio * blocks.width_cells)
         counts = np.maximum(
             PART_CELLS // (2 * widths), np.where(blocks.train_cell_counts > 0, MIN_CELL_COUNT // 2, 1)
