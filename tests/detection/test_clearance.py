@@ -60,7 +60,7 @@ class Hold:
     def draw_noise(self, seed):
         return np.random.default_rng(seed).normal(size=len(self.times))
 
-    def is_cleared(self, channel, values, explorers=()):
+    def is_cleared(self, channel, values, explorers=(), has_train=False):
         """Add a segment with `values` to `channel`, and return whether the first test is then cleared."""
         segments, senders = channel.model.segments, range(len(self.edges))
         tables = (
@@ -74,7 +74,7 @@ class Hold:
             Segment(1e4 * len(segments), 100.0, *(x.tobytes() for x in tables), [0.0], explorers, [])
         )
         pairs = [PairEvidence(str(x), 0.0) for x in range(1 + channel.tests["sender"].max())]
-        update_tests(channel, set(senders), PairContext(pairs, {}, senders, ()))
+        update_tests(channel, set(senders), PairContext(pairs, {}, senders, senders if has_train else (), {}))
         return not channel.mark_uncleared(channel.planned_ranges)[0]
 
 
@@ -104,7 +104,9 @@ def test_no_response_of_the_contract_is_cleared_without_noise(fields, bound, max
     hold = next(x for x in map(Hold, range(2, 100)) if x.is_cleared(build_channel(**fields), 0.0))
     lags = [Lag(0.0, delay) for delay in np.arange(0, bound + max_delay + 1, TRIAL).tolist()]
     lags += [Lag(bound * share, bound * (1 - share)) for share in (0.3, 0.7)]
-    lags += [Lag(bound + x, max_delay * y) for x in (0.0, 50.0, 250.0, 600.0) for y in (0, 0.5, 1)]
+    lags += [
+        Lag(bound + x, max_delay * y) for x in (0.0, 50.0, 250.0, 600.0) for y in (0, 0.43, 0.5, 0.83, 1)
+    ]
     cleared = []
     for lag in lags:
         size = factor * MIN_EFFECT * (1 + max(lag.total_seconds - bound, 0) / (3 * TRIAL))
@@ -188,6 +190,26 @@ def test_sharp_response_on_a_slow_channel_is_not_taken_for_level_shifts(delay):
     hold.is_cleared(channel, 10 * hold.compute_response(Lag(0.0, delay)) + hold.draw_noise(0))
     assert channel.tests["effect"][0] == pytest.approx(10, rel=0.1)
     assert channel.tests["score"][0] > 10
+
+
+def test_edge_of_a_slow_response_of_the_smallest_size_is_not_taken_for_a_level_shift():
+    """A shift would remove the looks in which the response is largest, and leave the others to clear it."""
+    hold, lag, cleared_count = Hold(4), Lag(600.0), 0
+    response = MIN_EFFECT * (1 + 600 / 3 / TRIAL) * hold.compute_response(lag)
+    for seed in range(0, 600, 4):
+        channel = build_channel()
+        cleared_count += any(hold.is_cleared(channel, response + hold.draw_noise(seed + x)) for x in range(4))
+    assert cleared_count <= 15
+
+
+@pytest.mark.parametrize("cause", range(3))
+def test_late_response_keeps_every_sender_open_that_could_have_caused_it(cause):
+    hold, channel = Hold(4, sender_count=3), build_channel(sender_ids="bcd")
+    rise, fall = Lag(40.0, (21 - 8 * cause) * TRIAL - 20).compute_step_responses(
+        hold.times, hold.edges[cause]
+    )
+    hold.is_cleared(channel, 12 * (rise - fall) + hold.draw_noise(0))
+    assert channel.mark_uncleared(channel.planned_ranges)[::2].all()
 
 
 def test_lag_family_has_every_delay_up_to_a_declared_bound_within_half_a_trial():

@@ -59,6 +59,16 @@ def test_rates_hold_at_exactly_min_effect(name):
     check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
 
 
+def test_pooled_miss_rate_has_not_doubled():
+    """About 4.5% are missed. The bound is 3 standard errors above that, and 2.5 below twice as many."""
+    results = []
+    for seed in range(28):
+        scenario = build_uniform_scenario(SIGNAL_KINDS["white"], Settings(), 12, 0.25, 2, seed)
+        verdicts = IdealSweep(scenario, seed).run_rounds()
+        results += (verdicts[x.sender, x.receiver].coupled for x in scenario.plant.couplings)
+    assert results.count(False) <= 0.066 * len(results)
+
+
 def test_more_coupled_neighbors_than_may_hold_leave_couplings_undecided():
     scenario = build_uniform_scenario(SIGNAL_KINDS["held_fraction"], Settings(), 12, 0.25, 2, 0)
     sweep = IdealSweep(scenario, 0)

@@ -66,7 +66,9 @@ class _HoldAnalyzer:
         train_ids = (context.round_index.experiments[x].sender for x in self.hold.confirmations)
         self.train_senders = {ledger.sender_indexes[x] for x in train_ids if x in ledger.sender_indexes}
         verdicts = {verdict.sender: verdict for verdict in state.verdicts}
-        self.pair_context = PairContext(ledger.pairs, verdicts, self.measured_senders, self.train_senders)
+        self.pair_context = PairContext(
+            ledger.pairs, verdicts, self.measured_senders, self.train_senders, ledger.topology.loops
+        )
 
     def analyze_channels(self) -> None:
         ledger = self.ledger
@@ -126,7 +128,10 @@ class _HoldAnalyzer:
         ledger, channel = self.ledger, self.ledger.channels[index]
         model, has_own_push = channel.model, any(push.sender == ledger.loop.id for push in pushes)
         is_pending = (
-            ledger.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges)) & ledger.is_open
+            ledger.mark_senders(
+                channel, channel.mark_uncleared(channel.planned_ranges) | (not channel.is_calibrated)
+            )
+            & ledger.is_open
         )
         senders = {
             x

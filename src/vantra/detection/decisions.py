@@ -165,7 +165,8 @@ class Decisions:
         pair = self._ledger.pairs[self._ledger.sender_indexes[trace.sender]]
         pair.is_confirmed, earlier = True, self._known.get(pair.sender)
         # An earlier train of the attempt may have missed the response, so only the last one dates it.
-        spans = [*traces[-1].push_windows, *((x.time, x.time) for x in pair.observed_responses)]
+        test = trace.channel, self._ledger.channels[suspect.channel].tests["probe"][suspect.test]
+        spans = [(x.time, x.time) for x in pair.observed_responses if (x.channel, x.probe) == test]
         self._add_verdict(
             suspect,
             [x.token for x in traces],
@@ -175,13 +176,20 @@ class Decisions:
             threshold=edges.threshold,
             p_value=edges.p_value,
             baseline=traces[-1].fitted_readings[0],
-            evidence_spans=tuple(merge_spans(spans)),
+            evidence_spans=tuple(merge_spans([*spans, *traces[-1].push_windows])),
             earlier_bounds=earlier.bounds if earlier and earlier.sweep_id != self._state.sweep_id else (),
         )
 
     def _list_effects(self, sender: int, verdict: Verdict) -> list[Effect]:
         """Return the confirmed effect, and then the pair's other visible effects."""
-        effects = {(verdict.channel, verdict.probe_index): verdict.list_effects()[0]}
+        push_seconds = self._ledger.pairs[sender].push_seconds
+        min_effects = {channel.model.id: channel.min_effect for channel in self._ledger.channels}
+        confirmed = replace(
+            verdict.list_effects()[0],
+            longest_push_seconds=push_seconds.get(verdict.probe_index),
+            min_effect=min_effects.get(verdict.channel),
+        )
+        effects = {(verdict.channel, verdict.probe_index): confirmed}
         for channel in self._ledger.channels:
             model, tests = channel.model, channel.tests
             for test in tests[(tests["sender"] == sender) & (tests["score"] > VISIBLE_SCORE)]:
@@ -196,7 +204,7 @@ class Decisions:
                     baseline,
                     lag_seconds,
                     "variance" if test["is_variance"] else "mean",
-                    self._ledger.pairs[sender].push_seconds.get(probe),
+                    push_seconds.get(probe),
                     channel.min_effect,
                 )
         return list(effects.values())

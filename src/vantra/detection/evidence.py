@@ -75,6 +75,7 @@ class Segment(msgspec.Struct, array_like=True):
     transient_starts: list[float]  # When the loop's own parameters, or an unknown push, returned to neutral.
     explorers: bytes
     logs: list[ParameterLog]
+    exposure: tuple[float, float] | None = None  # Unused. It keeps the position of the later fields.
     is_fitted: bool = False  # The model has learned from it, and `logs` has only those that may matter.
 
     @property
@@ -102,6 +103,8 @@ class Neighbor(msgspec.Struct, array_like=True):
     curves: dict[str, Curve] = {}  # The responses to its reported trials, by parameter.
     explored_count: int = 0  # Readings during its reported trials.
     loss: float = 0.0  # The mean logarithm of the factor by which they raised the variance of the looks.
+    sizing_seconds: float = 0.0  # The time constant of a response that only longer pushes size; else 0.
+    has_long_delay: bool = False  # Several looks show a delay that only `LagRange.DELAYED` covers.
 
     @property
     def largest_size(self) -> float:

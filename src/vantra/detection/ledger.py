@@ -101,7 +101,12 @@ class Ledger:
     def mark_screened_tests(self, channel: ChannelState, is_coupled: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Mark the tests that need more pulses. A visible effect of a sender in `is_coupled` needs none."""
         is_open = self.is_open[channel.tests["sender"]]
-        return np.asarray(is_open & channel.mark_unresolved(channel.planned_ranges, is_coupled))
+        is_needed = channel.mark_unresolved(channel.planned_ranges, is_coupled)
+        if not channel.is_calibrated and not (is_open & is_needed).any():
+            is_needed = channel.mark_waiting(
+                is_coupled
+            )  # Cleared tests wait for a noise unit that was withdrawn.
+        return np.asarray(is_open & is_needed)
 
     def list_open_senders(self) -> tuple[str, ...]:
         return tuple(itertools.compress(self.sender_indexes, self.is_open.tolist()))

@@ -11,8 +11,8 @@ from scipy.special import ndtri
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.budget import compute_next_level
-from vantra.detection.inference.calibration import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.neighbors import is_survey_due
+from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal import kalman
@@ -33,7 +33,7 @@ MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
 # After this many time constants, the rest of the loop's own transient is fitted.
 SETTLING_TIME_CONSTANTS = 1.5
 # Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
-MAX_RELATIVE_ERROR = 0.11
+MAX_RELATIVE_ERROR = 0.125
 MAX_SIZING_COUNT = 3
 MAX_CELLS = np.iinfo(np.uint16).max
 
@@ -84,8 +84,7 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
         for sender, neighbor in channel.model.neighbors.items():
             pair, tests = ledger.pairs[sender], channel.tests
             is_due = pair.is_confirmed and ledger.is_open[sender] and pair.sizing_count < MAX_SIZING_COUNT
-            limit = 2 * channel.own_lag.total_seconds + channel.trial_seconds
-            if is_due and neighbor.lag and neighbor.lag.time_constant > limit and len(tests):
+            if is_due and neighbor.sizing_seconds and len(tests):
                 row = int((tests["score"] * (tests["sender"] == sender)).argmax())
                 owner, _, effect, error, score = tests[row].item()[:5]
                 if owner == sender and score > 2 * VISIBLE_SCORE and error > MAX_RELATIVE_ERROR * abs(effect):
@@ -101,7 +100,8 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
     pair, lag = ledger.pairs[sender], channel.build_signal_model().get_lag(sender)
     min_count = count = MIN_CELL_COUNT
     if pair.is_confirmed:
-        width = math.ceil((1 + pair.sizing_count) * lag.time_constant / cell_seconds)
+        seconds = channel.model.neighbors[sender].sizing_seconds
+        width = math.ceil((1 + pair.sizing_count) * seconds / cell_seconds)
     else:
         level = max(compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate), 1e-12)
         while count_schedules(min_count) * level < MIN_TAIL_SCHEDULES:
@@ -223,9 +223,11 @@ def _report_lags(ledger: Ledger, suspects: dict[int, Suspect]) -> dict[str, LagR
             is_confirmed = ledger.pairs[sender].is_confirmed or bool(neighbor.previous_effects)
             for kind in ledger.list_resource_kinds(channel.configuration, sender):
                 report = reports[kind]
-                report.delayed_count += (
-                    neighbor.is_confirmed and (neighbor.lag or Lag(0.0)).delay >= max_delay
-                )
+                # A former coupling's lag is fitted to few looks until it is confirmed again, so meanwhile it
+                # only sustains the policy.
+                is_proven = ledger.pairs[sender].is_confirmed and neighbor.has_long_delay
+                is_delayed = neighbor.is_confirmed and (neighbor.lag or Lag(0.0)).delay >= max_delay
+                report.delayed_count += is_delayed and (is_proven or report.policy.has_long_delays)
                 if channel.is_lagged and channel.model.own_lag.is_verified:
                     report.slower_count += is_confirmed and neighbor.is_slower
                     report.not_slower_count += is_confirmed and not neighbor.is_slower
@@ -252,16 +254,18 @@ def build_payload(ledger: Ledger) -> bytes:
         trains[suspect.channel].append(suspect)
     is_coupled = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
     is_coupled[list(suspects)] = True
-    requests, neighbors = [], []
+    requests, neighbors, unscreened_channels = [], [], []
     channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
     for index, channel in enumerate(ledger.channels[: len(channels)]):
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
         if not (is_screened.any() or trains[index]):
             continue
         requests.append(screening := _request_screening(channel, index, is_screened))
-        if trains[index] and _is_screening_over(
-            ledger, channel, set(screening["sender"].tolist()) - suspects.keys()
-        ):
+        senders = set(screening["sender"].tolist()) - suspects.keys()
+        if is_unscreened := bool(trains[index]) and not _is_screening_over(ledger, channel, senders):
+            unscreened_channels.append(index)
+        # The planner runs the trains of an unscreened channel only in a late sweep, after the first looks.
+        if trains[index] and not (is_unscreened and screening["is_first"].any()):
             requests.append(
                 np.array([_request_train(ledger, x) for x in trains[index]], demand.REQUEST_DTYPE)
             )
@@ -279,5 +283,6 @@ def build_payload(ledger: Ledger) -> bytes:
         channels.tobytes(),
         b"".join(table.tobytes() for table in neighbors),
         _report_lags(ledger, suspects),
+        unscreened_channels=tuple(unscreened_channels),
     )
     return demand.encode_payload(payload)

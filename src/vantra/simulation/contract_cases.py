@@ -45,10 +45,12 @@ class ContractCase(NamedTuple):
 CONTRACT_CASES = {
     "control": ContractCase(),
     "twice_own_lag": ContractCase(30, 60),
+    "faster_than_own_lag": ContractCase(90, 0),
     "six_times_own_lag": ContractCase(30, 180),
     **{f"lag_{seconds}": ContractCase(time_constant_seconds=seconds) for seconds in (60, 180, 600)},
     **{f"delay_{seconds}": ContractCase(delay_seconds=seconds) for seconds in (60, 135, 300)},
     "lag_and_delay": ContractCase(time_constant_seconds=240, delay_seconds=50),
+    "lag_and_long_delay": ContractCase(time_constant_seconds=60, delay_seconds=130),
     "cancelling": ContractCase(is_cancelled=True),
     "variance": ContractCase(moment="variance"),
     "lagged_variance": ContractCase(30, moment="variance"),

@@ -17,6 +17,7 @@ EXCESS_LAG_ERROR = 0.1
 RETAINED_MARGIN_FRACTION = 0.5
 # A late response that level shifts absorb keeps this score, because their sizes are their prior deviations.
 UNEXPLAINED_SCORE = 1.0
+MAX_PURSUIT_COUNT = 4  # A late response that this many looks at a sender do not repeat is not that sender's.
 # A certain response at a lag beyond the bound counts from this part of the size to exclude there.
 MIN_CERTAIN_FRACTION = 0.25
 MIN_DEFICIT_FRACTION = 0.25  # Of a first look's deficit.
@@ -57,17 +58,28 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
     least = deflections[:, is_stated].min(axis=1)
     first = previous["first_deflection"]
     first = np.where(first > 0, first, least * (least >= screening.MIN_DEFLECTION))
-    margins = screening.compute_margins(deflections, np.maximum(first, 1e-9)[:, None], miss_rate)
+    # Pulses are not sized for the other ranges, so their weaker members have no share of the first look.
+    has_share = (first > 0)[:, None] & (
+        (family.ranges & rules.planned_ranges > 0) | (deflections >= first[:, None])
+    )
+    margins = screening.compute_margins(deflections, np.where(has_share, first[:, None], 1e-9), miss_rate)
     is_excluded = (scores + margins < deflections) & ((first > 0) & history.is_measured)[:, None]
     is_retained = scores + RETAINED_MARGIN_FRACTION * screening.compute_first_margin(miss_rate) < deflections
     cleared = ~_combine_ranges(ranges, ~is_excluded)
     is_late = fit.is_placebo & (2 * scores > deflections) & (scores > UNEXPLAINED_SCORE)
-    is_unexplained = (is_late | fit.is_pursued) & ~is_excluded
+    is_pursuing = (fit.look_counts <= MAX_PURSUIT_COUNT)[:, None]
+    is_unexplained = (
+        (is_late | fit.is_pursued) & ~is_excluded & (is_pursuing | (scores > 2 * UNEXPLAINED_SCORE))
+    )
     cleared *= ~(is_unexplained.any(axis=1) | ((fit.spreads.log_likelihoods > 0) & ~fit.is_partial))
     cleared |= previous["cleared"] & ~_combine_ranges(ranges, ~is_retained)
-    if rules.min_effect_variance is not None:  # A noise unit that is too large must not clear a response.
-        is_large = is_bounded | (scores > MIN_CERTAIN_FRACTION * deflections)
-        cleared *= ~((np.abs(fit.effects) > CERTAIN_SCORE * fit.errors) & is_large).any(axis=1)
+    # A noise unit that is too large must not clear a response.
+    is_certain = (np.abs(fit.effects) > CERTAIN_SCORE * fit.errors) & (rules.min_effect_variance is not None)
+    is_certain &= is_bounded | (scores > MIN_CERTAIN_FRACTION * deflections)
+    is_certain &= is_pursuing | (
+        (family.ranges != LagRange.DELAYED) | bool(rules.planned_ranges & LagRange.DELAYED)
+    )
+    cleared *= ~is_certain.any(axis=1)
     required_windows, absence_counts, delays = {}, {}, np.zeros(len(sizes))
     for test, assessment in fit.assessments.items():
         if assessment.is_recurrent:
@@ -86,7 +98,9 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
     deficits[is_pending] = screening.compute_deficits(
         scores[is_pending], deflections[is_pending], first[is_pending.nonzero()[0]], miss_rate
     )
-    min_deficit = MIN_DEFICIT_FRACTION * screening.compute_first_deficit(miss_rate)
+    # A shorter pulse than a first one is not told from spikes.
+    fractions = np.where(is_unexplained.any(axis=1) & ~is_cleared, 1.0, MIN_DEFICIT_FRACTION)
+    min_deficit = fractions * screening.compute_first_deficit(miss_rate)
     deficit = np.maximum(deficits.max(axis=1), min_deficit)
     # Each look for an absent response is longer, or a periodic load could be in step with equal ones.
     deficit[list(absence_counts)] = np.array([*absence_counts.values()]) * screening.compute_first_deficit(
@@ -97,6 +111,6 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
         np.where(is_cleared, np.minimum(bounds, sizes[:, 0]), bounds),
         first,
         deficit * (rules.min_effect / sizes[:, 0]) ** 2 * ~is_cleared,
-        np.maximum(delays, ((is_pending | is_unexplained) * family.lags[:, 1]).max(axis=1)),
+        np.maximum(delays, ((is_pending | is_unexplained | is_certain) * family.lags[:, 1]).max(axis=1)),
         required_windows,
     )

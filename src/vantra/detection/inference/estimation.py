@@ -4,6 +4,7 @@
 sizes their responses. Only this module writes the results of the last three.
 """
 
+import math
 from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
@@ -11,7 +12,7 @@ import numpy as np
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, ObservedResponse, PairEvidence, Table
-from vantra.detection.inference.clearing import ClearingRules, decide_tests
+from vantra.detection.inference.clearing import UNEXPLAINED_SCORE, ClearingRules, decide_tests
 from vantra.detection.inference.fitting import update_fit
 from vantra.detection.inference.measurement import (
     CERTAIN_SCORE,
@@ -24,18 +25,21 @@ from vantra.detection.inference.measurement import (
     measure_tests,
     select_member,
 )
+from vantra.detection.inference.neighbors import predict_effects
 from vantra.detection.inference.recurrence import MAX_REFERENCE_COUNT
-from vantra.detection.inference.sizing import size_response
+from vantra.detection.inference.sizing import SLOW_TRIALS, size_response
 from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.regression import MIN_RESPONSE_RATE
-from vantra.experiment.lag import Lag
+from vantra.detection.signal.responses import LagRange
+from vantra.experiment.lag import FloatArray, Lag
+from vantra.fleet.model import Loop
 from vantra.protocol.verdicts import Verdict
 
 # The relative variance of the noise unit, times the number of changes behind it. Consecutive changes of white
 # noise share a reading, which raises it from 1/2.
 UNIT_VARIANCE = 0.75
 SLOWER_RATIO = 1.25  # A neighbor is slower from this multiple of the own lag.
-# A response that an earlier sweep confirmed is a suspect from this score.
+# A response that an earlier sweep, a look or the trial logs have shown is a suspect from this score.
 EXPECTED_SUSPECT_SCORE = 2.0
 
 
@@ -46,6 +50,7 @@ class PairContext(NamedTuple):
     verdicts: Mapping[str, Verdict]  # The saved ones, by sender id.
     measured_senders: Collection[int]  # With a valid look in the newest hold.
     train_senders: Collection[int]  # With a train in it.
+    loops: Mapping[str, Loop]  # By id.
 
 
 def update_tests(channel: ChannelState, senders: set[int] | None, context: PairContext) -> None:
@@ -65,7 +70,9 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
         for name in ("bound", "deficit", "delay", *("cleared", "first_deflection") * channel.is_calibrated):
             tests[name] = getattr(clearances, name)
         _write_responses(context, channel, fit.senders, tests, measurement)
-        _write_suspects(channel, tests, measurement, history)
+        logged_effects = predict_effects(channel, tests, lambda x: context.loops[context.pairs[x].sender])
+        expected_effects = np.where(history.previous_effects, history.previous_effects, logged_effects)
+        _write_suspects(channel, tests, measurement, expected_effects)
         _write_response_times(context, channel, fit.senders, tests, measurement, history)
         for test, windows in clearances.required_windows.items():
             by_channel = context.pairs[tests["sender"][test]].required_windows
@@ -109,7 +116,10 @@ def _load_history(context: PairContext, channel: ChannelState, indexes: IndexArr
                 times.setdefault(test, []).append(response.time)
     is_measured = np.array([x.experiment_count > 0 or x.is_confirmed for x in context.pairs])
     is_measured[list(context.measured_senders)] = True
-    return History(tests, effects, times, is_measured[tests["sender"]])
+    confirmed = [
+        x for x, y in channel.model.neighbors.items() if y.is_confirmed and context.pairs[x].is_confirmed
+    ]
+    return History(tests, effects, times, np.isin(tests["sender"], confirmed), is_measured[tests["sender"]])
 
 
 def _list_confirmed_times(context: PairContext, sender: int, channel_id: str, probe: int) -> list[float]:
@@ -146,6 +156,19 @@ def _write_response_times(
             ]
 
 
+def _score_absorbed_responses(channel: ChannelState, fit: Measurement) -> FloatArray:
+    """Return the score of each sharp response that several looks fit as disturbances, and 0 for the others.
+
+    It gets its lag, so that the next fit offers it as a response before it raises the noise unit.
+    """
+    scores, is_sharp = np.abs(fit.effects) / fit.errors, fit.family.lags[:, 0] <= fit.family.lags[0, 0]
+    is_large = (2 * np.abs(fit.effects) > fit.sizes) & (fit.errors > channel.min_effect)
+    is_large &= np.abs(fit.effects) > 2 * CERTAIN_SCORE * channel.model.noise.scale
+    return np.asarray(
+        scores * (is_large & is_sharp & (scores > UNEXPLAINED_SCORE) & (fit.look_counts > 1)[:, None])
+    )
+
+
 def _write_responses(
     context: PairContext, channel: ChannelState, senders: Sequence[int], tests: Table, fit: Measurement
 ) -> None:
@@ -157,13 +180,17 @@ def _write_responses(
     members = select_member(fit.log_likelihoods)[fit.rows]
     selection = np.arange(len(tests)), members
     scores = np.abs(fit.effects[selection]) / fit.errors[selection] * is_uncleared
-    rows = {*fit.rows[(scores > VISIBLE_SCORE) | (has_spread & is_uncleared)].tolist()}
+    absorbed = _score_absorbed_responses(channel, fit) * is_uncleared[:, None]
+    rows = {*fit.rows[(scores > VISIBLE_SCORE) | (has_spread & is_uncleared) | absorbed.any(axis=1)].tolist()}
     for row in rows.union(row for row, sender in enumerate(senders) if sender in neighbors):
         neighbor = neighbors.pop(senders[row], None) or Neighbor()
         was_noisy, is_selected = bool(neighbor.largest_size), (fit.rows == row) & is_uncleared
-        neighbor.lag, neighbor.size, neighbor.is_slower = None, 0.0, None
+        neighbor.lag, neighbor.size, neighbor.is_slower, neighbor.sizing_seconds = None, 0.0, None, 0.0
+        neighbor.has_long_delay = False
         if (score := scores[is_selected].max(initial=0.0)) > VISIBLE_SCORE:
             _write_visible_response(context, channel, neighbor, tests, is_selected, fit)
+        elif absorbed[is_selected].any() and not has_spread[is_selected].any():
+            neighbor.lag = Lag(*fit.family.lags[absorbed[is_selected].max(axis=0).argmax()].tolist())
         neighbor.size = neighbor.size or float(fit.spreads.effects[is_selected & has_spread].max(initial=0.0))
         if neighbor != Neighbor():
             neighbors[senders[row]] = neighbor
@@ -171,7 +198,7 @@ def _write_responses(
             channel.model.noise.is_stale |= channel.model.noise.is_exposed or bool(neighbor.lag)
     tests["is_variance"] = is_variance = has_spread & (tests["score"] < SUSPECT_SCORE)
     tests["effect"][is_variance] = fit.spreads.effects[is_variance]
-    tests["error"][is_variance] = fit.spreads.errors[is_variance]
+    tests["error"][is_variance] = fit.spreads.errors[is_variance] * math.sqrt(2 * UNIT_VARIANCE)
     tests["score"][is_variance] = np.sqrt(fit.spreads.log_likelihoods[is_variance])
     tests["score"] *= is_uncleared
 
@@ -196,9 +223,15 @@ def _write_visible_response(
         is_finite = is_sender & np.isfinite(fit.errors[:, member])
         sizes[probes[is_finite]] = np.abs(fit.effects[is_finite, member])
         start = Lag(*fit.family.lags[member].tolist())
-        response = size_response(channel, fit.fits, fit.weights[:, row], sender, start, sizes)
+        score = float((np.abs(fit.effects) / fit.errors)[is_sender, member].max())
+        response = size_response(channel, fit.fits, fit.weights[:, row], sender, start, sizes, score)
         if response.lag != own_lag and (member or response.lag_gain > LAG_PENALTY):
             neighbor.lag = response.lag
+        is_slow = response.lag.time_constant > 2 * own_lag.total_seconds + channel.trial_seconds
+        neighbor.sizing_seconds = max(
+            response.lag.time_constant * (is_slow or channel.model.sensor.is_coarse),
+            min(response.slow_seconds, SLOW_TRIALS * channel.trial_seconds),
+        )
         is_sized = is_selected & is_finite
         tests["effect"][is_sized], tests["error"][is_sized] = (
             response.effects[probes[is_sized]],
@@ -211,14 +244,21 @@ def _write_visible_response(
     # The sender's other probes have the same lag. Under any other, this response leaks into them.
     is_small = np.abs(tests["effect"]) + 2 * tests["error"] < fit.sizes[:, member]
     tests["deficit"][is_selected & ~is_visible & is_small & is_visible.any()] = 0.0
+    is_delayed, selected = fit.family.ranges == LagRange.DELAYED, is_visible.nonzero()[0].tolist()
+    is_repeated = any(fit.assessments[x].support > VISIBLE_SCORE for x in selected if x in fit.assessments)
+    neighbor.has_long_delay = is_repeated and bool(
+        gains[is_delayed].max() > gains[~is_delayed].max() + 2 * LAG_PENALTY
+    )
     if neighbor.lag:
         neighbor.is_slower = neighbor.lag.total_seconds > SLOWER_RATIO * own_lag.total_seconds
     elif gains[1] < gains[0] - LAG_PENALTY / 2:
         neighbor.is_slower = False
 
 
-def _write_suspects(channel: ChannelState, tests: Table, fit: Measurement, history: History) -> None:
-    is_expected = (history.previous_effects * tests["effect"] > 0) & (tests["failure_count"] == 0)
+def _write_suspects(
+    channel: ChannelState, tests: Table, fit: Measurement, expected_effects: FloatArray
+) -> None:
+    is_expected = (expected_effects * tests["effect"] > 0) & (tests["failure_count"] == 0)
     tests["is_suspect"] = tests["score"] > np.where(is_expected, EXPECTED_SUSPECT_SCORE, SUSPECT_SCORE)
     are_disturbances_rare = channel.model.noise.disturbance_rate < MIN_RESPONSE_RATE / 2
     for test in (tests["is_suspect"] & ~is_expected).nonzero()[0].tolist():
@@ -233,6 +273,6 @@ def _write_suspects(channel: ChannelState, tests: Table, fit: Measurement, histo
         if assessment and assessment.is_contradicted:
             tests["is_suspect"][test] = assessment.is_repeated
         elif needs_second_look:
-            tests["is_suspect"][test] = (
-                fit.look_counts[test] - len(assessment.weights if assessment else ()) > 1
+            tests["is_suspect"][test] = fit.look_counts[test] > 1 and (
+                tests["is_variance"][test] or not assessment or assessment.support > EXPECTED_SUSPECT_SCORE
             )

@@ -1,5 +1,6 @@
 """The probability that a disturbance or another sender imitates the response that a look shows."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -16,6 +17,8 @@ from vantra.experiment.lag import Lag
 
 # The weight of `MIN_DISTURBANCE_RATE` as the prior rate of large disturbances, in readings.
 PRIOR_READING_COUNT = 100
+# A few holds say little of rare large disturbances, so at least this part of all are taken to be such.
+EDGE_SHARE = 0.5
 # The probability that a disturbance which starts with a pulse also ends with it.
 WIDTH_MATCH_PROBABILITY = 0.25
 
@@ -47,6 +50,19 @@ def _mark_pulse_readings(
     pulses = fit.design.pulses[is_selected[fit.design.pulses[:, 0].astype(int)]]
     times = fit.design.times[:, None] - delay
     return np.asarray(((times > pulses[:, 1] - padding) & (times < pulses[:, 2] + padding)).any(axis=1))
+
+
+def compute_local_noise(fit: SegmentFit, look: int, lag: Lag) -> float:
+    """Return by what factor the readings around a look are noisier than its error assumes, at least 1."""
+    is_look, padding = (
+        np.arange(len(fit.design.looks)) == look,
+        MAX_EXCESS_DELAY_TRIALS * fit.model.trial_seconds,
+    )
+    changes = np.diff(fit.design.values - fit.design.columns @ fit.coefficients)
+    squares = np.sort(changes[_mark_pulse_readings(fit, is_look, lag.delay, padding)[1:]] ** 2)
+    # The largest may be the edges of a response that starts or ends within a pulse.
+    variance = squares[:-2].sum() / max(len(squares) - 2, 1) / 2
+    return math.sqrt(max(variance / fit.variance_factor, 1.0))
 
 
 def _compute_edge_rate(
@@ -94,6 +110,7 @@ def compute_imitation_probability(
     ) > 1:
         return MIN_RESPONSE_RATE  # Partial probes have many short pulses, which rare spikes match.
     probability = _compute_edge_rate(channel, fits, sender, size, lag.delay, is_spread or is_short)
+    probability = max(probability, channel.model.noise.disturbance_rate * EDGE_SHARE)
     is_disturbed = mark_disturbances(fit, size / 2, True) & _mark_pulse_readings(
         fit, is_look, lag.delay, trial_seconds
     )
@@ -118,6 +135,12 @@ def compute_imitation_probability(
         # A slow response also resembles the decay of a neighbor's trials from before the hold.
         if other != sender and ((is_active and 2 * neighbor.largest_size > size) or (is_slow and is_lasting)):
             return ACTIVE_FRACTION  # A misfit of that response shows as often as an intermittent one.
+    if (
+        is_slow
+        and (pulse_looks == look).sum() == 1
+        and lag.time_constant > reading_count * channel.period_seconds
+    ):
+        return probability + MIN_RESPONSE_RATE  # It outlasts its only pulse, as a level shift would.
     max_delay = own.delay + MAX_EXCESS_DELAY_TRIALS * trial_seconds
     if not channel.policy.has_long_delays and lag.delay <= max_delay:
         is_rival &= rival_delays <= max_delay * is_late(channel, lag)

@@ -15,6 +15,7 @@ from vantra.detection.evidence import Neighbor, Table
 from vantra.detection.inference.fitting import ChannelFit
 from vantra.detection.inference.imitation import (
     compute_imitation_probability,
+    compute_local_noise,
     is_late,
     is_replicated,
     mark_disturbances,
@@ -60,6 +61,7 @@ class History(NamedTuple):
     tests: Table  # Their previous rows.
     previous_effects: FloatArray  # From the verdict of an earlier sweep, or 0.
     response_times: Mapping[int, Sequence[float]]  # By test, of responses whose readings are gone.
+    is_confirmed: BoolArray  # A train of this sweep has confirmed the pair through this channel.
     is_measured: BoolArray  # The pair has an experiment of this sweep.
 
 
@@ -77,7 +79,7 @@ class Spreads(NamedTuple):
 
 def _summarize_spreads(sums: FloatArray) -> Spreads:
     """`sums` are rows of `measure_spreads`."""
-    log_likelihoods, excess, weights = sums.T
+    log_likelihoods, excess, weights = sums.T[:3]
     effects = np.sqrt(np.maximum(excess, 0.0) / (weights + 1e-9))
     return Spreads(log_likelihoods, effects, effects / np.sqrt(weights + 1e-9))
 
@@ -162,6 +164,11 @@ class _Measurer:
         for row, sender in enumerate(fit.senders):
             if lag := channel.model.neighbors.get(sender, Neighbor()).lag:
                 self.lags[row, -1] = lag.time_constant, lag.delay
+        # A train has shown the delay of a confirmed response, so a much later one is another sender's.
+        is_confirmed = np.bincount(self.rows, history.is_confirmed, len(fit.senders)) > 0
+        self.is_refuted = is_confirmed[:, None] & (
+            self.lags[..., 1] > self.lags[:, -1:, 1] + MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
+        )
         table = channel.min_effect * np.minimum(table, table[:, :1])
         self.deviations = table[:, None] * np.append(family.factors, 1.0)[:, None]
         self.deviations[:, -1] = self.deviations[:, 0] * (1 + self.lags[:, -1:, 0] / channel.trial_seconds)
@@ -219,7 +226,9 @@ class _Measurer:
             )
 
     def estimate_effects(self, weights: FloatArray) -> Estimates:
-        return self.equations.estimate_effects(self.equations.sum_equations(weights), self.deviations)
+        estimates = self.equations.estimate_effects(self.equations.sum_equations(weights), self.deviations)
+        estimates.log_likelihoods[self.is_refuted] = 0.0
+        return estimates
 
     def estimate_looks(self, log_likelihoods: FloatArray) -> tuple[FloatArray, FloatArray, IndexArray]:
         """Return the effect and the error of each look, and by sender the member under which they hold.
@@ -236,7 +245,7 @@ class _Measurer:
                 selected = part_rows[is_selected]
                 gains = self.equations.estimate_effects(equations[is_selected], self.deviations[selected])[2]
                 totals[selected] += gains * (gains.max(axis=1) > min_gain)[:, None]
-        members = select_member(np.maximum(log_likelihoods, totals) / factor)
+        members = select_member(np.maximum(log_likelihoods, totals * ~self.is_refuted) / factor)
         estimates = self.equations.estimate_effects(
             np.concatenate([y[np.arange(len(x)), members[x], None] for x, y in parts]),
             self.deviations[rows, members[rows], None],
@@ -246,11 +255,15 @@ class _Measurer:
         selection = positions, 0, self.probes[table.tests]
         return estimates.effects[selection], estimates.errors[selection] * factor**0.5, members
 
-    def assess_tests(self, log_likelihoods: FloatArray) -> dict[int, LookAssessment]:
+    def assess_tests(self, log_likelihoods: FloatArray, weights: FloatArray) -> dict[int, LookAssessment]:
         channel, table, history = self.channel, self.looks, self.history
         effects, errors, members = self.estimate_looks(log_likelihoods)
         spreads = _summarize_spreads(table.spreads)
-        errors = np.sqrt(errors**2 + spreads.compute_mean_variances())
+        shares = 1 / (1 + spreads.compute_mean_variances() / errors**2)
+        # Such a look counts for less. If its test is known to raise the spread, the pooled error has that.
+        is_chance = ~history.tests["is_variance"][table.tests]
+        np.minimum.at(weights, (table.fit_indexes, self.rows[table.tests]), np.where(is_chance, shares, 1.0))
+        errors = errors / np.sqrt(shares)
         expected, sizes = history.previous_effects[table.tests], self.sizes[table.tests, 0]
         is_shown = (np.abs(effects) > CERTAIN_SCORE * errors) | (
             effects * np.sign(expected) > VISIBLE_SCORE * errors
@@ -282,7 +295,11 @@ class _Measurer:
                 )
                 if has_spread[index] and spreads.log_likelihoods[index] < CERTAIN_SCORE**2 / 2:
                     probability += PARTIAL_IMITATION_PROBABILITY
-                probability = min(probability + float(ndtr(-size / error) * is_shown[index]), 1.0)
+                probability = min(
+                    probability
+                    + float(ndtr(-size / error / compute_local_noise(fit, look, lag)) * 2 * is_shown[index]),
+                    1.0,
+                )
             pulses = fit.design.pulses
             time = fit.segment.start + float(pulses[(pulses[:, 0] == look).argmax(), 1])
             looks[test].append(
@@ -303,12 +320,16 @@ class _Measurer:
         }
 
     def pool_spreads(self, assessments: Mapping[int, LookAssessment]) -> Spreads:
-        table, sums = self.looks, np.zeros((len(self.rows), 3))
+        table, sums = self.looks, np.zeros((len(self.rows), 4))
         is_used = np.ones(len(table.tests), bool)
         for test, assessment in assessments.items():
             for fit_index in assessment.steady_fits:
                 is_used &= (table.tests != test) | (table.fit_indexes != fit_index)
         np.add.at(sums, table.tests[is_used], table.spreads[is_used])
+        # If trains do not confirm a response of the mean, its readings may be those of a smaller rise.
+        has_failure = (self.history.tests["failure_count"] > 0) | self.history.tests["is_variance"]
+        has_failed = np.isin(self.rows, self.rows[has_failure]) & (sums[:, 3] > CERTAIN_SCORE)
+        sums[has_failed, 0] = sums[has_failed][:, [0, 3]].max(axis=1)
         return _summarize_spreads(sums)
 
     def mark_placebos(self) -> BoolArray:
@@ -335,7 +356,7 @@ def measure_tests(
     measurer = _Measurer(channel, fit, indexes, history)
     weights, rows = np.ones((len(measurer.fits), len(fit.senders))), measurer.rows
     estimates = measurer.estimate_effects(weights)
-    assessments = measurer.assess_tests(estimates.log_likelihoods)
+    assessments = measurer.assess_tests(estimates.log_likelihoods, weights)
     # A sender's probes are fitted together, so they share a weight. A recurrent response sets it.
     recurrent_rows = {rows[test] for test, x in assessments.items() if x.is_contradicted}
     for test, assessment in assessments.items():

@@ -1,8 +1,8 @@
 """Weigh a test's looks when they disagree: was the response a disturbance, or is it not always active?
 
 A response that is clearly not zero may be intermittent, or active at some times of day. The first is ruled
-out by enough looks without it. The second is ruled out by one just before and one just after the time of
-day at which it showed: a response that is active for two hours on end is active in one of them.
+out by enough looks without it. The second is ruled out by looks within an hour of the time of day at which it
+showed. A confirmed coupling needs them on both sides of that time, because it is active on at least one.
 """
 
 import math
@@ -21,6 +21,7 @@ INTERMITTENT_PROBABILITY = 0.002
 ACTIVE_FRACTION = 0.5
 # Looks without the response before a test waits for its time of day. An intermittent one often shows in them.
 RETRY_COUNT = 2
+MAX_RETRY_COUNT = 8
 MAX_REFERENCE_COUNT = 3  # Times of day that are offered to the planner.
 
 
@@ -39,6 +40,7 @@ class Look(NamedTuple):
 
 class LookAssessment(NamedTuple):
     weights: dict[int, float]  # By fit index, for the looks that disagree.
+    support: float  # The response in standard errors without its strongest look.
     is_recurrent: bool = False  # A response has shown that the looks do not rule out.
     is_contradicted: bool = False  # A recurrent response is absent from a look that disagrees.
     is_repeated: bool = False  # It has shown more than once, or in the newest look.
@@ -75,13 +77,17 @@ def _excludes_size(looks: Sequence[Look], size: float, margin: float) -> bool:
     return abs(effect) + margin * error < size
 
 
-def _list_missing_windows(looks: Sequence[Look], time: float, size: float, margin: float) -> list[TimeSpan]:
+def _list_missing_windows(
+    looks: Sequence[Look], time: float, size: float, margin: float, is_confirmed: bool
+) -> list[TimeSpan]:
     """Return the windows around the time of day of `time` in which `looks` do not exclude `size`."""
-    windows, length = [], TIME_OF_DAY_TOLERANCE_SECONDS
-    for start in (int(time) - length, int(time) + 1):
-        if not _excludes_size([x for x in looks if (x.time - start) % DAY_SECONDS < length], size, margin):
-            windows.append((start % DAY_SECONDS, start % DAY_SECONDS + length))
-    return windows
+    time, hour = int(time), TIME_OF_DAY_TOLERANCE_SECONDS
+    windows = [(time - hour, hour), (time + 1, hour)] if is_confirmed else [(time - hour, 2 * hour)]
+    return [
+        (start % DAY_SECONDS, start % DAY_SECONDS + length)
+        for start, length in windows
+        if not _excludes_size([x for x in looks if (x.time - start) % DAY_SECONDS < length], size, margin)
+    ]
 
 
 def assess_looks(
@@ -97,10 +103,18 @@ def assess_looks(
     A response of `earlier_effect` (0 if unknown) showed at `earlier_times`, whose readings are gone.
     """
     shown = [x for x in looks if x.imitation_probability]
-    sign = earlier_effect or min(shown, key=lambda x: x.imitation_probability or 1.0).effect if shown else 0.0
+    sign = (
+        earlier_effect or min(shown, key=lambda x: x.imitation_probability or 1.0).effect
+        if shown
+        else earlier_effect
+    )
     responses = [x for x in shown if x.has_variance_response or x.effect * sign > 0]
     weights = _weigh_looks(looks, looks) if len(looks) > 1 else {}
-    unshown = LookAssessment(weights)
+    agreeing = sorted((x for x in looks if x.fit_index not in weights), key=lambda x: abs(x.effect) / x.error)
+    rest, error = _pool_looks(agreeing[:-1])
+    unshown = LookAssessment(
+        weights, rest / error * math.copysign(1.0, agreeing[-1].effect) if agreeing else 0.0
+    )
     if not responses and not earlier_times:
         return unshown
     odds = (1.0 if earlier_times else INTERMITTENT_PROBABILITY / ACTIVE_FRACTION) * math.prod(
@@ -111,9 +125,11 @@ def assess_looks(
     )
     others, size = [x for x in looks if x not in responses], max(size, effect / 2)
     absences = [x for x in others if _excludes_size([x], max(size, effect), margin)]
-    response_times = tuple(x.time for x in responses) if odds >= 1 else ()
-    references = [*earlier_times, *response_times][-MAX_REFERENCE_COUNT:]
-    missing = [_list_missing_windows(others, x, size, margin) for x in references]
+    # Evidence around any one of these times suffices, so none may be of a look that is likely a disturbance.
+    credible = [x for x in responses if (x.imitation_probability or 1.0) <= INTERMITTENT_PROBABILITY]
+    response_times = tuple(x.time for x in credible or responses * (not earlier_times)) if odds >= 1 else ()
+    references = [*(earlier_times or response_times)][-MAX_REFERENCE_COUNT:]
+    missing = [_list_missing_windows(others, x, size, margin, bool(earlier_effect)) for x in references]
     fewest = min(map(len, missing), default=0)
     # Weak looks rule out together what none does alone, as often as their information allows.
     absence_count = len(absences) + sum(
@@ -124,12 +140,16 @@ def assess_looks(
     voters = [x for x in responses if not x.has_variance_response]
     steady_fits = tuple(x.fit_index for x in absences) if responses and not voters else ()
     # If the other looks show a smaller response, it is always active, and a disturbance added to it.
-    if voters and _pool_looks(others)[0] * math.copysign(1.0, sign) < OUTLIER_SCORE * _pool_looks(others)[1]:
+    rest, error = _pool_looks(others)
+    rest_score = rest / error * math.copysign(1.0, sign)
+    if voters and rest_score < OUTLIER_SCORE:
         weights = _weigh_looks(looks, voters)
     is_newest_shown = bool(looks and looks[-1] in responses)
-    is_waiting = absence_count >= RETRY_COUNT and not is_newest_shown
+    # A part of the response in the other looks is more likely confirmed by more of them than at another time.
+    is_waiting = not is_newest_shown and absence_count >= (MAX_RETRY_COUNT if rest_score > 1 else RETRY_COUNT)
     return LookAssessment(
         weights,
+        unshown.support,
         is_recurrent=True,
         is_contradicted=bool(steady_fits or (voters and any(x.fit_index in weights for x in absences))),
         is_repeated=is_newest_shown or len(responses) + bool(earlier_times) > 1,

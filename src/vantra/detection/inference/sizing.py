@@ -24,10 +24,16 @@ SLOW_PART_ODDS = 0.02
 OWN_LAG_ERROR_WEIGHT = 0.05
 # The prior deviation of an effect, as a multiple of `min_effect` at its lag or of its estimate.
 PRIOR_MULTIPLE = 3.0
+# The noise model is uncertain too, most of all at long periods. Errors grow by a factor from the first of
+# these, without a lag, to the second. It is halfway at a time constant of `SLOW_TRIALS`.
+NOISE_ERROR_FACTORS = (1.15, 1.5)
+SLOW_TRIALS = 20
+MIN_SLOW_PART_PROBABILITY = 0.1  # From which longer pushes are worth their cost.
 # A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
 MAX_CELL_SHARE = 0.6
 ZOOM_FACTOR = 2.5
 MAX_GRID_COUNT = 6
+MAX_SCORE = 1e4  # No plant fits a lag more precisely, and rounding errors would dominate.
 NEGLIGIBLE_PROBABILITY = 1e-4
 _QUANTILES = ndtri((np.arange(60) + 0.5) / 60)  # Equally likely values of a standard normal variable.
 
@@ -35,7 +41,7 @@ _QUANTILES = ndtri((np.arange(60) + 0.5) / 60)  # Equally likely values of a sta
 class SizedResponse(NamedTuple):
     lag: Lag  # The most probable single lag.
     lag_gain: float  # Its log-likelihood, relative to the own lag.
-    slow_seconds: float  # The time constant of a further, slow part if there probably is one; else 0.
+    slow_seconds: float  # The time constant of a further, slow part if there may be one; else 0.
     effects: FloatArray  # By probe, as are the next two.
     errors: FloatArray
     scores: FloatArray  # At `lag`.
@@ -164,7 +170,7 @@ class _Sizer:
         """The axes are the logarithm of the slow time constant, and the fast one relative to `lag`."""
         low = math.log(lag.time_constant + 2 * self.channel.trial_seconds)
         high = max(math.log(self.max_time_constant / 2), low + 1)
-        deviations = np.vstack([self.compute_deviations(np.array([lag.time_constant]), sizes), sizes])
+        deviations = np.vstack([self.compute_deviations(np.array([lag.time_constant]), sizes), 2 * sizes])
 
         def solve_grid(points: FloatArray) -> _Shapes:
             lags = np.full((len(points), 2, 2), lag.delay)
@@ -207,11 +213,13 @@ def size_response(
     sender: int,
     start: Lag,
     sizes: FloatArray,
+    score: float,
 ) -> SizedResponse:
-    """`weights` are by fit. `sizes` are the absolute effects by probe under the lag `start`."""
+    """`weights` are by fit. `sizes` are the effects by probe under `start`, and `score` is their largest."""
     is_used = [sender in fit.design.looks["sender"] for fit in fits]
     fits = [fit for fit, x in zip(fits, is_used, strict=True) if x]
-    sizer, own_lag = _Sizer(channel, fits, weights[is_used], sender, len(sizes)), channel.own_lag
+    weights = weights[is_used] * min(MAX_SCORE / score, 1.0) ** 2
+    sizer, own_lag = _Sizer(channel, fits, weights, sender, len(sizes)), channel.own_lag
     own = sizer.solve_single_lags(
         np.array([(own_lag.time_constant, own_lag.delay)]), sizes, OWN_LAG_PROBABILITY
     )
@@ -231,11 +239,13 @@ def size_response(
         _summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
         for x in zip(effects, variances, strict=True)
     ]
+    slowness = lag.time_constant / (lag.time_constant + SLOW_TRIALS * channel.trial_seconds)
     return SizedResponse(
         lag,
         float(single.log_likelihoods[best] - single.log_likelihoods[0]),
-        float(slow.lags[slow_probabilities.argmax(), 1, 0]) * bool(slow_probabilities.sum() > 1 / 2),
+        float(slow.lags[slow_probabilities.argmax(), 1, 0])
+        * bool(slow_probabilities.sum() > MIN_SLOW_PART_PROBABILITY),
         np.array([median for median, _ in summaries]),
-        np.array([error for _, error in summaries]),
+        np.array([error for _, error in summaries]) * np.interp(slowness, (0, 1), NOISE_ERROR_FACTORS),
         np.abs(single.effects[best]) / np.sqrt(single.variances[best]),
     )

@@ -20,11 +20,12 @@ from vantra.detection.signal.responses import (
 )
 from vantra.experiment.lag import FloatArray, Lag
 
-# A candidate's prior, relative to that of a disturbance. A tie goes to the response.
-CANDIDATE_ODDS = 3.0
+# A candidate's prior, relative to that of a disturbance. A disturbance has about 100 candidates.
+CANDIDATE_ODDS = 0.01
 # In standard errors: the smallest level shift that a test's fit removes. The edge of a slow response of the
 # smallest size to find often scores 5 as a shift, and no lag explains it clearly better.
 MIN_SHIFT_SCORE = 7.0
+MAX_ISOLATED_COUNT = 3  # With more level shifts in a hold, they are a part of its noise.
 MAX_SPIKE_READINGS = 2  # A longer disturbance is fitted as two level shifts.
 # Each is a quarter of the next, so that every time constant correlates well with one of them.
 _TIME_CONSTANT_TRIALS = (0, *(MAX_EXCESS_TIME_CONSTANT_TRIALS / 4**power for power in (2, 1, 0)))
@@ -72,6 +73,11 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     penalties[first_candidate:] = penalties[0] - math.log(CANDIDATE_ODDS)
     coefficients = kalman.select_terms(rows, columns, values, precisions, penalties)
     selected = coefficients[first_candidate:].nonzero()[0]
+    # Among many disturbances, some resemble a response by chance, but leave others beside its edges.
+    is_left = coefficients[:disturbance_count].reshape(2, -1).any(axis=0)
+    is_edge = changes[:, indexes[selected]] > changes[:, indexes[selected]].max(axis=0) / 2
+    is_beside = np.convolve(is_left, np.ones(3), "same") > 0
+    selected = selected[4 * (is_edge & is_beside[:, None]).sum(axis=0) <= is_edge.sum(axis=0)]
     if not len(selected) or np.count_nonzero(coefficients[:disturbance_count]) >= fit.disturbance_count:
         return design, []
     index, sources = len(design.looks), looks[indexes[selected] // len(lags)]
@@ -92,6 +98,7 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
 def fit_competing_responses(fit: SegmentFit) -> tuple[SegmentFit, list[tuple[int, Lag]]]:
     """Return the fit on which tests are measured, and the look and the lag of each response that it adds."""
     design, responses = _select_responses(fit)
-    if responses or fit.extras[kalman.SHIFTS].any():
-        fit = SegmentFit(fit.segment, design, fit.model, MIN_SHIFT_SCORE)
+    are_shifts_isolated = 0 < np.count_nonzero(fit.extras[kalman.SHIFTS]) <= MAX_ISOLATED_COUNT
+    if responses or are_shifts_isolated:
+        fit = SegmentFit(fit.segment, design, fit.model, MIN_SHIFT_SCORE * are_shifts_isolated)
     return fit, responses

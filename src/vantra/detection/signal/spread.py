@@ -2,12 +2,18 @@
 
 import numpy as np
 
+from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.regression import MIN_RESPONSE_RATE, SegmentFit
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
 # The multiple of `min_effect` from which a rise of the standard deviation must be found.
 VARIANCE_FACTOR = 5.0
+# The smaller rise is this fraction of that, but adds at least this multiple of the variance of a change.
+SMALLER_FRACTION = 0.4
+MIN_VARIANCE_RATIO = 4.0
+NEUTRAL_FRACTION = 0.1  # Of a response, below which a reading is a reference.
+REFERENCE_COUNT = 10
 _LOWER_QUARTILE = 0.1015  # Of a squared standard normal variable.
 
 
@@ -28,13 +34,43 @@ def _score_changes(
     return sums
 
 
+def _score_looks(fit: SegmentFit, squares: FloatArray, responses: FloatArray, variance: float) -> FloatArray:
+    ratio = (VARIANCE_FACTOR * fit.model.min_effect) ** 2 / variance
+    outlier_rate = min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
+    # The rise to find may be small beside `variance`, and then no look shows much either way.
+    ratios = ratio, min(max(ratio * SMALLER_FRACTION**2, MIN_VARIANCE_RATIO), ratio)
+    sums, smaller = (_score_changes(squares / variance, responses, x, outlier_rate) for x in ratios)
+    sums[:, 1] *= variance
+    return np.column_stack([sums, smaller[:, 0]])
+
+
+def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float:
+    """Return the variance of the changes near a look while its sender is at neutral, or 0 if there are few.
+
+    A neighbor that no probe shows may explore during a part of the hold.
+    """
+    design, sender = fit.design, fit.design.looks["sender"][look]
+    is_active = design.own_lag_responses[:, design.looks["sender"] == sender].sum(axis=1) > NEUTRAL_FRACTION
+    is_active |= fit.is_exploring[:, design.explorers["sender"] == sender].any(axis=1)
+    pushed = (design.own_lag_responses[:, look] > NEUTRAL_FRACTION).nonzero()[0]
+    indexes = (~is_active[1:] & ~is_active[:-1]).nonzero()[0]
+    if len(indexes) < REFERENCE_COUNT // 2 or not len(pushed):
+        return 0.0
+    nearest = indexes[np.abs(indexes[:, None] - pushed).min(axis=1).argsort()[:REFERENCE_COUNT]]
+    return float(np.sort(squares[nearest])[(len(nearest) - 1) // 2]) / MEDIAN_DEVIATION**2
+
+
 def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
-    """Return, by look: the log-likelihood ratio of a rise, the excess squared changes, and their weight."""
+    """Return four sums by look.
+
+    They are the log-likelihood ratio of the rise that must be found, the excess squared changes, their
+    weight, and the log-likelihood ratio of a smaller rise, which a noise unit that is too large would hide.
+    """
     design = fit.design
     squares = ((fit.residuals[1:] - fit.residuals[:-1]) * design.scale) ** 2
     variance = max(2 * unit**2, float(np.sort(squares)[len(squares) // 4]) / _LOWER_QUARTILE / 2)
-    ratio = (VARIANCE_FACTOR * fit.model.min_effect) ** 2 / variance
-    outlier_rate = min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
-    sums = _score_changes(squares / variance, design.own_lag_responses, ratio, outlier_rate)
-    sums[:, 1] *= variance
+    sums = _score_looks(fit, squares, design.own_lag_responses, variance)
+    for look in np.flatnonzero(sums[:, [0, 3]].max(axis=1) > 0).tolist():
+        if (reference := _measure_reference(fit, squares, look)) > MIN_VARIANCE_RATIO * variance:
+            sums[look] = _score_looks(fit, squares, design.own_lag_responses[:, [look]].copy(), reference)
     return sums
