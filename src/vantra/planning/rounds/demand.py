@@ -152,7 +152,7 @@ class RoundDemand:
         cells = np.minimum(requests.cells, self.cap_cells[requests.receivers]) + 1
         cells = reduce_groups(np.maximum, keys, cells, np.zeros(2 * PROBE_KEY_COUNT * len(fleet.loop_ids)))
         senders, locks = gather_rows(fleet.locks, np.arange(len(fleet.loop_ids)))
-        loads = np.bincount(locks, cells.reshape(len(fleet.loop_ids), -1).sum(axis=1)[senders])
+        loads = np.bincount(locks, cells.reshape(-1, 2 * PROBE_KEY_COUNT).sum(axis=1)[senders])
         available_cells = max(LOCK_DUTY_FRACTION * request.remaining_seconds / fleet.cell_seconds, 1.0)
         lateness = np.full(len(fleet.loop_ids), 1 - request.remaining_fraction / LATE_FRACTION)
         return reduce_groups(np.maximum, senders, loads[locks] / available_cells - 1, lateness).clip(0, 1)
