@@ -46,6 +46,7 @@ from vantra.coordinator.statistics import Statistics
 from vantra.coordinator.sweeps.driver import SweepDriver
 from vantra.coordinator.sweeps.opening import share_sweep_opening
 from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.tasks import RequestTasks, RunBlocking, run_inline, supervise_job
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
@@ -106,6 +107,7 @@ class Coordinator:
             store, self.fleets, peers, self._replicas, item_store, run_blocking, timing
         )
         self.receivers = ReceiverRepository(store, self._replicas)
+        self.policy_updates = PolicyUpdates(peers, self.receivers, self.fleets, run_blocking)
         self.history = HistoryRepository(store)
         self.amplitudes = Amplitudes(store, self.audit, service_clock)
         self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, self.audit, run_blocking)

@@ -18,6 +18,7 @@ from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
 from vantra.coordinator.sweeps.operations import SweepService
+from vantra.coordinator.sweeps.policy_updates import PolicyUpdates
 from vantra.coordinator.sweeps.work import SenderWork
 from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweep_calendar import SweepCalendar
@@ -38,6 +39,7 @@ class ClusterState(Protocol):
     history: HistoryRepository
     leases: Leases
     outcomes: Outcomes
+    policy_updates: PolicyUpdates
     presence: Presence
     quarantines: Quarantines
     receivers: ReceiverRepository

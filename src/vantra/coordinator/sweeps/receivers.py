@@ -110,9 +110,12 @@ class SweepReceivers:
             return True
         if changes:
             now = self._cluster.service_clock.get_time()
+            remaining_ids = await self._cluster.policy_updates.share_changes(
+                changes, self._mirror.revisions, is_final, now, self._fence
+            )
             await self._update_receivers(
                 topology,
-                list(changes),
+                remaining_ids,
                 lambda x, state: state and apply_lag_policies(topology, state, changes[x], is_final, now),
             )
         return bool(changes)
