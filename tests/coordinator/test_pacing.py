@@ -5,6 +5,7 @@ import pytest
 
 from tests.agent.harness import use_virtual_time
 from vantra.coordinator.analysis.pacing import AnalysisPacer
+from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 
 BATCH_SIZE = 4
 
@@ -23,7 +24,7 @@ BATCH_SIZE = 4
 async def test_batch_delays(round_seconds, rest_seconds, is_closed, expected_delays):
     clock, event = SimpleNamespace(speed=1.0, get_time=asyncio.get_running_loop().time), asyncio.Event()
     started_at = clock.get_time()
-    pacer = AnalysisPacer(clock, BATCH_SIZE, started_at + round_seconds, rest_seconds, event)
+    pacer = AnalysisPacer(clock, BATCH_SIZE, started_at + round_seconds, rest_seconds, event, Statistics())
     if is_closed:
         event.set()
 
@@ -33,3 +34,16 @@ async def test_batch_delays(round_seconds, rest_seconds, is_closed, expected_del
 
     delays = await asyncio.gather(*(measure_delay() for _ in range(3 * BATCH_SIZE)))
     assert delays == pytest.approx(sorted(expected_delays * BATCH_SIZE), abs=1e-3)
+
+
+@pytest.mark.parametrize(("grant_seconds", "expected_delay"), [(0.02, 1.5), (0.2, 10.0)])
+@use_virtual_time
+async def test_analyses_wait_for_the_end_of_the_round_while_grants_are_slow(grant_seconds, expected_delay):
+    clock, statistics = SimpleNamespace(speed=1.0, get_time=asyncio.get_running_loop().time), Statistics()
+    started_at = clock.get_time()
+    pacer = AnalysisPacer(clock, BATCH_SIZE, started_at + 10, 0, asyncio.Event(), statistics)
+    waiting = asyncio.create_task(pacer.wait_for_turn())
+    while not waiting.done():
+        statistics.record_latency(LEASE_GRANT, grant_seconds)
+        await asyncio.wait([waiting], timeout=0.1)
+    assert clock.get_time() - started_at == pytest.approx(expected_delay, abs=1e-3)

@@ -11,7 +11,7 @@ from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontext
 from enum import Enum, auto
 
 from vantra.api.errors import ApiError
-from vantra.coordinator.statistics import LEASE_GRANT
+from vantra.coordinator.statistics import LEASE_GRANT, SLOW_GRANT_SECONDS
 
 MIN_READ_COUNT = 2
 INITIAL_READ_COUNT = 8
@@ -30,7 +30,6 @@ INCREASE_COUNT = 1
 DECREASE_FACTOR = 0.7
 # A grant takes about five turns of the event loop, and its target is 50 ms.
 MAX_LAG_SECONDS = 0.01
-MAX_GRANT_SECONDS = 0.05
 
 
 class Priority(Enum):
@@ -56,7 +55,7 @@ class ReadAdmission:
         self._is_busy = asyncio.Event()
 
     def record_latency(self, name: str, seconds: float) -> None:
-        if name == LEASE_GRANT and seconds > MAX_GRANT_SECONDS:
+        if name == LEASE_GRANT and seconds > SLOW_GRANT_SECONDS:
             self._has_slow_grant = True
 
     def admit_request(self, priority: Priority) -> AbstractAsyncContextManager[None]:

@@ -172,7 +172,9 @@ class ObservationRouter:
             self._rounds[plan.id] = _RoundState(
                 reader,
                 RoundTrialLogs(active_round, storage, self._presence, clock, reader.report_timeout_seconds),
-                AnalysisPacer(clock, BATCH_SIZE, plan.end, rest_seconds, active_round.is_closed),
+                AnalysisPacer(
+                    clock, BATCH_SIZE, plan.end, rest_seconds, active_round.is_closed, self._statistics
+                ),
             )
         return self._rounds[plan.id]
 

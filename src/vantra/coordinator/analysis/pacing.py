@@ -3,6 +3,7 @@
 import asyncio
 
 from vantra.clock import Clock
+from vantra.coordinator.statistics import Statistics
 
 MAX_PAUSE_SECONDS = 1.5  # Event-loop time between two batches.
 # The analyses are due after this fraction of the rest, and always within the planner's report timeout.
@@ -13,18 +14,26 @@ MAX_DELAY_SECONDS = 300.0
 class AnalysisPacer:
     """Admits the analyses of one round in order, `batch_size` at a time.
 
-    Until `round_end`, batches are `MAX_PAUSE_SECONDS` apart. Afterwards the pause shrinks as far as the due
-    time requires. Once `is_closed` is set, there is no pause.
+    Until `round_end`, batches are `MAX_PAUSE_SECONDS` apart, and a pause with a slow grant is repeated.
+    Afterwards the pause shrinks as far as the due time requires.
+    Once `is_closed` is set, there is no pause.
     """
 
     def __init__(
-        self, clock: Clock, batch_size: int, round_end: float, rest_seconds: float, is_closed: asyncio.Event
+        self,
+        clock: Clock,
+        batch_size: int,
+        round_end: float,
+        rest_seconds: float,
+        is_closed: asyncio.Event,
+        statistics: Statistics,
     ) -> None:
         self._clock = clock
         self._batch_size = batch_size
         self._round_end = round_end
         self._due_time = round_end + min(REST_FRACTION * rest_seconds, MAX_DELAY_SECONDS)
         self._is_closed = is_closed
+        self._statistics = statistics
         self._lock = asyncio.Lock()
         self._waiting_count = 0
         self._admitted_count = 0
@@ -35,10 +44,18 @@ class AnalysisPacer:
             async with self._lock:
                 if self._admitted_count % self._batch_size == 0 and not self._is_closed.is_set():
                     await asyncio.sleep(0)  # Counts the callers that arrived with this one.
-                    await asyncio.sleep(self._compute_pause_seconds())
+                    await self._pause_batches()
                 self._admitted_count += 1
         finally:
             self._waiting_count -= 1
+
+    async def _pause_batches(self) -> None:
+        while True:
+            slow_count = self._statistics.slow_grant_count
+            await asyncio.sleep(self._compute_pause_seconds())
+            is_over = self._clock.get_time() >= self._round_end or self._is_closed.is_set()
+            if is_over or self._statistics.slow_grant_count == slow_count:
+                return
 
     def _compute_pause_seconds(self) -> float:
         now, batch_count = self._clock.get_time(), max(1.0, self._waiting_count / self._batch_size)
