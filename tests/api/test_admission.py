@@ -156,7 +156,7 @@ async def test_cancelled_waiter_returns_its_slot():
     await read_once()
 
 
-async def test_connections_are_accepted_at_a_limited_rate():
+async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
     event_loop, accepted_times = asyncio.get_running_loop(), []
 
     class RecordingProtocol(asyncio.Protocol):
@@ -170,7 +170,11 @@ async def test_connections_are_accepted_at_a_limited_rate():
             resources.enter_context(socket.create_connection(server.getsockname()))
         started_at = event_loop.time()
         task = asyncio.create_task(listener.accept_connections(server, RecordingProtocol, None))
+        for _ in range(4):
+            await asyncio.sleep(0)
+        first_turn_count = len(accepted_times)
         await wait_until(lambda: len(accepted_times) == 60)
         task.cancel()
         await asyncio.wait([task])
-    assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
+    assert first_turn_count > 20
+    assert accepted_times[-1] - started_at > 30 / listener.HANDSHAKES_PER_SECOND

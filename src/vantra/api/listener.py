@@ -17,7 +17,8 @@ logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 4096
 HANDSHAKES_PER_SECOND = 250
-BURST_HANDSHAKE_COUNT = 8
+# In one turn of the event loop. With fewer, a worker whose turns take 0.1 s would fall below the rate.
+BURST_HANDSHAKE_COUNT = 25
 ERROR_DELAY_SECONDS = 1.0
 
 
@@ -28,6 +29,13 @@ def open_listeners(host: str, port: int) -> list[socket.socket]:
         socket.create_server(address, family=family, backlog=LISTEN_BACKLOG, reuse_port=True)
         for family, *_, address in set(addresses)
     ]
+
+
+async def _accept_connection(listener: socket.socket) -> socket.socket:
+    try:
+        return listener.accept()[0]  # uvloop's `sock_accept` always takes a turn of the event loop.
+    except BlockingIOError:
+        return (await asyncio.get_running_loop().sock_accept(listener))[0]
 
 
 async def accept_connections(
@@ -44,7 +52,7 @@ async def accept_connections(
     try:
         while True:
             try:
-                connection, _ = await event_loop.sock_accept(listener)
+                connection = await _accept_connection(listener)
             except ConnectionError:
                 continue
             except OSError as error:
@@ -55,6 +63,7 @@ async def accept_connections(
             now = event_loop.time()
             due_time = max(due_time, now - BURST_HANDSHAKE_COUNT / HANDSHAKES_PER_SECOND)
             due_time += 1 / HANDSHAKES_PER_SECOND
-            await asyncio.sleep(due_time - now)
+            if due_time > now:
+                await asyncio.sleep(due_time - now)
     finally:
         await handshakes.close()
