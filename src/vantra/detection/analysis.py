@@ -15,7 +15,7 @@ from vantra.detection.inference.estimation import PairContext, update_tests
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.kernels import compile_detector
-from vantra.detection.ledger import Ledger
+from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.detection.signal.sensor import compute_visible_fraction
 from vantra.protocol.records import LeaseState, Observation, VoidReason
@@ -36,6 +36,7 @@ SELECTIVE_VOID_REASONS = frozenset(
         VoidReason.OWNER_VETO,
     }
 )
+REFUTING_FAILURE_COUNT = 3
 # An experiment on a coarse sensor that can show less of an effect than this counts as empty.
 MIN_VISIBLE_FRACTION = 0.1
 
@@ -76,7 +77,7 @@ class _HoldAnalyzer:
         waiting = self.suspects.keys() - self.train_senders
         for sender in self.train_senders:
             ledger.pairs[sender].sizing_count += ledger.pairs[sender].is_confirmed
-        self._forfeit_aborted_trains()
+        self._charge_aborted_trains()
         self._void_interrupted_experiments()
         self._close_attenuated_couplings()
         builder = SegmentBuilder(ledger, self.observation, self.context)
@@ -93,7 +94,7 @@ class _HoldAnalyzer:
         self.decisions.update_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
 
-    def _forfeit_aborted_trains(self) -> None:
+    def _charge_aborted_trains(self) -> None:
         """Spend the level of each train that was granted, and then voided for a selective reason."""
         ledger = self.ledger
         for lease in self.context.leases:
@@ -103,7 +104,7 @@ class _HoldAnalyzer:
             if is_aborted and lease.experiment_id in self.hold.confirmations:
                 sender = ledger.sender_indexes.get(lease.sender, -1)
                 if self.suspects.pop(sender, None):
-                    budget.forfeit_attempt(
+                    budget.charge_aborted_train(
                         ledger.evidence, ledger.pairs[sender], ledger.settings.false_alarm_rate
                     )
 
@@ -166,7 +167,7 @@ class _HoldAnalyzer:
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment
         values = segment.get_readings()[1]
-        is_blind = channel.is_calibrated and (
+        is_hidden = channel.is_calibrated and (
             compute_visible_fraction(channel.model.sensor, values, channel.min_effect) < MIN_VISIBLE_FRACTION
         )
         unavailable = self._list_unavailable_loops(channel)
@@ -191,7 +192,7 @@ class _HoldAnalyzer:
                 pair.unheld_loops = sorted({*pair.unheld_loops, *unavailable})
             if sender in pending:
                 self.measured_senders.add(sender)
-                if is_blind and sender not in channel.model.neighbors:
+                if is_hidden and sender not in channel.model.neighbors:
                     self.empty_senders.add(sender)
                     self.empty_reason = UndecidedReason.COARSE_SENSOR
 
@@ -225,6 +226,22 @@ class _HoldAnalyzer:
                 self.decisions.add_coupling(suspect, *result)
             if pair.attempt is None:
                 del self.suspects[sender]
+                self._discard_refuted_looks(channel, suspect)
+
+    def _discard_refuted_looks(self, channel: ChannelState, suspect: Suspect) -> None:
+        """Measure a sender again if trains keep failing, as its looks then show something else.
+
+        The looks stay if their response may be one that is not always active.
+        """
+        sender, failure_count = channel.tests[["sender", "failure_count"]][suspect.test].item()
+        pair, neighbor = self.ledger.pairs[sender], channel.model.neighbors.get(sender, Neighbor())
+        if pair.is_confirmed or pair.observed_responses or failure_count != REFUTING_FAILURE_COUNT:
+            return
+        is_selected = (channel.tests["sender"] == sender) & channel.mark_uncleared(channel.planned_ranges)
+        spent = channel.tests[["failure_count", "first_deflection"]][is_selected]
+        channel.reset_tests(is_selected)
+        channel.tests[["failure_count", "first_deflection"]][is_selected] = spent
+        neighbor.lag, neighbor.size = None, 0.0
 
     def _cut_later_trains(self, validated: ValidatedSegment, train: TrainDesign) -> Segment:
         """The level of a later train must not depend on its own draw, so its readings are left out."""

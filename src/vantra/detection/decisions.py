@@ -305,9 +305,9 @@ class Decisions:
                 and estimate_hold_count(channel) > MAX_UNKNOWN_LAG_HOLD_COUNT
             ):
                 # Drift hides an effect at the bound. A faster coupling is still confirmed.
-                is_promising = ledger.mark_senders(channel, np.isinf(tests["error"]) | (tests["score"] > 2))
+                may_respond = ledger.mark_senders(channel, np.isinf(tests["error"]) | (tests["score"] > 2))
                 for sender in (
-                    (ledger.mark_senders(channel, is_uncleared) & ~is_promising).nonzero()[0].tolist()
+                    (ledger.mark_senders(channel, is_uncleared) & ~may_respond).nonzero()[0].tolist()
                 ):
                     if ledger.pairs[sender].experiment_count >= MAX_EMPTY_COUNT:
                         self.abandon_pair(sender, UndecidedReason.UNKNOWN_LAG)

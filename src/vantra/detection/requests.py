@@ -178,6 +178,10 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
             must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
             rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
+    # No curve subtracts a rise of the spread.
+    rows["is_noisy"] |= ledger.mark_senders(
+        channel, channel.tests["is_variance"] & (channel.tests["score"] > 0)
+    )
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
 

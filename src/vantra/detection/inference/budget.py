@@ -49,7 +49,7 @@ def start_attempt(
     return Attempt(channel, probe, sign, level, level, _debit_budget(evidence, pair, false_alarm_rate))
 
 
-def forfeit_attempt(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> None:
+def charge_aborted_train(evidence: Evidence, pair: PairEvidence, false_alarm_rate: float) -> None:
     """Spend the level of a train that is not tested."""
     if pair.attempt is None:
         _debit_budget(evidence, pair, false_alarm_rate)

@@ -20,6 +20,7 @@ UNEXPLAINED_SCORE = 1.0
 MAX_PURSUIT_COUNT = 4  # A late response that this many looks at a sender do not repeat is not that sender's.
 # A certain response at a lag beyond the bound counts from this part of the size to exclude there.
 MIN_CERTAIN_FRACTION = 0.25
+MAX_DOUBLING_COUNT = 4  # Of the length of the looks for an absent response.
 MIN_DEFICIT_FRACTION = 0.25  # Of a first look's deficit.
 
 
@@ -80,14 +81,14 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
         (family.ranges != LagRange.DELAYED) | bool(rules.planned_ranges & LagRange.DELAYED)
     )
     cleared *= ~is_certain.any(axis=1)
-    required_windows, absence_counts, delays = {}, {}, np.zeros(len(sizes))
+    required_windows, look_factors, delays = {}, {}, np.zeros(len(sizes))
     for test, assessment in fit.assessments.items():
         if assessment.is_recurrent:
             is_absent = (
                 assessment.is_contradicted or cleared[test] & rules.planned_ranges == rules.planned_ranges
             )
             if is_absent:
-                absence_counts[test] = max(assessment.absence_count, 1.0)
+                look_factors[test] = 2 ** min(max(assessment.absence_count - 1, 0.0), MAX_DOUBLING_COUNT)
             if is_absent and assessment.required_windows:
                 required_windows[test] = assessment.required_windows
             cleared[test], delays[test] = 0, assessment.delay
@@ -103,7 +104,7 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
     min_deficit = fractions * screening.compute_first_deficit(miss_rate)
     deficit = np.maximum(deficits.max(axis=1), min_deficit)
     # Each look for an absent response is longer, or a periodic load could be in step with equal ones.
-    deficit[list(absence_counts)] = np.array([*absence_counts.values()]) * screening.compute_first_deficit(
+    deficit[list(look_factors)] = np.array([*look_factors.values()]) * screening.compute_first_deficit(
         miss_rate
     )
     return Clearances(
