@@ -12,6 +12,7 @@ from collections.abc import Callable
 import msgspec
 
 from vantra.clock import Clock, sleep_for
+from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.store.interface import StoreUnavailableError
 
 
@@ -30,6 +31,14 @@ class TimeRecord(msgspec.Struct, frozen=True):
     receipts: dict[str, tuple[float, float]] = {}
     store_revision: int = 0  # A recent revision, which tells a restore the highest token.
     server_count: int = 0  # Of the nodes that accept agents; 0 if unknown.
+    # After an outage of all nodes, service time skips what the wall clocks claim, which may be too much.
+    # These are the end of the last such skip, and the total of those less than a day apart.
+    resumed_at: float = 0.0
+    skipped_seconds: float = 0.0
+
+    def get_recent_skipped_seconds(self, now: float) -> float:
+        """Return an upper bound on how much of the day before `now` no monotonic clock has measured."""
+        return self.skipped_seconds if now - DAY_SECONDS < self.resumed_at else 0.0
 
 
 class ServiceClock:
@@ -115,6 +124,9 @@ class ServiceClock:
         """Return the first record of `node` as leader; it uses `new_timeline` unless synchronized."""
         local_time = self.local_clock.get_time()
         timeline, handover_error = new_timeline, 0.0
+        resumed_at, skipped_seconds = (
+            (previous.resumed_at, previous.skipped_seconds) if previous else (0.0, 0.0)
+        )
         if previous is None:
             offset = unix_time - local_time
         elif self.is_synchronized:
@@ -127,8 +139,21 @@ class ServiceClock:
             # Service time is displayed as Unix time, which it can be only at speed 1.
             service_time = unix_time if self.speed == 1 else previous.service_time + outage_seconds
             offset = max(self._lower_offset, service_time - local_time)
+            resumed_at, skipped_seconds = (
+                local_time + offset,
+                previous.get_recent_skipped_seconds(previous.service_time),
+            )
+            skipped_seconds += max(resumed_at - previous.service_time, 0.0)
         return TimeRecord(
-            node, timeline, local_time + offset, offset, self._clock_domain, unix_time, handover_error
+            node,
+            timeline,
+            local_time + offset,
+            offset,
+            self._clock_domain,
+            unix_time,
+            handover_error,
+            resumed_at=resumed_at,
+            skipped_seconds=skipped_seconds,
         )
 
     def build_next_record(

@@ -209,6 +209,7 @@ class ComponentRunner:
     def _read_status(self) -> FleetStatus:
         presence, topology = self.cluster.presence, self.component.topology
         self.component.has_new_conditions.clear()
+        record, now = self.cluster.election.record, self.cluster.service_clock.get_time()
         return FleetStatus(
             {x: presence.get_available_at(x) for x in topology.loops if presence.is_online(x)},
             self.cluster.stops.list_stopped_resources(topology),
@@ -222,6 +223,7 @@ class ComponentRunner:
             },
             frozenset(presence.duplicated_loops),
             analysis_errors=self.cluster.faults.list_analysis_errors(),
+            skipped_seconds=record.get_recent_skipped_seconds(now) if record else 0.0,
         )
 
     async def _plan_selected_requests(

@@ -50,6 +50,7 @@ class FleetStatus(msgspec.Struct, frozen=True):
     duplicated_loops: frozenset[str] = frozenset()  # Several processes are connected for each.
     # By loop id: the time and description of the detector's last failure on its observation.
     analysis_errors: Mapping[str, tuple[float, str]] = {}
+    skipped_seconds: float = 0.0  # Of the last day of service time, this much may not have passed.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -124,7 +125,7 @@ class SweepRules:
                 can_send=can_send,
                 amplitude=status.amplitudes.get(loop.id, 1.0),
                 remaining_hold_seconds=self._limit_hold_seconds(loop, account, hold_cap, now, conditions),
-                remaining_pulses=self._limit_pulses(loop, account, now, conditions),
+                remaining_pulses=self._limit_pulses(loop, account, now - status.skipped_seconds, conditions),
             )
             if conditions:
                 result.conditions[loop.id] = conditions
