@@ -200,3 +200,12 @@ def test_coupled_neighbor_holds_for_screening_only_if_it_reports_nothing(is_repo
     ledger.pairs[0].is_silent = not is_reporting
     rows = np.frombuffer(demand.decode_payload(build_payload(ledger)).neighbors, demand.NEIGHBOR_DTYPE)
     assert rows[["is_noisy", "is_covariate"]][rows["sender"] == 0].tolist() == [(not is_reporting, True)]
+
+
+def test_uncalibrated_channel_does_not_wait_for_an_unmeasured_sender_alone():
+    topology = Topology(build_scenario("abc", []).fleet)
+    ledger = Ledger(topology, open_pairs(topology, "a", None, 1))
+    tests = ledger.channels[0].tests
+    tests["error"][tests["sender"] == 1] = 0.1  # Sender 0 may be excluded.
+    requests = np.frombuffer(demand.decode_payload(build_payload(ledger)).requests, demand.REQUEST_DTYPE)
+    assert set(requests["sender"].tolist()) == {0, 1}

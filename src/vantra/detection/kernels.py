@@ -3,12 +3,13 @@
 import numpy as np
 
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
-from vantra.detection.signal.curve_search import StackedReadings, fit_curves
+from vantra.detection.signal.curve_search import fit_curves
 from vantra.detection.signal.design import SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.pooling import LookEquations
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.spread import measure_spreads
+from vantra.detection.signal.stacking import StackedReadings
 from vantra.detection.signal.survey import survey_logs
 from vantra.experiment.lag import Lag
 

@@ -140,10 +140,11 @@ def _compute_max_delay(channel: ChannelState) -> float:
 def _request_screening(channel: ChannelState, index: int, is_screened: NDArray[np.bool_]) -> Table:
     tests = channel.tests[is_screened]
     is_first = np.isinf(tests["error"])
-    if (is_needed := is_first | (tests["deficit"] > 0)).any():
-        tests, is_first = tests[is_needed], is_first[is_needed]
-    else:  # They wait for the noise unit, which any hold can supply.
-        tests, is_first = tests[:1], is_first[:1]
+    is_needed = is_first | (tests["deficit"] > 0)
+    if not (is_needed & ~is_first).any() and not (is_first.any() and channel.is_calibrated):
+        # They wait for the noise unit, which any hold can supply. An unmeasured sender may be unavailable.
+        is_needed[(~is_first).nonzero()[0][:1]] = True
+    tests, is_first = tests[is_needed], is_first[is_needed]
     keys = zip(tests["sender"].tolist(), tests["probe"].tolist(), strict=True)
     factors = np.array(
         [channel.list_probe_factors(sender)[probe] if probe > 1 else 1.0 for sender, probe in keys]
@@ -173,9 +174,11 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
                 rows["is_surveyed"][sender] = True
                 rows["is_noisy"][sender] = pair.is_silent and (is_uncalibrated or model.noise.is_unexplained)
                 rows["is_covariate"][sender] = model.noise.is_unexplained
+    has_spread = ledger.mark_senders(channel, channel.tests["is_variance"])  # No curve subtracts that.
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
             must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
+            must_hold |= has_spread[sender]
             rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
     # No curve subtracts a rise of the spread.

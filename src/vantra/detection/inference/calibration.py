@@ -7,7 +7,6 @@ import numpy as np
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Segment
-from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT as MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.noise_unit import update_unit
 from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION, score_noise

@@ -34,7 +34,7 @@ MAX_EXACT_ACTIVITY = 5.0
 MISFIT_SCORE = 2.5  # Standard errors by which the changes beside large responses may rank higher.
 OUTLIER_SCORE = 4.0
 BOUND_SCORE = 1.5  # Standard errors in an upper bound that fails about as often as a test misses.
-MAX_UNIT_RATIO = 1.25  # To an earlier unit, of two estimates of the same noise.
+MAX_UNIT_RATIO = 1.15  # One standard error of the ratio of two units from `MIN_PRECISE_COUNT` changes.
 
 
 def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set[int]) -> NDArray[np.bool_]:
@@ -225,8 +225,17 @@ def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     if _count_reference_readings(channel, fits) >= MIN_DIFFERENCE_COUNT:
         noise.reference_unit = noise.unit
     elif noise.reference_unit and noise.unit > MAX_UNIT_RATIO * noise.reference_unit:
-        noise.unit = noise.reference_unit
-        noise.difference_count *= len(fits) >= HOLDS_PER_FALLBACK  # Until then, the neighbors hold.
+        explorers = fits[-1].design.explorers
+        can_hold = not np.isin(
+            explorers["sender"][explorers["is_unavailable"]], list(channel.model.neighbors)
+        ).any()
+        if (
+            can_hold
+            and noise.unit > MAX_UNIT_RATIO**3 * noise.reference_unit
+            and len(fits) < HOLDS_PER_FALLBACK
+        ):
+            noise.difference_count = 0  # The known neighbors hold until the channel is calibrated.
+        noise.unit = MAX_UNIT_RATIO * noise.reference_unit
     elif noise.difference_count >= MIN_PRECISE_COUNT:
         noise.reference_unit = min(noise.reference_unit or math.inf, noise.unit)
 

@@ -25,8 +25,7 @@ from vantra.detection.signal.curves import (
     Curve,
     evaluate_terms,
 )
-from vantra.detection.signal.stacking import StackedReadings as StackedReadings
-from vantra.detection.signal.stacking import Trials
+from vantra.detection.signal.stacking import StackedReadings, Trials
 from vantra.detection.signal.stepwise import select_columns
 from vantra.experiment.lag import FloatArray, Lag
 
