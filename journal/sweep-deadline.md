@@ -1,5 +1,7 @@
 # The deadline of a sweep
 
+The forecast is superseded by [sweep-forecast.md](sweep-forecast.md), and the time that work must fit by [sweep-carry-over.md](sweep-carry-over.md).
+
 ## Problem
 
 Half of the sweeps of varied fleets took over a week, because a few difficult channels set the duration. A sweep

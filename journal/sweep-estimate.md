@@ -46,6 +46,20 @@ estimate was 0.61 to 1.36 times the cost that a slightly earlier planner had mea
 For an unchanged fleet, the last sweep's cost is the estimate: 0.89 to 1.18 times the second sweep's on those ten
 fleets. That left little for the learned channel models to add, so they are not used.
 
+## The sample's lag policy
+
+A sample has about as many couplings as it takes to show that neighbors are not slower, so its cost had two modes, 25% to 40% apart. The
+assumed couplings of the rest of the fleet now count too.
+
+| Fleet | Measured | Estimate before | After |
+| --- | --- | --- | --- |
+| 400 loops, seed 1 | 2,004 | 2,070 | 2,091 |
+| 400 loops, seed 2 | 2,031 | 2,927 | 2,393 |
+| 100 loops | 437 | 610 | 528 |
+
+On 12 varied fleets, the ratio fell from 0.41 to 1.45 (7 within 25%) to 0.42 to 1.27 (3 within 25%). The error had been hiding part of the cost of
+dense couplings and dirty signals, which no fleet file shows.
+
 ## Bounds
 
 A plan's bounds are enforced, so a tight one leaves pairs undecided. Hold time is bounded at 4 times the estimate

@@ -1,0 +1,60 @@
+# Unfinished pairs, and a cost that does not grow
+
+## Problem
+
+A second week discarded the open pairs' evidence and ended as the first did. Six sweeps of an unchanged fleet each cost more than the first.
+
+## Evidence
+
+A channel keeps its readings while a pair on it is undecided for lack of time. The next full sweep keeps that channel's whole model, and
+restarts only the other senders' tests. Age counts from the start of the first sweep behind the evidence, with a limit of 20 days. With 21, the
+jitter of a weekly start would decide whether a fourth sweep may use it.
+
+Readings refer to senders by index. When one joins, they are renumbered, and it is recorded as having optimized unobserved, so that it
+cannot pass for noise. When one leaves, they are dropped.
+
+Giving up early used to be final, so it applied to work that did not fit the deadline. Two more sweeps can now finish that work, so the limit is
+three deadlines.
+
+## Who goes first
+
+The first design removed every request that competed with a carried one before the planner saw it (commit 26f999b). It failed under a
+held limit. The carried pairs lay on one saturated resource, and for 100 hours about 8 of 30 allowed loops held. The planner now ranks carried
+jobs first and fills the rest.
+
+| Design | Varied seed | Without a verdict after one sweep | After two |
+| --- | --- | --- | --- |
+| Competing requests removed | 210 | 14.5% | 4.6% |
+| The same | 301 | 36% | 11% |
+| Ranked in the planner, with a later planner and detector | 318 | 3.1% | 0.04% |
+
+The rows are single runs, and not a controlled comparison: with the later planner, seeds 210 and 301 finish in one sweep.
+
+## Growth from sweep to sweep
+
+Held loop-hours of `generate_scenario.py --exact-effects --seed 1`:
+
+| Long delays are screened | Sweeps 1 to 6 |
+| --- | --- |
+| For good, after one fit | 2,003, 1,988, 2,243, 2,171, 2,214, 2,231 |
+| While a coupling's current fit has one (a later detector) | 2,004, 1,950, 2,149, 1,972, 2,020, 1,987 |
+
+The third sweep still paid. A weak former coupling had one noisy look, fitted as a time constant of 509 s and a delay of 75 s, and it still counted
+as confirmed. Now only a confirmation of the same sweep turns the policy on.
+
+The other cause remains. Couplings below `min_effect` accumulate, from 791 to 869 coupled pairs in those six sweeps, because one is resolved
+only by a bound below its earlier effect. Each costs a train every week. That offsets what a later sweep gains from its known spectra and lags.
+
+## A sender whose pushes keep failing
+
+Each retry held all of its receivers. It now gets one request at a time, until an experiment completes. One of 8 loops always fails:
+
+| Void reason | Held loop-hours before | After |
+| --- | --- | --- |
+| None | 29 | 29 |
+| `late_push` | 51 | 40 |
+| `owner_veto` | 63 | 37 |
+| `late_grant` | 86 | 47 |
+| `agent_restarted` | 257 | 92 |
+
+Fewer retries were not tried again: [sweep-driver.md](sweep-driver.md) shows that they abandon pairs under random faults.

@@ -1,0 +1,45 @@
+# The expected end of a sweep
+
+Supersedes the forecast in [sweep-deadline.md](sweep-deadline.md).
+
+## Problem
+
+The expected end was 3 to 11 times too far for most of a first sweep. It extrapolated the count of open pairs with an exponent that was
+fitted to an earlier planner. It was also capped at the deadline, so a sweep that would miss it looked on time.
+
+## What sets the duration
+
+Traces of varied fleets showed that the remaining time is nearly proportional to the open requests on the busiest resource. The longest
+projection of any receiver is not: it was 2 to 40 times too short. Senders take turns, and receivers share their pulses, so a
+resource's load is the sum over its senders and probes of the longest request.
+
+Finished fleets whose estimate was within a factor of 2, or 2 hours, of the remaining time. Ten first sweeps of seeds 303 to 316:
+
+| Model | At 25% of the sweep | At 50% | At 80% | At all six points |
+| --- | --- | --- | --- | --- |
+| The open fraction to a power (replaced) | 7 | 6 | 0 | 0 |
+| Open requests over their recent decline | 0 | 0 | 2 | 0 |
+| The load, at a mean of a fixed pace and its measured decline | 8 | 7 | 9 | 4 |
+| Twice the load, over the duty cycle (chosen) | 10 | 9 | 10 | 8 |
+
+The first guess was that a measured decline would beat any constant. It does not: for the first third of a sweep, new suspects and
+better noise estimates add load as fast as rounds remove it. So one constant remains, the 2 for retests. It needed no change when the
+neighbor model, the planner and the detector were replaced.
+
+Two corrections, on 19 traces of two detectors. The figure is the standard deviation of the binary logarithm of the ratio at 25%:
+
+| | Deviation | Within a factor of 2 |
+| --- | --- | --- |
+| Twice the load | 0.65 | 15 |
+| A request for several holds counts with the geometric mean of its length and one hold | 0.54 | 16 |
+| And at least twice all senders' load, at the measured number of concurrent pushes | 0.44 | 18 |
+
+The last applies only under a fleet-wide limit. On one resource without any, it was 2.5 times too long.
+
+## What it cannot see
+
+A pair that must wait for its [time of day](sweep-time-of-day.md) is counted from when it begins to wait, and only for its next window.
+A single pair that runs into an effort limit can add days. One round of a channel's overestimated noise can raise a deadline warning that
+the next round withdraws.
+
+Held time is still extrapolated from the count of closed pairs. In the second half of a sweep it is typically half of the truth.
