@@ -1,5 +1,7 @@
 # Reading the parameters back
 
+[The values in force](remaining-promise-holes.md#the-values-in-force-p5) supersede the guessing of an actuator's resolution.
+
 **Problem.** At `f012e28` the agent read back once after each write and accepted 2% of the range. Three set-ups broke it. A controller that reset the parameter 0.1 s later gave "uncoupled" for a real effect. With a range of 4,096 to 6,291,456, the low extreme passed for neutral. An actuator with a step of 0.5 never confirmed 19.3, so every hold was void.
 
 ## When to read

@@ -1,5 +1,7 @@
 # Alerts that survive a failover
 
+[Stable alerts](stable-alerts.md) supersede the repetition of resolutions.
+
 ## Problem
 
 Four harmful couplings raised no alert. Owners need to hear of new, grown and resolved ones, also when the leader

@@ -1,5 +1,7 @@
 # Lags that the own loop does not show
 
+Superseded by [one model for screening](screening-model.md).
+
 ## Problem
 
 Without an own response, twice the declared lag was assumed. Behind an undeclared lag of 60 s, all 360 couplings at

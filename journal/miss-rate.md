@@ -1,5 +1,7 @@
 # Misses at exactly `min_effect`
 
+Superseded by [one model for screening](screening-model.md).
+
 ## Problem
 
 Generated fleets hid a broken promise, because most of their couplings show under both probes and so get two

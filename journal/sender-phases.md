@@ -1,5 +1,7 @@
 # The sender's neutral phases
 
+Superseded by [one model for screening](screening-model.md).
+
 ## Problem
 
 A lease is released at its last edge, because the next sender needs the locks one trial later. So `completed` said
