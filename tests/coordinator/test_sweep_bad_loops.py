@@ -94,6 +94,22 @@ def test_retries_of_a_failing_sender_hold_one_neighbor_at_a_time(monkeypatch):
         assert {sum(start < time < end for start, end in holds) for time in pushes} == {1}
 
 
+def test_no_retest_for_a_recovered_agent_extends_a_sweep_past_its_deadline(monkeypatch):
+    slow = build_loop("d", channels=(Channel("draw", min_effect_absolute=0.5),))
+    harness = SweepHarness([*map(build_loop, "abc"), slow])
+    corrupt_messages(
+        monkeypatch, "c", lambda x: drop_observation(x) if harness.event_loop.now < 5 * HOUR else x
+    )
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=12 * HOUR)
+        sweep = await harness.finish_sweep(sweep)
+        assert sweep.outcome == "unfinished" and sweep.progress.active_seconds > 11 * HOUR
+        assert any(verdict.unheld_loops for verdict in (await harness.read_verdicts()).values())
+        await harness.assert_no_holds(2 * HOUR)
+
+
 def test_verdict_that_names_a_faulty_agent_is_measured_again_after_its_recovery(monkeypatch):
     harness = SweepHarness()
     corrupt_messages(

@@ -19,6 +19,7 @@ from vantra.store.sweeps import Absence, require_commit
 
 MIN_GRACE_SECONDS = 30.0  # Event-loop time.
 RETURN_CHECK_TRIALS = 4
+MIN_RETEST_ROUND_COUNT = 2  # A look and a confirmation.
 MAX_RETEST_LOOP_COUNT = 1000  # Their ids must fit the control record.
 
 
@@ -74,13 +75,24 @@ class LoopAbsences:
             },
         )
 
-    async def close_sweep(self, context: SweepContext, sweep: Sweep, ledger: SweepLedger) -> None:
-        """No push follows a cancelled sweep, or one whose pushes a reviewed plan has bounded."""
+    async def close_sweep(
+        self, context: SweepContext, sweep: Sweep, ledger: SweepLedger, remaining_seconds: float
+    ) -> None:
+        """No push follows a cancelled sweep, or one whose pushes a reviewed plan has bounded.
+
+        `remaining_seconds` is the time to the sweep's deadline, which a retest must not simply extend.
+        """
+        settings = context.fleet.topology.settings
         if sweep.kind == "full":
             self._return_counts.clear()
         if sweep.state is SweepState.CANCELLING or sweep.has_plan:
             loop_ids = [x for x, absence in self._records.items() if absence.sweep_id == sweep.id]
             loop_ids += self._list_retested_loops(sweep)
+            await self._save_records(context, dict.fromkeys(loop_ids))
+        elif sweep.kind == "full" and remaining_seconds < MIN_RETEST_ROUND_COUNT * (
+            settings.max_hold_seconds + settings.min_rest_seconds
+        ):
+            loop_ids = [x for x, absence in self._records.items() if absence.has_returned]
             await self._save_records(context, dict.fromkeys(loop_ids))
         elif sweep.kind == "full":
             # A backoff or a duplicate process has no record, but verdicts may name the loop.

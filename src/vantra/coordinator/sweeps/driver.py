@@ -263,7 +263,9 @@ class SweepDriver:
         if sweep.state is SweepState.CANCELLING:
             await publisher.count_unmeasured_pairs()
             await work.abandon_all_pairs(context.fleet.topology, UndecidedReason.SWEEP_CANCELLED)
-        await self._absences.close_sweep(context, sweep, self._rounds.ledger)
+        await self._absences.close_sweep(
+            context, sweep, self._rounds.ledger, publisher.compute_remaining_seconds()
+        )
         await self._finish_sweep(context, sweep, publisher.summarize_results())
 
     async def _count_scope(self, context: SweepContext, sweep: Sweep) -> int | None:
