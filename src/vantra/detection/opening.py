@@ -3,6 +3,7 @@
 import functools
 import math
 from collections.abc import Mapping
+from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
@@ -15,6 +16,7 @@ from vantra.detection.evidence import (
     LOOK_DTYPE,
     TEST_DTYPE,
     ChannelModel,
+    Evidence,
     Neighbor,
     PairEvidence,
     Segment,
@@ -86,10 +88,11 @@ def _expect_effects(channel: ChannelState, sender: int, verdict: Verdict | None,
         )
 
 
-def _keep_readings(model: ChannelModel, senders: Mapping[int, float]) -> bool:
+def _keep_readings(model: ChannelModel, new_indexes: NDArray[np.int_], senders: Mapping[int, float]) -> bool:
     """Keep the readings that the tests of `senders` have had since the given times. Return whether any."""
     tests = np.frombuffer(model.tests, TEST_DTYPE)
-    starts = (senders.get(x, math.inf) for x in tests["sender"][np.isfinite(tests["error"])].tolist())
+    measured = new_indexes[tests["sender"][np.isfinite(tests["error"])]]
+    starts = (senders.get(x, math.inf) for x in measured.tolist())
     start = min(starts, default=math.inf)
     segments = [segment for segment in model.segments if segment.start >= start]
     if len(segments) < len(model.segments):
@@ -108,7 +111,7 @@ def _reindex_segment(segment: Segment, new_indexes: NDArray[np.int_], joined: ND
     return replace(segment, looks=looks.tobytes(), explorers=explorers.tobytes() + added.tobytes(), logs=logs)
 
 
-def _rebuild_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
+def _restart_pair(pair: PairEvidence, false_alarm_budget: float, amplitude: float = 1.0) -> PairEvidence:
     """Return `pair` without evidence, apart from the times of its responses, which outlast a sweep."""
     return PairEvidence(
         pair.sender, false_alarm_budget, amplitude, observed_responses=pair.observed_responses
@@ -122,6 +125,71 @@ def _require_look(ledger: Ledger, sender: int) -> None:
         for tests in (channel.tests for channel in channels[:1]):
             row = (tests["sender"] == sender).argmax()
             tests["cleared"][row], tests["deficit"][row] = 0, MIN_DEFLECTION**2
+
+
+class _PairChanges(NamedTuple):
+    """What an opening does to a receiver's pairs, by sender id."""
+
+    indexes: dict[str, int]  # Of all senders.
+    opened: set[str]
+    restarted: set[str]  # Their evidence is discarded.
+    usable: dict[str, float]  # Unfinished pairs that keep their evidence, with the time when it began.
+    is_new_sweep: bool
+    # Readings refer to channels and senders by index, so they are of no use once one of those is gone.
+    is_compatible: bool
+
+
+def _rebuild_model(
+    topology: Topology,
+    loop: Loop,
+    channel: Channel,
+    old: Evidence,
+    changes: _PairChanges,
+    uncleared: set[str],
+) -> ChannelModel:
+    """A new channel also gets tests for the `uncleared` senders, so that they hold during its trains."""
+    indexes, old_senders = changes.indexes, [pair.sender for pair in old.pairs]
+    new_indexes = np.array([indexes.get(sender, -1) for sender in old_senders], int)
+    known = next((model for model in old.channels if model.id == channel.id), None)
+    model, starts = known or ChannelModel(channel.id), {indexes[x]: y for x, y in changes.usable.items()}
+    if changes.is_new_sweep and not _keep_readings(model, new_indexes, starts):
+        model = _start_sweep(model)
+    if not changes.is_compatible:
+        model.segments, model.survey, model.noise.fitted_count = [], b"", 0
+    elif len(old_senders) < len(indexes):
+        joined = _build_tests(topology, loop, channel, {x: indexes[x] for x in indexes.keys() - old_senders})
+        model.segments = [_reindex_segment(x, new_indexes, joined["sender"]) for x in model.segments]
+        model.survey, model.noise.fitted_count = b"", 0
+    if not loop.parameters:
+        model.own_lag = OwnLag(is_absent=True, was_missed=True)
+    is_kept = np.array([x in indexes and x not in changes.restarted for x in old_senders], bool)
+    tests = np.frombuffer(model.tests, TEST_DTYPE)
+    tests = tests[is_kept[tests["sender"]]]
+    tests["sender"] = new_indexes[tests["sender"]]
+    senders = changes.restarted if known else changes.restarted | uncleared
+    added = _build_tests(topology, loop, channel, {x: indexes[x] for x in senders})
+    tests = np.frombuffer(tests.tobytes() + added.tobytes(), TEST_DTYPE)
+    model.tests = tests[np.argsort(tests["sender"], kind="stable")].tobytes()
+    model.neighbors = {int(new_indexes[x]): y for x, y in model.neighbors.items() if new_indexes[x] >= 0}
+    return model
+
+
+def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> tuple[list[PairEvidence], float]:
+    """Return the pairs and the false-alarm pool. `rate` is a new pair's budget."""
+    old_pairs, opened, pairs = {pair.sender: pair for pair in old.pairs}, changes.opened, []
+    for sender in changes.indexes:
+        pair = old_pairs.get(sender) or PairEvidence(sender, rate)
+        if sender in opened and sender in changes.usable:  # Its attempt is forfeited, and the debit stays.
+            pair = replace(pair, attempt=None, experiment_count=0, empty_count=0)
+        elif sender in opened:
+            pair = _restart_pair(pair, rate)
+        elif sender in changes.restarted:
+            pair = _restart_pair(pair, pair.false_alarm_budget, pair.amplitude)
+        pairs.append(pair)
+    has_kept_pairs = any(x in changes.indexes and x not in opened for x in old_pairs)
+    pool = old.false_alarm_pool if has_kept_pairs and not changes.is_new_sweep else 0.0
+    # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
+    return pairs, max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
 
 
 def rebuild_evidence(
@@ -139,60 +207,21 @@ def rebuild_evidence(
     loop, old = topology.loops[state.receiver], decode_evidence(old_state)
     is_new_sweep = state.sweep_id != old_state.sweep_id
     indexes = {sender: index for index, sender in enumerate(topology.list_senders(loop.id))}
-    old_models, old_pairs = {x.id: x for x in old.channels}, {x.sender: x for x in old.pairs}
-    # Readings refer to channels and senders by index, so they are of no use once one of those is gone.
-    is_compatible = old_pairs.keys() <= indexes.keys() and list(old_models) == [x.id for x in loop.channels]
+    old_channel_ids = [model.id for model in old.channels]
+    is_compatible = all(x.sender in indexes for x in old.pairs) and old_channel_ids == [
+        x.id for x in loop.channels
+    ]
     carried = list_unfinished_pairs(old_state, old) if is_new_sweep else old.carried_since
     carried = {x: start for x, start in carried.items() if x in indexes and x not in retested}
     usable = (
         select_usable_pairs(old_state, old, carried, started_at) if is_new_sweep and is_compatible else {}
     )
-    continued = opened & usable.keys()
-    restarted = {*(opened - continued), *(() if is_compatible else state.open_senders)} & indexes.keys()
+    restarted = {*(opened - usable.keys()), *(() if is_compatible else state.open_senders)} & indexes.keys()
+    changes = _PairChanges(indexes, opened, restarted, usable, is_new_sweep, is_compatible)
     verdicts = {verdict.sender: verdict for verdict in state.verdicts}
-    # These stay uncleared on a channel without tests, so that they hold during its confirmations.
     uncleared = {x for x in indexes if x not in verdicts or verdicts[x].coupled}
-    new_indexes = np.array([indexes.get(sender, -1) for sender in old_pairs], int)
-    is_kept = np.array([sender in indexes and sender not in restarted for sender in old_pairs], bool)
-    usable_starts = {indexes[x]: start for x, start in usable.items()}
-    models = []
-    for channel in loop.channels:
-        model = old_models.get(channel.id) or ChannelModel(channel.id)
-        if is_new_sweep and not _keep_readings(model, usable_starts):
-            model = _start_sweep(model)
-        if not is_compatible:
-            model.segments, model.survey, model.noise.fitted_count = [], b"", 0
-        elif len(old_pairs) < len(indexes):
-            joined = _build_tests(
-                topology, loop, channel, {x: indexes[x] for x in indexes.keys() - old_pairs}
-            )
-            model.segments = [_reindex_segment(x, new_indexes, joined["sender"]) for x in model.segments]
-            model.survey, model.noise.fitted_count = b"", 0
-        if not loop.parameters:
-            model.own_lag = OwnLag(is_absent=True, was_missed=True)
-        tests = np.frombuffer(model.tests, TEST_DTYPE)
-        tests = tests[is_kept[tests["sender"]]]
-        tests["sender"] = new_indexes[tests["sender"]]
-        senders = restarted if channel.id in old_models else restarted | uncleared
-        added = _build_tests(topology, loop, channel, {x: indexes[x] for x in senders})
-        tests = np.frombuffer(tests.tobytes() + added.tobytes(), TEST_DTYPE)
-        model.tests = tests[np.argsort(tests["sender"], kind="stable")].tobytes()
-        model.neighbors = {int(new_indexes[x]): y for x, y in model.neighbors.items() if new_indexes[x] >= 0}
-        models.append(model)
-    rate, pairs = topology.settings.false_alarm_rate, []
-    for sender in indexes:
-        pair = old_pairs.get(sender) or PairEvidence(sender, rate)
-        if sender in continued:  # Its confirmation is forfeited, and the debit for it stays.
-            pair = replace(pair, attempt=None, experiment_count=0, empty_count=0)
-        elif sender in opened:
-            pair = _rebuild_pair(pair, rate)
-        elif sender in restarted:
-            pair = _rebuild_pair(pair, pair.false_alarm_budget, pair.amplitude)
-        pairs.append(pair)
-    has_kept_pairs = any(x in indexes and x not in opened for x in old_pairs)
-    pool = old.false_alarm_pool if has_kept_pairs and not is_new_sweep else 0.0
-    # A cleared pair gave its budget to the pool, so a pair that is opened again takes its new one from there.
-    pool = max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
+    models = [_rebuild_model(topology, loop, channel, old, changes, uncleared) for channel in loop.channels]
+    pairs, pool = _rebuild_pairs(old, changes, topology.settings.false_alarm_rate)
     if is_new_sweep or not is_compatible:
         # A pair without usable evidence still comes first. Unless it is restarted now, it must be later.
         start = started_at if is_new_sweep else old.opened_at
@@ -208,11 +237,11 @@ def rebuild_evidence(
     )
     ledger = Ledger(topology, state, evidence)
     for channel_state in ledger.channels:
-        for sender in sorted(restarted if channel_state.model.id in old_models else uncleared):
+        for sender in sorted(restarted if channel_state.model.id in old_channel_ids else uncleared):
             _expect_effects(channel_state, indexes[sender], verdicts.get(sender), sender in restarted)
         if channel_state.model.segments:
             channel_state.reset_tests(np.isin(channel_state.tests["sender"], [indexes[x] for x in restarted]))
-    for sender in continued:
+    for sender in opened & usable.keys():
         _require_look(ledger, indexes[sender])
     estimates = {x: y for x, y in state.estimates.items() if x in indexes and x not in restarted}
     return ledger.store_evidence(replace(state, estimates=estimates))
