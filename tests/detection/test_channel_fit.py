@@ -142,6 +142,15 @@ def test_a_few_trials_that_match_a_disturbance_give_no_curve():
         assert not list_curves(add_segments(build_channel(), [segment]))
 
 
+def test_large_unmodelled_pulse_gives_no_curve():
+    for seed in range(20):
+        noise = np.random.default_rng(seed).normal(size=40) + np.repeat([0, 50, 0], [20, 3, 17])
+        segment = build_segment(
+            np.random.default_rng(seed), 0, [scale_shape("linear", 0)] * 20, 40, noise=noise
+        )
+        assert not list_curves(add_segments(build_channel(), [segment]))
+
+
 def test_logs_without_a_response_are_not_stored():
     channel = add_segments(build_channel(), build_segments(3, [scale_shape("linear", 0)] * 20))
     assert sum(len(segment.logs) for segment in channel.model.segments) < 0.25 * 4 * 20

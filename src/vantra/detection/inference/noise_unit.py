@@ -33,6 +33,7 @@ MAX_HIDDEN_FRACTION = 0.8
 MAX_EXACT_ACTIVITY = 5.0
 MISFIT_SCORE = 2.5  # Standard errors by which the changes beside large responses may rank higher.
 OUTLIER_SCORE = 4.0
+MAX_MISFIT_FRACTION = 0.25  # Of a response. A burst that passes for one is about as large as its edges.
 BOUND_SCORE = 1.5  # Standard errors in an upper bound that fails about as often as a test misses.
 MAX_UNIT_RATIO = 1.15  # One standard error of the ratio of two units from `MIN_PRECISE_COUNT` changes.
 
@@ -83,13 +84,13 @@ def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
     return np.asarray(activities)
 
 
-def _mark_misplaced_steps(fit: SegmentFit) -> NDArray[np.bool_]:
-    """Mark the outlying changes beside a subtracted step that is about as large, and so may be mistimed."""
-    if not fit.design.covariates:
-        return np.zeros(len(fit.residuals) - 1, bool)
+def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray) -> NDArray[np.bool_]:
+    """Mark the outlying changes beside a far larger response or a mistimed subtracted step."""
     changes, steps = np.abs(np.diff([fit.residuals, fit.design.subtracted]))
-    is_outlier = changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION
-    return np.asarray(is_outlier & (changes < 3 * maximum_filter1d(steps, 3)))
+    limits = np.maximum(3 * maximum_filter1d(steps, 3), MAX_MISFIT_FRACTION * activities)
+    return np.asarray(
+        (changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION) & (changes < limits)
+    )
 
 
 def _drop_misfits(changes: FloatArray) -> FloatArray:
@@ -171,10 +172,10 @@ def _collect_differences(
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
-        is_usable &= ~_mark_misplaced_steps(fit)
+        activities = _compute_activity(channel, fit)[1:]
+        is_usable &= ~_mark_outlying_misfits(fit, activities)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
-        activities = _compute_activity(channel, fit)[1:]
         changes.append(np.array([residuals[1:] - residuals[:-1], hidden, activities])[:, is_usable])
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:

@@ -94,6 +94,19 @@ def _stack_lags(*lags: Lag) -> FloatArray:
     return np.array([(lag.time_constant, lag.delay) for lag in lags], float)
 
 
+def _bound_gain(values: FloatArray, residuals: FloatArray, term_count: int) -> float:
+    """Return the most that a curve can prove if few events make up `values`, such as an unmodelled pulse.
+
+    However large they are, random trials coincide with k of n readings about once in n choose k.
+    """
+    count = math.inf
+    for order in (0, 1):  # Spikes are few readings, and pulses are few changes.
+        parts = np.maximum(np.diff(values, order) ** 2 - np.diff(residuals, order) ** 2, 0.0)
+        count = min(count, float(parts.sum() ** 2 / (parts @ parts + 1e-300)))
+    count = max(count - (term_count - 1) / 2, 1.0)
+    return count * (1 + math.log(len(values) / count))
+
+
 class _Search:
     """The search for one curve. `others` are the transformed terms of the other curves."""
 
@@ -211,10 +224,10 @@ class _Search:
         total = float(values @ values)
         ratio = total / max(float(residuals @ residuals), 1e-9 * total, 1e-300)
         gain = min(gain, freedoms / 2 * math.log(max(ratio, 1.0)))
-        penalty = start.penalty + TERM_PENALTY * (len(terms) - 1) + LAG_PENALTY * (lag != start.expected_lag)
-        if freedoms < MIN_READINGS_PER_TERM or gain < penalty + KNEE_PENALTY * np.count_nonzero(
-            terms[:, KNEE]
-        ):
+        penalty = start.penalty + LAG_PENALTY * (lag != start.expected_lag)
+        if freedoms < MIN_READINGS_PER_TERM or _bound_gain(values, residuals, len(terms)) < penalty:
+            return None
+        if gain < penalty + TERM_PENALTY * (len(terms) - 1) + KNEE_PENALTY * np.count_nonzero(terms[:, KNEE]):
             return None
         targets = evaluate_terms(self.trials.positions, terms).sum(axis=1)[self.trials.positions != 0]
         variance = float(targets.var()) / (1 + 2 * lag.time_constant / self.readings.trial_seconds)

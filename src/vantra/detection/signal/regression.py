@@ -126,10 +126,14 @@ class SegmentFit:
 
     def get_residuals(self) -> Residuals:
         """Return the residuals with the looks that noise alone may have made stand out."""
-        is_doubtful = self.is_selected & (self.design.deviations == 0)
-        is_doubtful &= self.coefficients**2 < -2 * math.log(MIN_DISTURBANCE_RATE) * self.covariance.diagonal()
+        is_insignificant = self.is_selected & (self.design.deviations == 0)
+        is_insignificant &= (
+            self.coefficients**2 < -2 * math.log(MIN_DISTURBANCE_RATE) * self.covariance.diagonal()
+        )
         return Residuals(
-            self.trials, self.residuals + self.design.columns @ (self.coefficients * is_doubtful), self.extras
+            self.trials,
+            self.residuals + self.design.columns @ (self.coefficients * is_insignificant),
+            self.extras,
         )
 
     def project_series(self, series: FloatArray) -> tuple[FloatArray, FloatArray]:
