@@ -5,7 +5,6 @@ removes the looks in which the response is largest, and the others then clear it
 """
 
 import functools
-import math
 
 import numpy as np
 
@@ -70,7 +69,11 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     precisions[: len(design.deviations)] = (design.deviations > 0) / (design.deviations**2 + 1e-12)
     disturbance_count, first_candidate = 2 * len(values), 2 * len(values) + len(design.deviations)
     penalties = list_penalties(model, len(values), len(precisions))
-    penalties[first_candidate:] = penalties[0] - math.log(CANDIDATE_ODDS)
+    # Of the pulses that match a response equally well, the latest is the likely cause.
+    weights = 1 / (1 + lags[:, 1] / model.trial_seconds)
+    penalties[first_candidate:] = (
+        penalties[0] - np.log(CANDIDATE_ODDS * weights / weights.mean())[indexes % len(lags)]
+    )
     coefficients = kalman.select_terms(rows, columns, values, precisions, penalties)
     selected = coefficients[first_candidate:].nonzero()[0]
     # Among many disturbances, some resemble a response by chance, but leave others beside its edges.
