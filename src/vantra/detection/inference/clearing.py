@@ -5,6 +5,7 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.detection.channel import VISIBLE_SCORE
 from vantra.detection.inference import screening
 from vantra.detection.inference.measurement import CERTAIN_SCORE, BoolArray, History, Measurement
 from vantra.detection.signal.responses import LagRange
@@ -75,7 +76,8 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
     cleared *= ~(is_unexplained.any(axis=1) | ((fit.spreads.log_likelihoods > 0) & ~fit.is_partial))
     cleared |= previous["cleared"] & ~_combine_ranges(ranges, ~is_retained)
     # A noise unit that is too large must not clear a response.
-    is_certain = (np.abs(fit.effects) > CERTAIN_SCORE * fit.errors) & (rules.min_effect_variance is not None)
+    min_scores = np.where(fit.is_far_above_noise, VISIBLE_SCORE, CERTAIN_SCORE)
+    is_certain = (np.abs(fit.effects) > min_scores * fit.errors) & (rules.min_effect_variance is not None)
     is_certain &= is_bounded | (scores > MIN_CERTAIN_FRACTION * deflections)
     is_certain &= is_pursuing | (
         (family.ranges != LagRange.DELAYED) | bool(rules.planned_ranges & LagRange.DELAYED)

@@ -161,12 +161,11 @@ def _score_absorbed_responses(channel: ChannelState, fit: Measurement) -> FloatA
 
     It gets its lag, so that the next fit offers it as a response before it raises the noise unit.
     """
-    scores, is_sharp = np.abs(fit.effects) / fit.errors, fit.family.lags[:, 0] <= fit.family.lags[0, 0]
-    is_large = (2 * np.abs(fit.effects) > fit.sizes) & (fit.errors > channel.min_effect)
-    is_large &= np.abs(fit.effects) > 2 * CERTAIN_SCORE * channel.model.noise.scale
-    return np.asarray(
-        scores * (is_large & is_sharp & (scores > UNEXPLAINED_SCORE) & (fit.look_counts > 1)[:, None])
+    scores = np.abs(fit.effects) / fit.errors
+    is_absorbed = (
+        fit.is_far_above_noise & (2 * fit.errors > channel.min_effect) & (fit.look_counts > 1)[:, None]
     )
+    return np.asarray(scores * (is_absorbed & (scores > UNEXPLAINED_SCORE)))
 
 
 def _write_responses(

@@ -17,8 +17,8 @@ from vantra.experiment.lag import Lag
 
 # The weight of `MIN_DISTURBANCE_RATE` as the prior rate of large disturbances, in readings.
 PRIOR_READING_COUNT = 100
-# A few holds say little of rare large disturbances, so at least this part of all are taken to be such.
-EDGE_SHARE = 0.5
+# A few holds say little of rare large disturbances, so a smaller one counts as this part of one.
+EDGE_SHARE = 0.25
 # The probability that a disturbance which starts with a pulse also ends with it.
 WIDTH_MATCH_PROBABILITY = 0.25
 
@@ -80,7 +80,8 @@ def _compute_edge_rate(
         is_quiet = ~_mark_pulse_readings(fit, senders == sender, delay, channel.trial_seconds)
         is_quiet &= ~fit.is_exploring[:, fit.design.explorers["sender"] == sender].any(axis=1)
         reading_count += int(is_quiet.sum())
-        count += int((mark_disturbances(fit, size / 2, includes_spikes) & is_quiet).sum())
+        is_large = mark_disturbances(fit, size / 2, includes_spikes)
+        count += float(np.maximum(is_large, EDGE_SHARE * mark_disturbances(fit, 0.0, True)) @ is_quiet)
         # A disturbance that coincides with a pulse is fitted as its response.
         others = senders[
             (np.abs(fit.coefficients[: len(senders)]) * fit.design.scale > size / 2) & (senders != sender)
@@ -110,7 +111,6 @@ def compute_imitation_probability(
     ) > 1:
         return MIN_RESPONSE_RATE  # Partial probes have many short pulses, which rare spikes match.
     probability = _compute_edge_rate(channel, fits, sender, size, lag.delay, is_spread or is_short)
-    probability = max(probability, channel.model.noise.disturbance_rate * EDGE_SHARE)
     is_disturbed = mark_disturbances(fit, size / 2, True) & _mark_pulse_readings(
         fit, is_look, lag.delay, trial_seconds
     )

@@ -96,6 +96,8 @@ class Measurement(NamedTuple):
     is_placebo: (
         BoolArray  # A long delay that a hold covered: for most tests, a pulse that did not take place.
     )
+    # A sharp response whose single readings are certain. Its error is large if it is fitted as disturbances.
+    is_far_above_noise: BoolArray
     is_pursued: BoolArray  # The member would explain a response that a look attributes to a long delay.
     log_likelihoods: FloatArray  # By sender and member.
     spreads: Spreads
@@ -378,6 +380,7 @@ def measure_tests(
         factor = _compute_placebo_factor(
             (effects / errors)[is_placebo & is_null[rows, None] & np.isfinite(errors)]
         )
+    is_sharp = measurer.family.lags[:, 0] <= channel.own_lag.time_constant
     return Measurement(
         measurer.family,
         rows,
@@ -386,6 +389,7 @@ def measure_tests(
         effects,
         np.sqrt(factor * errors**2 + spreads.compute_mean_variances()[:, None]),
         is_placebo,
+        is_sharp & (np.abs(effects) > 2 * CERTAIN_SCORE * channel.model.noise.scale),
         measurer.is_pursued[rows] & (measurer.probe_factors == 1)[:, None],
         estimates.log_likelihoods[:, :-1] / factor,
         spreads,
