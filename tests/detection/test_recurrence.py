@@ -8,6 +8,7 @@ from vantra.detection.inference.recurrence import Look, assess_looks
 from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.plant import Plant
+from vantra.simulation.scoring import exceeds_rate
 
 HOUR = 3600
 NOON = 12 * HOUR
@@ -115,17 +116,21 @@ class PeriodicPlant(Plant):
     def read_channels(self, loop_id, now):
         [sender] = [x[0] for x in PAIRS if x[1] == loop_id]
         position = max(self.read_parameters(sender, now)["x"], 0) * ((now + 190 * ord(sender)) % 1200 < 600)
-        self.shown_counts[loop_id] += position == 1
+        self.shown_times[loop_id] += [now] * (position == 1)
         return {"load": super().read_channels(loop_id, now)["load"] + 20 * position}
 
 
 def test_intermittent_coupling_that_a_whole_pulse_shows_is_confirmed():
+    """If the median of its looks decided, a third of them would be cleared."""
     results = []
-    for seed in range(4):
+    for seed in range(10):
         scenario = build_scenario("abcdef", [])
         sweep = IdealSweep(scenario, seed)
-        sweep.plant, sweep.time = PeriodicPlant(scenario, seed), 300.0 * seed
-        sweep.plant.shown_counts = dict.fromkeys("abcdef", 0)
+        sweep.plant, sweep.time = PeriodicPlant(scenario, seed), 120.0 * seed
+        shown_times = sweep.plant.shown_times = {loop_id: [] for loop_id in "abcdef"}
         verdicts = sweep.run_rounds()
-        results += (verdicts[tuple(x)].coupled for x in PAIRS if sweep.plant.shown_counts[x[1]] >= 4)
-    assert len(results) >= 10 and results.count(False) <= 1
+        for pair in PAIRS:
+            times = shown_times[pair[1]]
+            if any(last - first < 50 for first, last in zip(times, times[3:], strict=False)):
+                results.append(verdicts[tuple(pair)].coupled)
+    assert len(results) >= 25 and not exceeds_rate(results.count(False), len(results), 0.04)

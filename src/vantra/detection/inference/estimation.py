@@ -250,8 +250,8 @@ def _write_visible_response(
     )
     if neighbor.lag:
         neighbor.is_slower = neighbor.lag.total_seconds > SLOWER_RATIO * own_lag.total_seconds
-    elif gains[1] < gains[0] - LAG_PENALTY / 2:
-        neighbor.is_slower = False
+    elif abs(gains[1] - gains[0]) > LAG_PENALTY / 2:
+        neighbor.is_slower = bool(gains[1] > gains[0])
 
 
 def _write_suspects(

@@ -98,7 +98,7 @@ class Measurement(NamedTuple):
     )
     # A sharp response whose single readings are certain. Its error is large if it is fitted as disturbances.
     is_far_above_noise: BoolArray
-    is_pursued: BoolArray  # The member would explain a response that a look attributes to a long delay.
+    is_pursued: BoolArray  # The member would explain a response that a look attributes to a delay.
     log_likelihoods: FloatArray  # By sender and member.
     spreads: Spreads
     look_counts: IndexArray
@@ -185,7 +185,7 @@ class _Measurer:
         self.equations = LookEquations(self.fits, fractions, fit.senders, self.lags[:, :, None], probe_count)
         self.looks = _list_looks(channel, self.fits, indexes)
         self.look_counts = np.bincount(self.looks.tests, minlength=len(indexes))
-        # By sender and member: that response may be the cause of one that is attributed to a long delay.
+        # By sender and member: that response may be the cause of one that is attributed to a delay.
         self.is_pursued = np.zeros((len(fit.senders), len(family.lags)), bool)
         for (segment_fit, responses), part in zip(results, self.equations.parts, strict=True):
             self._drop_ambiguous_members(segment_fit, responses, *part)
@@ -223,9 +223,7 @@ class _Measurer:
             is_pulse = np.array(self.senders)[rows, None] == pulse_senders
             positions, members = ((is_pulse & (pulse_senders != sender)) @ is_ambiguous).nonzero()
             equations[positions, members] = 0.0
-            self.is_pursued[rows[positions], members] |= (
-                lag.delay > own.delay + MAX_EXCESS_DELAY_TRIALS * trial_seconds
-            )
+            self.is_pursued[rows[positions], members] |= lag.delay >= own.delay + trial_seconds
 
     def estimate_effects(self, weights: FloatArray) -> Estimates:
         estimates = self.equations.estimate_effects(self.equations.sum_equations(weights), self.deviations)

@@ -25,6 +25,7 @@ CANDIDATE_ODDS = 0.01
 # smallest size to find often scores 5 as a shift, and no lag explains it clearly better.
 MIN_SHIFT_SCORE = 7.0
 MAX_ISOLATED_COUNT = 3  # With more level shifts in a hold, they are a part of its noise.
+MAX_DISTURBED_FRACTION = 0.25  # Of a selected response's edges.
 MAX_SPIKE_READINGS = 2  # A longer disturbance is fitted as two level shifts.
 # Each is a quarter of the next, so that every time constant correlates well with one of them.
 _TIME_CONSTANT_TRIALS = (0, *(MAX_EXCESS_TIME_CONSTANT_TRIALS / 4**power for power in (2, 1, 0)))
@@ -80,7 +81,9 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     is_left = coefficients[:disturbance_count].reshape(2, -1).any(axis=0)
     is_edge = changes[:, indexes[selected]] > changes[:, indexes[selected]].max(axis=0) / 2
     is_beside = np.convolve(is_left, np.ones(3), "same") > 0
-    selected = selected[4 * (is_edge & is_beside[:, None]).sum(axis=0) <= is_edge.sum(axis=0)]
+    selected = selected[
+        (is_edge & is_beside[:, None]).sum(axis=0) <= MAX_DISTURBED_FRACTION * is_edge.sum(axis=0)
+    ]
     if not len(selected) or np.count_nonzero(coefficients[:disturbance_count]) >= fit.disturbance_count:
         return design, []
     index, sources = len(design.looks), looks[indexes[selected] // len(lags)]
