@@ -42,9 +42,9 @@ def count_analyses(deployment):
     ]
 
 
-def measure_usage(deployment):
-    """Return the CPU seconds and the written bytes of the nodes' processes, by role."""
-    cpu_seconds, written_bytes = Counter(), Counter()
+def measure_cpu_seconds(deployment):
+    """Return the CPU seconds of the nodes' processes, by role."""
+    cpu_seconds = Counter()
     for node in deployment.nodes:
         root = deployment.get_process(f"node-{node}")
         for process in (root, *root.children(recursive=True)):
@@ -54,8 +54,7 @@ def measure_usage(deployment):
             cpu_seconds[role] += times.user + times.system
             if process != root:  # An analysis process that was replaced.
                 cpu_seconds["analysis"] += times.children_user + times.children_system
-            written_bytes[role] += process.io_counters().write_bytes
-    return cpu_seconds, written_bytes
+    return cpu_seconds
 
 
 def wait_for_status(deployment, predicate):
@@ -67,13 +66,13 @@ def wait_for_status(deployment, predicate):
 
 
 def measure_burst(deployment, loop_count):
-    """Return the observations of the next round, and the usage from before its first analysis to its last."""
-    samples = [(sum(count_analyses(deployment)), *measure_usage(deployment))]
+    """Return the observations of the next round, and the CPU time from its first analysis to its last."""
+    samples = [(sum(count_analyses(deployment)), measure_cpu_seconds(deployment))]
     while (
         samples[-1][0] - samples[0][0] < 0.9 * loop_count or samples[-1][0] != samples[-QUIET_POLL_COUNT][0]
     ):
         time.sleep(POLL_SECONDS)
-        samples.append((sum(count_analyses(deployment)), *measure_usage(deployment)))
+        samples.append((sum(count_analyses(deployment)), measure_cpu_seconds(deployment)))
     # The counts of a node's other workers are up to a few seconds old.
     first_index = max(sum(x[0] == samples[0][0] for x in samples) - QUIET_POLL_COUNT, 0)
     return [
@@ -93,18 +92,12 @@ def run_benchmark(deployment, scenario_directory, round_count):
     deployment.run_command("sweep", "start")
     measure_burst(deployment, loop_count)  # It also opens the pairs and starts the analysis processes.
     bursts = [measure_burst(deployment, loop_count) for _ in range(round_count - 1)]
-    counts, cpu_seconds, written_bytes = zip(*bursts, strict=True)
-    count, cpu_seconds, written_bytes = (
-        sum(counts),
-        sum(cpu_seconds, Counter()),
-        sum(written_bytes, Counter()),
-    )
+    count, cpu_seconds = sum(x[0] for x in bursts), sum((x[1] for x in bursts), Counter())
     progress = wait_for_status(deployment, bool)["sweep"]["progress"]
     return {
         "observations": count,
         "observations_per_cpu_second": round(count / cpu_seconds.total(), 1),
         "cpu_ms_per_observation": {role: round(1000 * x / count, 1) for role, x in cpu_seconds.items()},
-        "written_kb_per_observation": {role: round(x / count / 1000) for role, x in written_bytes.items()},
         "observations_by_worker": count_analyses(deployment),
         "experiments": progress["experiment_count"],
         "voids": progress["voids"],
