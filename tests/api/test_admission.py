@@ -176,5 +176,5 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
         await wait_until(lambda: len(accepted_times) == 60)
         task.cancel()
         await asyncio.wait([task])
-    assert first_turn_count > 20
-    assert accepted_times[-1] - started_at > 30 / listener.HANDSHAKES_PER_SECOND
+    assert first_turn_count >= listener.BURST_HANDSHAKE_COUNT
+    assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND

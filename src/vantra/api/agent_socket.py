@@ -26,8 +26,8 @@ routes = RouteTable()
 # A connection that is silent for this long is pinged, and closed after half as long again.
 HEARTBEAT_SECONDS = 20.0
 CLOSE_TIMEOUT_SECONDS = 1.0
-# After this time, aiohttp has finished closing a socket whose handler has returned.
-RELEASE_DELAY_SECONDS = 10 * CLOSE_TIMEOUT_SECONDS
+# Data that arrives while a socket closes restarts aiohttp's heartbeat, which uses it for 1.5 more intervals.
+RELEASE_DELAY_SECONDS = 3 * HEARTBEAT_SECONDS
 MAX_MESSAGE_BYTES = 16 * 2**20
 MAX_QUEUED_MESSAGES = 1000
 FRAMES_PER_YIELD = 32

@@ -17,8 +17,8 @@ logger = logging.getLogger(__name__)
 
 LISTEN_BACKLOG = 4096
 HANDSHAKES_PER_SECOND = 250
-# In one turn of the event loop. With fewer, a worker whose turns take 0.1 s would fall below the rate.
-BURST_HANDSHAKE_COUNT = 25
+# In one turn of the event loop. With one, a busy worker falls far below the rate; with 25, grants come late.
+BURST_HANDSHAKE_COUNT = 4
 ERROR_DELAY_SECONDS = 1.0
 
 
