@@ -174,11 +174,9 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
                 rows["is_surveyed"][sender] = True
                 rows["is_noisy"][sender] = pair.is_silent and (is_uncalibrated or model.noise.is_unexplained)
                 rows["is_covariate"][sender] = model.noise.is_unexplained
-    has_spread = ledger.mark_senders(channel, channel.tests["is_variance"])  # No curve subtracts that.
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
             must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
-            must_hold |= has_spread[sender]
             rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
     # No curve subtracts a rise of the spread.
