@@ -109,6 +109,17 @@ def _drop_misfits(changes: FloatArray) -> FloatArray:
     return changes[:, order[:count]] if is_lifted else changes
 
 
+def _drop_dominant_hold(holds: list[FloatArray]) -> list[FloatArray]:
+    """Drop a hold that alone doubles the variance. It may have a response that no test has shown yet."""
+    sums, counts = np.array([(x[0] @ x[0], x.shape[1]) for x in holds]).T
+    index = int(sums.argmax())
+    count = counts.sum() - counts[index]
+    is_dominant = (
+        count >= MIN_PRECISE_COUNT and sums.mean() / counts.mean() > 2 * (sums.sum() - sums[index]) / count
+    )
+    return holds[:index] + holds[index + 1 :] if is_dominant else holds
+
+
 def _summarize_changes(differences: FloatArray) -> FloatArray:
     """Return the sizes that half, a tenth and two of `differences` exceed."""
     count = len(differences)
@@ -196,7 +207,7 @@ def _collect_differences(
         )
         further = (x[:, rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
         selected += [x for x in further if x.size and _is_consistent(x[0], limits, not index)]
-    differences, hidden, _ = _drop_misfits(np.concatenate(selected, axis=1))
+    differences, hidden, _ = _drop_misfits(np.concatenate(_drop_dominant_hold(selected), axis=1))
     channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
     variance = float(differences @ differences) / len(differences) / 2
     excess = min(max(float(hidden.mean()), 0.0), MAX_HIDDEN_FRACTION * variance)
