@@ -40,17 +40,33 @@ Figures are held loop-hours in `IdealSweep`, one run each, on tuning seeds. Runs
 | Weak neighbours that report nothing, half held: couplings cleared | 42% at e847266; 78% without its factor | 4% |
 | A FLORIS farm of 6 turbines with wake delays, 6 runs against e847266 | 26 to 46 | 12 to 29 |
 
+With the same period's changes to the decisions and the planner, at cbeb1cd against e847266, three seeds each:
+
+| varied seed | couplings without a verdict after a week | held loop-hours | detector CPU seconds | ms per analysis | peak KB per loop |
+| --- | --- | --- | --- | --- | --- |
+| 210 | 659 to 697; now 0 | 2,440; now 2,740 | 154; now 202 | 38; now 34 | 298; now 253 |
+| 211 | 505 to 657; now 0 | 3,860; now 3,570 | 388; now 566 | 29; now 38 | 211; now 186 |
+| 214 | 120 to 415; now 0 | 5,280; now 3,340 | 275; now 346 | 16; now 30 | 215; now 159 |
+| 231 | 16 to 27; now 0 or 1 | 4,210; now 2,400 | 177; now 204 | 22; now 35 | 106; now 86 |
+
+An analysis is slower on three of the four. Its profile is flat: a hold's design and fit take about 0.4 ms of numpy calls, and every
+hold with a look at a pending sender is fitted again. The curves take 5% of the detector's time on sparse fleets, and a quarter on dense mixed ones.
+
 ## Channels whose need was overestimated
 
 Most channels that take a sweep's last rounds have autocorrelated noise and a lag, and their spectra are right. A finer grid of spectra
 and longer spans for spectral lines saved 3% on such fleets, which is within the noise. The overestimates were on bursty traces.
 There, holds with a burst were kept out of the unit as if a hidden neighbour had caused it. The unit stayed at 0.04 to 0.1 of the truth,
 so the detector tried to exclude an effect 10 to 25 times too small. A burst lifts few changes, and a neighbour that does so shows in its log.
+A single hold still may not double the variance, because it can contain a strong response that no test has shown yet. On 12 fleets with
+bursty traces that took 678 loop-hours against 564, in one run each.
 
 ## What failed
 
 - Judging a curve on all readings of its holds. A neighbour that explored for a few trials could match any residual at some delay.
   That delay then took all weight from short trains, and one to three couplings per fleet were abandoned after 150 of them.
+- A normal likelihood alone. An unmodelled pulse of 50 units matched three trials of some uncoupled neighbour at some delay. The gain is now
+  bounded by the chance of that coincidence, which left 11 of 75 false curves on 12 fleets with delayed couplings.
 - Comparing the units of calm and active readings to detect a misfit. With bursts, the calm part has none, and the unit fell to 0.02.
   A rank test ignores them.
 - Masking a hold's spikes and shifts during the search. A neighbour's rare steps look the same, so they were never found.
@@ -62,7 +78,7 @@ so the detector tried to exclude an effect 10 to 25 times too small. A burst lif
 
 ## Left
 
-- Beside an excluded neighbour with a curve, nothing tells more noise from a misfit. The unit then cannot rise by more than a
-  quarter, even in later sweeps. If the noise does grow, that channel costs time until the neighbour can hold or `min_effect_absolute` is set.
+- Beside an excluded neighbour with a curve, nothing tells more noise from a misfit. The unit then cannot rise by more than
+  15%, even in later sweeps. If the noise does grow, that channel costs time until the neighbour can hold or `min_effect_absolute` is set.
 - Curves add. Parameters or neighbours that interact leave a misfit, and then the neighbour holds.
 - Trains are now a third of the held time of dense fleets, because every uncleared neighbour holds for them.

@@ -1,5 +1,7 @@
 # One model for screening
 
+Its covariates and its last section are superseded by neighbor-curves.md.
+
 ## Problem
 
 At f012e28 screening fitted every coupling with the receiver's own lag, and kept only pooled estimates. Couplings with a lag
