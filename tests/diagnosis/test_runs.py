@@ -228,8 +228,13 @@ def test_tuner_gets_its_range_after_a_second_process_has_connected_and_exited():
         assert max(values["load"] for _, values, _ in harness.plant.writes[-200:]) <= SAFE_LOAD + 0.5
 
 
-@pytest.mark.parametrize(("max_seconds", "reasons"), [(700, set()), (200, {"repeated_voids"})])
-def test_sustained_push_that_is_always_void_gets_shorter_or_is_given_up(monkeypatch, max_seconds, reasons):
+@pytest.mark.parametrize(
+    ("max_seconds", "reasons", "expected_seconds"),
+    [(700, set(), 570), (400, {"shortened"}, 285), (200, {"repeated_voids"}, 0)],
+)
+def test_sustained_push_that_is_always_void_gets_shorter_or_is_given_up(
+    monkeypatch, max_seconds, reasons, expected_seconds
+):
     harness, compute_values = Harness(), Experiment.compute_pulse_values
 
     def refuse_long_pulses(experiment, loop):
@@ -245,7 +250,7 @@ def test_sustained_push_that_is_always_void_gets_shorter_or_is_given_up(monkeypa
         await harness.run_diagnosis()
         view = await harness.get_view()
         assert set(view.diagnosis.incomplete_receivers.values()) == reasons
-        assert view.sustained_seconds == (0 if reasons else pytest.approx(570, abs=60))
+        assert view.sustained_seconds == pytest.approx(expected_seconds, rel=0.1)
 
 
 def test_released_agent_is_sent_no_explicit_push(monkeypatch):

@@ -34,6 +34,7 @@ class Target(NamedTuple):
     effects: tuple[Effect, ...]  # Those of the verdict.
     verdict_amplitude: float
     neighbors: tuple[str, ...]  # Other senders that move the channel.
+    max_hold_seconds: float  # The lower of the sender's and the receiver's.
 
     @property
     def goal(self) -> str | None:
@@ -75,6 +76,8 @@ def list_targets(
     """`couplings`, by sender, and `summaries`, by channel, are those of the verdict's receiver."""
     receiver, targets = topology.loops[verdict.receiver], []
     trial_seconds = receiver.get_trial_seconds(topology.settings)
+    loops = topology.loops[verdict.sender], receiver
+    max_hold_seconds = min(loop.get_max_hold_seconds(topology.settings) for loop in loops)
     tolerated_harms = {(x.receiver, x.channel): x.harm for x in tolerances}
     for channel in receiver.channels:
         if not (summary := summaries.get(channel.id)) or not _reaches_channel(topology, verdict, channel):
@@ -109,6 +112,7 @@ def list_targets(
                 tuple(effects),
                 verdict.amplitude,
                 neighbors,
+                max_hold_seconds,
             )
             for moment, effects in moments.items()
         ]

@@ -18,6 +18,7 @@ from vantra.diagnosis.directions import (
 )
 from vantra.diagnosis.limits import CHECK_STANDARD_ERRORS, exceeds_tolerance
 from vantra.protocol.diagnoses import (
+    SHORTENED_REASON,
     ChannelDiagnosis,
     CurvePoint,
     DiagnosisRecord,
@@ -34,6 +35,8 @@ CURVE_RESOLUTION = 0.02
 CONFIRMED_PROBABILITY = 0.95
 # Twice the standard error that all refinements of one level reach. No smaller tolerance can be verified.
 MIN_TOLERANCE_NOISE_UNITS = 0.25
+# Of the hold cap. The planner's pushes take 3/8 or more, unless void attempts or long lags shorten them.
+MIN_SUSTAINED_CAP_FRACTION = 0.25
 
 
 def build_diagnosis(
@@ -46,6 +49,13 @@ def build_diagnosis(
     inconclusive = assessment.list_inconclusive_targets() + [
         x for x in measured if x.tolerance < MIN_TOLERANCE_NOISE_UNITS * x.summary.noise_unit
     ]
+    shortened = [
+        target
+        for target, test in assessment.sustained_tests.items()
+        if any(
+            x.seconds < MIN_SUSTAINED_CAP_FRACTION * target.max_hold_seconds for x in test.results.values()
+        )
+    ]
     results = [x for test in assessment.sustained_tests.values() for x in test.results.values()]
     return DiagnosisRecord(
         case.sender.id,
@@ -57,7 +67,8 @@ def build_diagnosis(
         tuple(_describe_channel(assessment, target) for target in measured),
         tuple(case.tolerances.values()),
         tuple(sorted(receivers)),
-        {x.receiver: UndecidedReason.INCONCLUSIVE.value for x in inconclusive}
+        {x.receiver: SHORTENED_REASON for x in shortened}
+        | {x.receiver: UndecidedReason.INCONCLUSIVE.value for x in inconclusive}
         | dict.fromkeys(sorted(missing), UndecidedReason.MISSING_READINGS.value)
         | dict(abandoned),
         tuple(case.verdicts),

@@ -15,6 +15,7 @@ from scipy.linalg import block_diag
 from scipy.special import ndtr
 
 from vantra.diagnosis.cases import Target, compute_harm
+from vantra.diagnosis.curves import SAMPLE_COUNT
 from vantra.diagnosis.directions import Direction
 from vantra.diagnosis.recordings import Recording
 from vantra.diagnosis.regression import (
@@ -35,6 +36,8 @@ UNRELATED_PROBABILITY = 0.05
 # proportionality relative to that. The latter keeps a check at a small effect a measurement.
 RATIO_DEVIATION = 2.0
 RATIO_SPREAD = 0.1
+# The prior relative error of the first part. Short pulses attribute some of a slow part to it.
+FAST_DEVIATION = 0.25
 # The slow part of the trials before a hold decays during it. This is its size relative to the largest push's.
 TRANSIENT_FRACTION = 0.25
 # As fractions of the longest push, with their probabilities. A slower response cannot be told from drift.
@@ -43,6 +46,9 @@ _SLOW_LAGS |= {Lag(x, index / 8): 0.025 for x in (1 / 32, 1 / 6) for index in ra
 # While a slow part is within this deviance of none, lags near the best one join, each with this probability.
 MAX_SEARCH_DEVIANCE = 10.0
 NEARBY_LAG_PROBABILITY = 0.01
+# Once a delayed part is better than none by that deviance, the search follows this many lags. It has local
+# optima: the transient of a longer delay can end just when the response to a push begins.
+SEARCH_START_COUNT = 4
 # A smaller slow part is within the margin of 1.25 tolerances that a limit has anyway.
 MIN_SLOW_FRACTION = 0.2
 # The fit takes cubic time in a series' length, and more readings do not resolve a slow part better.
@@ -54,6 +60,8 @@ class SustainedEstimates(NamedTuple):
     slow_probability: float = 0.0  # Of a slow part that makes an effect larger, or reverses it.
     risk: float = 0.0  # The probability that such a part takes one of `corners` beyond the margin of a limit.
     slow_lag: Lag | None = None  # The most probable one.
+    # Samples of the steady-state response as a multiple of that of short pulses.
+    gains: FloatArray = np.ones(SAMPLE_COUNT)
 
 
 class _Posterior(NamedTuple):
@@ -80,9 +88,8 @@ def estimate_sustained_effects(
         return SustainedEstimates(estimate_effects(target, recordings, lag))
     segments = [_thin_segment(x) for x in build_segments(target, all_recordings, pushes, lag)]
     tolerance = target.tolerance / unit
-    posteriors = _Model(
-        target, segments, lag, np.array([*map(sample_effects, pushes)]) / unit
-    ).fit_hypotheses()
+    model = _Model(target, segments, lag, np.array([*map(sample_effects, pushes)]) / unit)
+    posteriors = model.fit_hypotheses()
     deviances = np.array([x.deviance for x in posteriors])
     weights = np.exp((deviances.min() - deviances) / 2)
     weights /= weights.sum()
@@ -103,7 +110,8 @@ def estimate_sustained_effects(
     exceedances = ndtr((compute_harm(target.goal, effects) - (1 + MIN_SLOW_FRACTION) * tolerance) / errors)
     risks = is_slow * (exceedances * [push in corners for push in pushes]).max(axis=1)
     slow_lag = min(posteriors, key=lambda x: (x.slow_lag is None, x.deviance)).slow_lag
-    return SustainedEstimates(totals, float(weights @ is_slow), float(weights @ risks), slow_lag)
+    gains = model.sample_gains()
+    return SustainedEstimates(totals, float(weights @ is_slow), float(weights @ risks), slow_lag, gains)
 
 
 def _thin_segment(segment: Segment) -> Segment:
@@ -132,6 +140,16 @@ class _Model:
                 (size * np.eye(len(samples)), UNRELATED_PROBABILITY),
             )
         ]
+        # The variables are the errors of the first part's size and shape, the slow part's relative size
+        # and the transients. The last column subtracts the expected response from the readings.
+        self._gain_transform = block_diag(
+            np.column_stack([FAST_DEVIATION * expected, np.diag(samples.std(axis=1))]),
+            RATIO_DEVIATION * expected[:, None],
+            RATIO_DEVIATION * transients,
+            1.0,
+        )
+        self._gain_transform[: len(samples), -1] = -expected
+        self._slow_lags: list[tuple[FloatArray, float]] = []  # The products and the probability of each.
 
     def fit_hypotheses(self) -> list[_Posterior]:
         """Return the hypothesis without a slow part first."""
@@ -154,18 +172,42 @@ class _Model:
                     fits = [self._fit_hypothesis(slow_lag, products, x, share * p) for x, p in self._priors]
                     deviances[slow_lag] = min(fit.deviance for fit in fits) + 2 * math.log(share)
                     posteriors += fits
-            if min((x.deviance for x in posteriors[1:]), default=math.inf) > (
-                posteriors[0].deviance + MAX_SEARCH_DEVIANCE
-            ):
+                    self._slow_lags.append((products, share))
+            excess = min((x.deviance for x in posteriors[1:]), default=math.inf) - posteriors[0].deviance
+            if excess > MAX_SEARCH_DEVIANCE:
                 break
-            best = min(deviances, key=deviances.__getitem__)
+            ranked = sorted(deviances, key=deviances.__getitem__)
+            is_delayed = excess < -MAX_SEARCH_DEVIANCE and ranked[0].delay > ranked[0].time_constant
             pending = {
                 Lag(
                     max(best.time_constant + a * step, 0.0), max(best.delay + b * step, 0.0)
                 ): NEARBY_LAG_PROBABILITY
+                for best in ranked[: SEARCH_START_COUNT if is_delayed else 1]
                 for a, b in itertools.product((-1, 0, 1), repeat=2)
             }
         return posteriors
+
+    def sample_gains(self) -> FloatArray:
+        """Return `SustainedEstimates.gains`, over the lags that `fit_hypotheses` has tried.
+
+        A proportional slow part and none are equally likely a priori, so only the readings rule one out.
+        """
+        transform, ratio_index = self._gain_transform, self._push_count + 1
+        row = np.zeros((1, len(transform.T) - 1))
+        row[0, [0, ratio_index]] = FAST_DEVIATION, RATIO_DEVIATION
+        fast_transform = np.delete(transform, np.s_[ratio_index:-1], axis=1)
+        products = self._compute_products(self._lag)
+        deviance, _, _ = self._solve_model(products, fast_transform, 0, row[:, :ratio_index])
+        fits = [(deviance, 0.0, 0.0)]
+        share_sum = sum(share for _, share in self._slow_lags)
+        for products, share in self._slow_lags:
+            deviance, solution, covariance = self._solve_model(products, transform, 0, row)
+            deviance -= 2 * math.log(share / share_sum)
+            fits.append((deviance, (row @ solution).item(), covariance.item()))
+        deviances, means, variances = np.array(fits).T
+        weights, rng = np.exp((deviances.min() - deviances) / 2), np.random.default_rng(0)
+        indexes = rng.choice(len(fits), SAMPLE_COUNT, p=weights / weights.sum())
+        return np.asarray(rng.normal(1 + means[indexes], np.sqrt(variances[indexes])))
 
     def _build_transform(self, factors: FloatArray) -> FloatArray:
         """The slow parts and the transients are `factors` times independent standard normal variables."""
@@ -185,8 +227,22 @@ class _Model:
     def _fit_hypothesis(
         self, slow_lag: Lag | None, products: FloatArray, transform: FloatArray, probability: float
     ) -> _Posterior:
-        count, products = self._push_count, transform.T @ products @ transform
-        precisions = np.where(np.arange(len(transform.T) - 1) < count, RIDGE, 1.0)
+        count = self._push_count
+        slow_rows = transform[count : 2 * count, :-1]
+        rows = transform[:count, :-1] + slow_rows
+        deviance, solution, covariance = self._solve_model(products, transform, count, rows)
+        deviance -= 2 * math.log(probability)
+        return _Posterior(deviance, rows @ solution, covariance, slow_rows @ solution, slow_lag)
+
+    def _solve_model(
+        self, products: FloatArray, transform: FloatArray, free_count: int, rows: FloatArray
+    ) -> tuple[float, FloatArray, FloatArray]:
+        """Return the deviance, the variables' means, and the covariance of `rows` times the variables.
+
+        The first `free_count` variables have no prior, and the others a standard normal one.
+        """
+        products = transform.T @ products @ transform
+        precisions = np.where(np.arange(len(transform.T) - 1) < free_count, RIDGE, 1.0)
         information, scores = products[:, :-1, :-1] + np.diag(precisions), products[:, :-1, -1]
         solutions = np.linalg.solve(information, scores[:, :, None])[:, :, 0]
         squares = np.maximum(products[:, -1, -1] - (solutions * scores).sum(axis=1), 0.0)
@@ -194,12 +250,5 @@ class _Model:
         deviances = self._log_determinants + np.linalg.slogdet(information)[1]
         deviances += self._weight_sum * np.log(variances)
         model = int(deviances.argmin())  # The noise model.
-        slow_rows = transform[count : 2 * count, :-1]
-        rows = transform[:count, :-1] + slow_rows
-        return _Posterior(
-            deviances[model] - 2 * math.log(probability),
-            rows @ solutions[model],
-            max(variances[model], 1.0) * rows @ np.linalg.solve(information[model], rows.T),
-            slow_rows @ solutions[model],
-            slow_lag,
-        )
+        covariance = max(variances[model], 1.0) * rows @ np.linalg.solve(information[model], rows.T)
+        return deviances[model], solutions[model], covariance

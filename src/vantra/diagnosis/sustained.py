@@ -5,9 +5,10 @@
 2. If a slow part is plausible, sustain that short pulse's push.
 3. If that confirms it, sustain each side alone, add the slow part to its curve, and sustain the new corners.
 4. Repeat a check that is above the tolerance. If it fails, shrink its corner and check that.
+5. Narrow the limits for the slow parts that the readings do not rule out. After step 3, check them again.
 
 Each step uses only the recordings that the steps up to it ask for. So a later recording never changes an
-earlier step, and the limits that a check has passed stay as they are.
+earlier step, and the limits that a check has passed can only shrink.
 """
 
 import functools
@@ -27,6 +28,7 @@ from vantra.diagnosis.limits import (
     Limit,
     compute_allowance,
     exceeds_tolerance,
+    find_steady_level,
     is_check_ambiguous,
 )
 from vantra.diagnosis.recordings import Recording
@@ -43,6 +45,9 @@ MAX_ATTEMPT_COUNT = 3  # Holds whose readings give no estimate of one push.
 MAX_REFINEMENT_COUNT = 3  # Per side.
 MAX_REDUCTION_COUNT = 4
 MIN_REDUCTION_FACTOR = 0.25
+# In tolerances. A smaller response does not measure the steady-state gain, so the prior alone would narrow
+# its side. See journal/sustained-checks.md.
+MIN_BOUNDED_HARM = 1.5
 
 
 class SustainedResult(NamedTuple):
@@ -106,10 +111,14 @@ class SustainedTest:
         with suppress(_MissingResultError):
             holds = [(x, corner) if x and x != corner else (corner,) for corner, x in strong_pushes.items()]
             orthants = [sum(split_sides(corner), ()) for corner in strong_pushes]
-            if holds and self._confirm_slow_part(holds):
+            is_slow = bool(holds) and self._confirm_slow_part(holds)
+            if is_slow:
                 self._fit_slow_parts()
                 orthants += list_harmful_orthants(case, {target: self.curves}, self._max_level)
-            self.has_passed = self._check_limits(orthants)
+            has_passed = self._check_limits(orthants)
+            if holds and has_passed:
+                self._bound_slow_part()
+            self.has_passed = has_passed and (not is_slow or self._check_limits(orthants))
 
     def _confirm_slow_part(self, holds: Sequence[tuple[Direction, ...]]) -> bool:
         estimates = self._measure_corners(holds)
@@ -157,6 +166,19 @@ class SustainedTest:
             shape_indexes = (slow if excesses.max() > np.abs(expected).max() else short).shape_indexes
             self.curves[side] = Curve(points, np.where(is_worse, totals, short.samples), shape_indexes)
             self.slow_lag = estimates.slow_lag
+
+    def _bound_slow_part(self) -> None:
+        """Lower the limits to those of the short pulses' curves times the steady-state gain."""
+        target, gains = self._target, self._estimate_effects(tuple(self._counts.items())).gains
+        worst_sides = find_worst_sides(target.goal, self._short_curves, self._max_level)
+        allowance = compute_allowance(np.array([*worst_sides.values()]))
+        for side, curve in self._short_curves.items():
+            effects = curve.samples[:, : self._max_levels[side] + 1] / allowance
+            peak = np.median(compute_harm(target.goal, effects).max(axis=1))
+            if peak > MIN_BOUNDED_HARM:
+                # Short trials still have the response of short pulses.
+                harms = compute_harm(target.goal, np.maximum(gains, 1.0)[:, None] * effects)
+                self._lower_levels({side: find_steady_level(harms)})
 
     def _check_limits(self, orthants: Sequence[Direction]) -> bool:
         """The first reduction of a corner spares the parameters that do no harm by themselves."""

@@ -13,6 +13,7 @@ from vantra.protocol.verdicts import Verdict
 # The `round_id` of the trial reports that answer a `Recommendation`. No round has this id.
 OPERATION_ROUND_ID = 0
 OUTDATED_AGENT_REASON = "outdated_agent"  # The sender's agent, or its node, cannot push explicit values.
+SHORTENED_REASON = "shortened"  # A sustained check was too short to rule out a slow part.
 # These two are derived when a result is read, and never stored.
 NOT_SUSTAINED_REASON = "not_sustained"  # The result is from a release that made no sustained check.
 UNDECIDED_REASON = "undecided"  # The pair has no verdict, so the diagnosis did not measure it.

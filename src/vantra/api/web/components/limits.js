@@ -10,6 +10,7 @@ const MAX_LISTED_RECEIVERS = 5;
 const INCOMPLETE_CAUSES = {
   outdated_agent: "The sender's agent is too old to push at chosen levels.",
   not_sustained: "An earlier release measured it, without a sustained push. Diagnose it again.",
+  shortened: "The sustained push was too short to rule out a slow response. Diagnose it again.",
   undecided: "The pair is undecided, so the diagnosis did not measure it. Retest it.",
 };
 
