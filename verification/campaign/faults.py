@@ -163,8 +163,10 @@ async def stop_and_restart(injector: Injector, node: int, *, has_quorum: bool = 
     await injector.wait_for_pushes()
     if not has_quorum:
         deployment.signal_nodes(other_nodes, signal.SIGKILL)
+    # Without a quorum, the response follows the store's timeout, and the node's machine cannot see it.
+    kill_time = time.time() + injector.fault_seconds / (2 if has_quorum else 1)
     await injector.send_command(node, "POST /v1/stops", id=stop_id, reason="fault campaign")
-    await asyncio.sleep(injector.fault_seconds / 2)
+    await asyncio.sleep(kill_time - time.time() if injector.is_scheduled else injector.fault_seconds / 2)
     kill_nodes = partial(deployment.signal_nodes, deployment.nodes if has_quorum else [node], signal.SIGKILL)
     async with injector.record_fault(kill_nodes, deployment.nodes, waits_for_pushes=False):
         deployment.start_nodes(deployment.nodes)
