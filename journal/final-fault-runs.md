@@ -50,3 +50,51 @@ not proven. Under `replace`, a healthy node's agents lost their sessions 5 s aft
 All three runs and the upgrade check first failed "P3 acknowledged verdicts". The check was wrong: a version that
 completes a coupling's effects keeps `decided_at`, and was attributed to the confirming observation. It now attributes
 only the first such version, and the recorded histories pass. The later version's order and durability are still checked.
+
+## Review of the changed checks
+
+Someone who wrote none of them reviewed each change since e847266, by planting the fault that it must catch.
+
+| change | planted fault | result |
+| --- | --- | --- |
+| 5c44137 | The agent ignores a deviation within the read-back tolerance. | Caught in 2 of the 6 stored schedules. It is an exact revert. |
+| c3d6607 | A false coupling, and a last sweep id of 20 | Caught. For one sweep, the bound is that of f012e28. |
+| aaf6ba9 | A cleared pair is missing after the next observation, or precedes its evidence. | Caught. |
+| 7929ca7 | A second version with the same `revised_at` is saved after the acknowledgment. | Missed; f804ca4 catches it. A `revised_at` that is wrongly late still postpones the check of that version. |
+| f38c020 | A ramp goes from one target straight to another. | Missed; 8aa66d6 catches it. |
+| 916f957 | The agent overwrites another writer within a phase, and keeps the evidence. | Missed; 8d95b95 catches it, and no longer takes its limit from the agent. |
+| f296974 | An extra pulse to 97% of the target, beside another writer | Missed; 6c6c5e0 catches it. |
+| eb01ef5 | A restore is refused although the clock is right. | Caught. |
+| b303310 | Any proof is accepted; open leases are forgotten; a restore quarantines nothing. | Each fails the tests whose set-up changed. |
+| ea9d8c4 | Its own: no token check | The half with the guard covers three times the plans. |
+
+The status check rejected the documented HTTP 429. Since 9c555a7 it accepts one for a map read that has waited 0.4 s, and for nothing else.
+
+## Runs before the last fixes
+
+| commit | schedules | failures |
+| --- | --- | --- |
+| 3968735 | 2,000 from seed 800000 | None. |
+| 6c6c5e0 | 4,000 from seed 802000 | 804259: `max_pushes_per_day`, after a lost state directory and a step of 5.3 h on all wall clocks; fixed in c53735f. 804061: one pair was undecided after 108 rounds, with no bound on a guardrail's channel. It passes at 5201772, but its cause was not traced. |
+| 5201772 | 2,000 from seed 806000 | None. |
+
+The upgrades from e847266 (seed 830) and f012e28 (seed 831) to 0c191ea passed. The sweep that spanned the second one took over 109 held
+loop-hours, against 45 for the old release's sweep before it.
+
+On separate machines, the fleet had seed 820 and `--equipment-limit-fraction 0.1`:
+
+| commit | faults | result |
+| --- | --- | --- |
+| 0c191ea | All, and a power loss | Void: a mistake in the start script left the nodes down after the power loss. |
+| 222d884 | All, and a power loss | P1 to P7 and failover passed. All 8,498 pairs were decided, with recall 0.981 and no false detection. It failed "HTTP statuses", by the error of the check above, and "emergency stops": 33 of 400 loops resumed late. |
+| b30fae9, with markers saved by `_thread.start_new_thread` | Four stops | 59 of 1,600 receipts were late. |
+
+The late loops were all pushing. They took 0.3 to 0.5 real seconds, or up to 1.3 s with a ramp. `Thread.start` blocks an agent's event loop
+for 1.1 to 1.9 ms per marker, and 100 agents share a process, so that looked like the cause. Avoiding it did not help, and the change was dropped.
+
+In the run at 222d884, `evidence_not_found` stayed at 0 through an emptied disk. It rose by 60 when a second node was partitioned
+16 s after that node's restart, within one repair interval, and again after the restore.
+
+At `--speed 20` (commit 1a99c9b), a stop of 399 held loops made none late. The slowest without a ramp took 10 plant seconds, again 0.5 real
+seconds. So the delay is real time in a process of 100 agents, and not a wait in the agent's logic. That run then aborted, because the driver killed
+a node 4 s after a stop without a quorum, whose response takes 4.1 s. Every agent had that stop within 0.25 s. Both machines now kill it after 8 s.
