@@ -21,7 +21,7 @@ def assess(*rows, earlier_times=(), earlier_effect=0.0):
     looks = [
         Look(index, x[0], x[1], 0.5, 0.0, False, x[2] if x[2:] else None) for index, x in enumerate(rows)
     ]
-    return assess_looks(looks, earlier_times, earlier_effect, 2.0, 0.1, 1.28)
+    return assess_looks(looks, earlier_times, earlier_effect, 2.0, 0.1)
 
 
 def list_absences(*hours):

@@ -36,7 +36,9 @@ SELECTIVE_VOID_REASONS = frozenset(
         VoidReason.OWNER_VETO,
     }
 )
-REFUTING_FAILURE_COUNT = 3
+REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
+MIN_LAG_CHANGE = 1 / 12  # A larger relative change of the own lag outdates every test.
+MIN_READING_COUNT = 3  # Of a stored segment: one for each phase.
 # An experiment on a coarse sensor that can show less of an effect than this counts as empty.
 MIN_VISIBLE_FRACTION = 0.1
 
@@ -155,8 +157,10 @@ class _HoldAnalyzer:
         lag, bound = channel.own_lag, channel.compute_lag_bound(channel.planned_ranges)
         builder.update_own_lag(channel, pushes, readings)
         changes = channel.own_lag.delay - lag.delay, channel.compute_lag_bound(channel.planned_ranges) - bound
-        has_new_lag = max(map(abs, changes)) > (bound + channel.trial_seconds) / 12
-        is_stored = len(validated.segment.times) >= 3 * 4 and (bool(senders) or not channel.is_calibrated)
+        has_new_lag = max(map(abs, changes)) > MIN_LAG_CHANGE * (bound + channel.trial_seconds)
+        is_stored = validated.segment.reading_count >= MIN_READING_COUNT and (
+            bool(senders) or not channel.is_calibrated
+        )
         if is_stored:
             self._record_looks(channel, validated, senders)
             model.segments.append(validated.segment)

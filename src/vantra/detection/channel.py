@@ -17,6 +17,7 @@ from vantra.fleet.model import Channel, Loop, Settings
 
 # A response of more standard errors than this gets a free amplitude, and is listed if its pair is coupled.
 VISIBLE_SCORE = 3.0
+CERTAIN_SCORE = 6.0  # A response of more is clearly not zero.
 # The bound on the lag of a channel that its own loop does not move is a ninth of the hold cap, within
 # these limits: three time constants for a pulse, and two each for settling and both references.
 BOUNDS_PER_HOLD = 9

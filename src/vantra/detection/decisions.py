@@ -9,10 +9,10 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import BOUNDS_PER_HOLD, CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.inference.budget import transfer_unused_budget
 from vantra.detection.inference.cfar import EdgeResult
-from vantra.detection.inference.measurement import CERTAIN_SCORE
+from vantra.detection.inference.estimation import EXPECTED_SUSPECT_SCORE
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.requests import estimate_hold_count, select_unsized_tests, update_gains
 from vantra.experiment.demand import compute_held_limit
@@ -305,7 +305,9 @@ class Decisions:
                 and estimate_hold_count(channel) > MAX_UNKNOWN_LAG_HOLD_COUNT
             ):
                 # Drift hides an effect at the bound. A faster coupling is still confirmed.
-                may_respond = ledger.mark_senders(channel, np.isinf(tests["error"]) | (tests["score"] > 2))
+                may_respond = ledger.mark_senders(
+                    channel, np.isinf(tests["error"]) | (tests["score"] > EXPECTED_SUSPECT_SCORE)
+                )
                 for sender in (
                     (ledger.mark_senders(channel, is_uncleared) & ~may_respond).nonzero()[0].tolist()
                 ):
@@ -329,7 +331,9 @@ class Decisions:
             return UndecidedReason.COARSE_SENSOR
         if not channel.is_calibrated and self._ledger.settings.max_held_fraction < 1:
             return UndecidedReason.HELD_FRACTION
-        is_slow = 8 * channel.compute_lag_bound(channel.planned_ranges) > channel.max_hold_seconds
+        is_slow = (BOUNDS_PER_HOLD - 1) * channel.compute_lag_bound(
+            channel.planned_ranges
+        ) > channel.max_hold_seconds
         return UndecidedReason.TOO_SLOW_FOR_CAP if is_slow else UndecidedReason.INCONCLUSIVE
 
     def build_state(self) -> ReceiverState:

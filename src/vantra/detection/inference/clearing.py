@@ -5,9 +5,10 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.channel import VISIBLE_SCORE
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE
 from vantra.detection.inference import screening
-from vantra.detection.inference.measurement import CERTAIN_SCORE, BoolArray, History, Measurement
+from vantra.detection.inference.looks import BoolArray, History
+from vantra.detection.inference.measurement import Measurement
 from vantra.detection.signal.responses import LagRange
 from vantra.experiment.lag import FloatArray
 from vantra.protocol.verdicts import TimeSpan
@@ -48,72 +49,73 @@ def _combine_ranges(ranges: NDArray[np.uint8], is_selected: BoolArray) -> NDArra
     return np.asarray(np.bitwise_or.reduce(ranges * is_selected, axis=1))
 
 
+def _mark_unexplained(fit: Measurement, scores: FloatArray, deflections: FloatArray) -> BoolArray:
+    """Mark the late members that show a response, or that could be the cause of another sender's."""
+    is_late = fit.is_placebo & (2 * scores > deflections) & (scores > UNEXPLAINED_SCORE)
+    is_due = (fit.look_counts <= MAX_PURSUIT_COUNT)[:, None] | (scores > 2 * UNEXPLAINED_SCORE)
+    return np.asarray((is_late | fit.is_pursued) & is_due)
+
+
+def _mark_certain(fit: Measurement, rules: ClearingRules) -> BoolArray:
+    """Mark the responses that are clearly not zero, and so must not be cleared by too large a noise unit."""
+    family, effects = fit.family, np.abs(fit.effects)
+    is_certain = effects > np.where(fit.is_far_above_noise, VISIBLE_SCORE, CERTAIN_SCORE) * fit.errors
+    is_certain &= (family.factors == 1) | (effects > MIN_CERTAIN_FRACTION * fit.sizes)
+    is_covered = (family.ranges != LagRange.DELAYED) | bool(rules.planned_ranges & LagRange.DELAYED)
+    is_certain &= is_covered | (fit.look_counts <= MAX_PURSUIT_COUNT)[:, None]
+    return np.asarray(is_certain & (rules.min_effect_variance is not None))
+
+
 def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Clearances:
     """A range is cleared when each of its members is excluded, and the test shows no response."""
-    family, sizes, previous, miss_rate = fit.family, fit.sizes, history.tests, rules.miss_rate
+    family, sizes, miss_rate, planned = fit.family, fit.sizes, rules.miss_rate, rules.planned_ranges
     is_bounded = family.factors == 1
-    lag_errors = EXCESS_LAG_ERROR * ~is_bounded
-    errors = np.sqrt(fit.errors**2 + ((rules.min_effect_variance or 0.0) + lag_errors**2) * sizes**2)
+    size_variances = (rules.min_effect_variance or 0.0) + (EXCESS_LAG_ERROR * ~is_bounded) ** 2
+    errors = np.sqrt(fit.errors**2 + size_variances * sizes**2)
     deflections, scores = sizes / errors, np.abs(fit.effects) / errors
     ranges = family.ranges * (~fit.is_partial[:, None] | is_bounded)
-    is_stated = is_bounded & (family.ranges & rules.planned_ranges & ~LagRange.DELAYED > 0)
-    least = deflections[:, is_stated].min(axis=1)
-    first = previous["first_deflection"]
+
+    is_stated = is_bounded & (family.ranges & planned & ~LagRange.DELAYED > 0)
+    least, first = deflections[:, is_stated].min(axis=1), history.tests["first_deflection"]
     first = np.where(first > 0, first, least * (least >= screening.MIN_DEFLECTION))
     # Pulses are not sized for the other ranges, so their weaker members have no share of the first look.
-    has_share = (first > 0)[:, None] & (
-        (family.ranges & rules.planned_ranges > 0) | (deflections >= first[:, None])
-    )
+    has_share = (first > 0)[:, None] & ((family.ranges & planned > 0) | (deflections >= first[:, None]))
     margins = screening.compute_margins(deflections, np.where(has_share, first[:, None], 1e-9), miss_rate)
     is_excluded = (scores + margins < deflections) & ((first > 0) & history.is_measured)[:, None]
     is_retained = scores + RETAINED_MARGIN_FRACTION * screening.compute_first_margin(miss_rate) < deflections
-    cleared = ~_combine_ranges(ranges, ~is_excluded)
-    is_late = fit.is_placebo & (2 * scores > deflections) & (scores > UNEXPLAINED_SCORE)
-    is_pursuing = (fit.look_counts <= MAX_PURSUIT_COUNT)[:, None]
-    is_unexplained = (
-        (is_late | fit.is_pursued) & ~is_excluded & (is_pursuing | (scores > 2 * UNEXPLAINED_SCORE))
-    )
-    cleared *= ~(is_unexplained.any(axis=1) | ((fit.spreads.log_likelihoods > 0) & ~fit.is_partial))
-    cleared |= previous["cleared"] & ~_combine_ranges(ranges, ~is_retained)
-    # A noise unit that is too large must not clear a response.
-    min_scores = np.where(fit.is_far_above_noise, VISIBLE_SCORE, CERTAIN_SCORE)
-    is_certain = (np.abs(fit.effects) > min_scores * fit.errors) & (rules.min_effect_variance is not None)
-    is_certain &= is_bounded | (scores > MIN_CERTAIN_FRACTION * deflections)
-    is_certain &= is_pursuing | (
-        (family.ranges != LagRange.DELAYED) | bool(rules.planned_ranges & LagRange.DELAYED)
-    )
+
+    is_unexplained = _mark_unexplained(fit, scores, deflections) & ~is_excluded
+    has_spread, is_certain = (fit.spreads.log_likelihoods > 0) & ~fit.is_partial, _mark_certain(fit, rules)
+    cleared = ~_combine_ranges(ranges, ~is_excluded) * ~(is_unexplained.any(axis=1) | has_spread)
+    cleared |= history.tests["cleared"] & ~_combine_ranges(ranges, ~is_retained)
     cleared *= ~is_certain.any(axis=1)
-    required_windows, look_factors, delays = {}, {}, np.zeros(len(sizes))
-    for test, assessment in fit.assessments.items():
-        if assessment.is_recurrent:
-            is_absent = (
-                assessment.is_contradicted or cleared[test] & rules.planned_ranges == rules.planned_ranges
-            )
-            if is_absent:
-                look_factors[test] = 2 ** min(max(assessment.absence_count - 1, 0.0), MAX_DOUBLING_COUNT)
-            if is_absent and assessment.required_windows:
-                required_windows[test] = assessment.required_windows
-            cleared[test], delays[test] = 0, assessment.delay
-    is_cleared = cleared & rules.planned_ranges == rules.planned_ranges
-    bounds = (np.clip(scores + margins, 1e-9, 1e30) * errors)[:, is_stated].max(axis=1)
-    is_pending = (ranges & rules.planned_ranges > 0) & ~is_excluded & ~is_cleared[:, None]
-    deficits = np.zeros(is_pending.shape)
-    deficits[is_pending] = screening.compute_deficits(
+    recurrent = {test: x for test, x in fit.assessments.items() if x.is_recurrent}
+    absent = {
+        test: x for test, x in recurrent.items() if x.is_contradicted or cleared[test] & planned == planned
+    }
+    cleared[list(recurrent)] = 0
+    is_cleared = cleared & planned == planned
+
+    is_pending = (ranges & planned > 0) & ~is_excluded & ~is_cleared[:, None]
+    member_deficits, first_deficit = np.zeros(is_pending.shape), screening.compute_first_deficit(miss_rate)
+    member_deficits[is_pending] = screening.compute_deficits(
         scores[is_pending], deflections[is_pending], first[is_pending.nonzero()[0]], miss_rate
     )
     # A shorter pulse than a first one is not told from spikes.
-    fractions = np.where(is_unexplained.any(axis=1) & ~is_cleared, 1.0, MIN_DEFICIT_FRACTION)
-    min_deficit = fractions * screening.compute_first_deficit(miss_rate)
-    deficit = np.maximum(deficits.max(axis=1), min_deficit)
+    min_deficits = first_deficit * np.where(is_unexplained.any(axis=1), 1.0, MIN_DEFICIT_FRACTION)
+    deficits = np.maximum(member_deficits.max(axis=1), min_deficits)
     # Each look for an absent response is longer, or a periodic load could be in step with equal ones.
-    deficit[list(look_factors)] = np.array([*look_factors.values()]) * screening.compute_first_deficit(
-        miss_rate
-    )
+    for test, assessment in absent.items():
+        deficits[test] = first_deficit * 2 ** min(max(assessment.absence_count - 1, 0.0), MAX_DOUBLING_COUNT)
+    delays = ((is_pending | is_unexplained | is_certain) * family.lags[:, 1]).max(axis=1)
+    for test, assessment in recurrent.items():
+        delays[test] = max(delays[test], assessment.delay)
+    bounds = (np.clip(scores + margins, 1e-9, 1e30) * errors)[:, is_stated].max(axis=1)
     return Clearances(
         cleared,
         np.where(is_cleared, np.minimum(bounds, sizes[:, 0]), bounds),
         first,
-        deficit * (rules.min_effect / sizes[:, 0]) ** 2 * ~is_cleared,
-        np.maximum(delays, ((is_pending | is_unexplained | is_certain) * family.lags[:, 1]).max(axis=1)),
-        required_windows,
+        deficits * (rules.min_effect / sizes[:, 0]) ** 2 * ~is_cleared,
+        delays,
+        {test: x.required_windows for test, x in absent.items() if x.required_windows},
     )

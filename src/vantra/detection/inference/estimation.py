@@ -10,17 +10,14 @@ from typing import NamedTuple
 
 import numpy as np
 
-from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Neighbor, ObservedResponse, PairEvidence, Table
 from vantra.detection.inference.clearing import UNEXPLAINED_SCORE, ClearingRules, decide_tests
 from vantra.detection.inference.fitting import update_fit
+from vantra.detection.inference.looks import BoolArray, History, IndexArray
 from vantra.detection.inference.measurement import (
-    CERTAIN_SCORE,
     LAG_PENALTY,
     SUSPECT_SCORE,
-    BoolArray,
-    History,
-    IndexArray,
     Measurement,
     measure_tests,
     select_member,
@@ -62,9 +59,8 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
         measurement = measure_tests(channel, fit, indexes, history)
         channel.model.noise.placebo_factor = measurement.placebo_factor
         if (newest := fit.segment_fits[-1]).segment is channel.model.segments[-1]:
-            channel.model.baseline = newest.segment.baseline + newest.design.scale * compute_median(
-                newest.residuals
-            )
+            level = newest.design.scale * compute_median(newest.residuals)
+            channel.model.baseline = newest.segment.baseline + level
         clearances = decide_tests(measurement, history, _build_rules(channel))
         tests = history.tests.copy()
         for name in ("bound", "deficit", "delay", *("cleared", "first_deflection") * channel.is_calibrated):

@@ -9,6 +9,8 @@ import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
+from scipy.special import ndtri
+
 from vantra.protocol.verdicts import DAY_SECONDS, TIME_OF_DAY_TOLERANCE_SECONDS, TimeSpan
 
 # A look that is more standard errors than this from its test's median disagrees with it.
@@ -21,7 +23,7 @@ INTERMITTENT_PROBABILITY = 0.002
 ACTIVE_FRACTION = 0.5
 # Looks without the response before a test waits for its time of day. An intermittent one often shows in them.
 RETRY_COUNT = 2
-MAX_RETRY_COUNT = 8
+MAX_RETRY_COUNT = 8  # The same while they show a part of it.
 MAX_REFERENCE_COUNT = 3  # Times of day that are offered to the planner.
 
 
@@ -96,18 +98,15 @@ def assess_looks(
     earlier_effect: float,
     size: float,
     miss_rate: float,
-    margin: float,
 ) -> LookAssessment:
-    """Assess `looks`, oldest first, of a test that must exclude `size` by `margin` standard errors.
+    """Assess `looks`, oldest first, of a test that must exclude `size`.
 
     A response of `earlier_effect` (0 if unknown) showed at `earlier_times`, whose readings are gone.
     """
     shown = [x for x in looks if x.imitation_probability]
-    sign = (
-        earlier_effect or min(shown, key=lambda x: x.imitation_probability or 1.0).effect
-        if shown
-        else earlier_effect
-    )
+    margin = max(-float(ndtri(miss_rate)), 1.0)
+    likeliest = min(shown, key=lambda x: x.imitation_probability or 1.0, default=None)
+    sign = earlier_effect or (likeliest.effect if likeliest else 0.0)
     responses = [x for x in shown if x.has_variance_response or x.effect * sign > 0]
     weights = _weigh_looks(looks, looks) if len(looks) > 1 else {}
     agreeing = sorted((x for x in looks if x.fit_index not in weights), key=lambda x: abs(x.effect) / x.error)
