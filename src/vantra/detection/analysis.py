@@ -239,13 +239,21 @@ class _HoldAnalyzer:
         """
         sender, failure_count = channel.tests[["sender", "failure_count"]][suspect.test].item()
         pair, neighbor = self.ledger.pairs[sender], channel.model.neighbors.get(sender, Neighbor())
-        if pair.is_confirmed or pair.observed_responses or failure_count != REFUTING_FAILURE_COUNT:
+        if (
+            pair.is_confirmed
+            or pair.observed_responses
+            or not failure_count
+            or failure_count % REFUTING_FAILURE_COUNT
+        ):
             return
         is_selected = (channel.tests["sender"] == sender) & channel.mark_uncleared(channel.planned_ranges)
         spent = channel.tests[["failure_count", "first_deflection"]][is_selected]
         channel.reset_tests(is_selected)
         channel.tests[["failure_count", "first_deflection"]][is_selected] = spent
         neighbor.lag, neighbor.size = None, 0.0
+        # The refuted response may have hidden slow noise from the spectrum.
+        noise = channel.model.noise
+        noise.spectrum_count, noise.fitted_count = 0, 0
 
     def _cut_later_trains(self, validated: ValidatedSegment, train: TrainDesign) -> Segment:
         """The level of a later train must not depend on its own draw, so its readings are left out."""

@@ -35,6 +35,7 @@ SETTLING_TIME_CONSTANTS = 1.5
 # Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
 MAX_RELATIVE_ERROR = 0.125
 MAX_SIZING_COUNT = 3
+MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they seem to raise its spread.
 MAX_CELLS = np.iinfo(np.uint16).max
 
 
@@ -179,10 +180,12 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
             must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
             rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
-    # No curve subtracts a rise of the spread.
-    rows["is_noisy"] |= ledger.mark_senders(
-        channel, channel.tests["is_variance"] & (channel.tests["score"] > 0)
-    )
+    # No curve subtracts a rise of the spread. If many senders seem to cause one, the channel is bursty.
+    scores = np.zeros(len(rows))
+    np.maximum.at(scores, channel.tests["sender"], channel.tests["score"] * channel.tests["is_variance"])
+    is_likely = np.array([pair.is_confirmed for pair in ledger.pairs])
+    is_likely[scores.argsort()[-MAX_UNCONFIRMED_SPREAD_COUNT:]] = True
+    rows["is_noisy"] |= is_likely & (scores > 0)
     return np.asarray(rows[rows["is_required"] | rows["is_surveyed"]])
 
 

@@ -15,6 +15,7 @@ from vantra.detection.signal.regression import SegmentFit
 
 # The spectrum is fitted to about this many readings.
 MAX_SPECTRUM_COUNT = 1200
+MIN_RELATIVE_NOISE = 1e-4  # Of a channel's responses, whose lags are fitted no more precisely.
 # Between its spikes a channel may be constant. No reading is trusted beyond this fraction of the noise unit.
 MIN_SCALE_FRACTION = 0.4
 
@@ -58,7 +59,8 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
         scale = min(scale, 1.25 * noise.unit)
     # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
     ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
-    floor = max(_compute_min_scale(channel), 1e-5 * min(filter(None, ranges), default=0.0))
+    sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
+    floor = max(_compute_min_scale(channel), MIN_RELATIVE_NOISE * max(sizes))
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
     noise.spectrum = add_white_noise(spectrum, 1 - (scale / noise.scale) ** 2)[:-1].tolist()
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))
