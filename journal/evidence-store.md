@@ -33,9 +33,9 @@ so a receiver has at most its last two bundles and those of concurrent attempts.
 unchanged evidence; a test that counts the rows found it.
 
 **Either replica analyses.** With one fixed node per receiver, the analysis processes were 57% busy at 40,000 loops. We first blamed
-the gaps between batches, and a second batch in flight changed nothing. Machines can differ in speed by a factor of 2, and equal shares wait
+the gaps between batches, and a second batch in flight changed nothing. Our next guess: machines can differ in speed by a factor of 2, and equal shares wait
 for the slowest. Both replicas have the evidence, so a waiting observation now takes the first free slot of either. In a
-model with speeds 4:4:4:2:1, all nodes finish within 3% of the ideal time (`tests/coordinator/test_node_slots.py`).
+model with speeds 4:4:4:2:1, all nodes finish within 3% of the ideal time (`tests/coordinator/test_node_slots.py`). Its gain on a cluster was not measured by itself.
 
 **Trial logs** do not touch etcd at all: readers ask the two nodes of the log's key. A key per log in etcd would have cost 40,000 writes
 and deletions a round, and up to as many reads per worker. A receiver's readings keep only excerpts of the logs that move its channels.
@@ -49,6 +49,38 @@ that exists is both the state and the guard, so deleting one pauses the sweep an
 ballast key, because etcd resumes only below 90% of its quota, and a request that a job applies later, because the planner could meanwhile
 take the deleted demands for a completed sweep. With 2,000 loops in 16 MiB, the store stayed full in the first round. Pause and cancel were
 accepted at once, and the cancellation completed within about a minute.
+
+**A silent replica.** Saves waited for a paused node until the leader removed it: a p99 of 2 to 5 s at 12,000 loops. A save now goes on to the next
+node after 0.5 s. That is tested in virtual time only.
+
+## Size
+
+Peak bytes a loop in etcd's current keys, from `benchmarks/store_size.py` at d5b214c, over two sweeps: 10.2 and 13.4 KB on the 400-loop fleet, and
+15.7 and 18.8 KB on varied seed 12. Varied seed 205 reached 18.1 KB in one sweep at cce294e. Half to three quarters of it is the receivers' records, which grow with
+the number of senders, so a fleet with about twice as many senders per loop would pass 25 KB.
+
+## Throughput
+
+`benchmarks/analysis_throughput.py`: 2,000 loops (seed 5) at speed 40, three nodes of two workers and the load on one virtual machine of 8 AMD EPYC cores.
+The CPU time is that of all nodes' processes during the bursts of analyses. Each pair of versions ran alternately, and the machines' speed drifted.
+
+| version | observations per CPU second | analysis process, ms each | workers, ms | etcd, ms |
+| --- | --- | --- | --- | --- |
+| e847266, rounds 2 and 3 | 15.3, 12.0, 10.2 | 31, 36, 44 | 13, 19, 22 | 21, 28, 33 |
+| da514bb, rounds 2 and 3 | 9.6, 13.0, 8.2 | 55, 40, 62 | 24, 18, 29 | 26, 19, 31 |
+| f65503f, just before the item stores, round 2 | 16.1, 20.2, 17.8 | 29, 25, 26 | 12, 9, 11 | 21, 16, 20 |
+| 5517aa1, just after, round 2 | 13.6, 16.3, 18.0 | 34, 27, 25 | 19, 16, 14 | 21, 18, 17 |
+
+We expected etcd's share to fall. At this size it does not, so the item stores cost about 10% of the throughput: 6 ms per observation in the workers,
+for forwarding and two copies. They buy space, not speed. The rest of the loss is in the analysis process, whose detector changed in the same period.
+The runs of da514bb voided 3, 4 and 36 of about 2,300 experiments, and those of e847266 0, 10 and 21.
+
+## Faults and upgrades
+
+- 400 fault schedules (seeds from 700000, at 3fe0d1e) with 729 disk losses, of one node or of all, had no violation.
+- A campaign of 19 faults on 60 loops at cce294e, with four replaced disks and three erasures of all evidence, kept every promise and completed.
+  Its check of HTTP statuses failed on 126 reads that got 429; the examples were reads that had queued at a paused node.
+- `python -m verification upgrade` from e847266 passed at cce294e and d5b214c, with 16 loops at speed 120. An earlier run failed the same check, on 11 reads.
 
 ## The cost of a loss
 

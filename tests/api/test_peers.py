@@ -1,6 +1,9 @@
 """Nodes exchange evidence through their API ports."""
 
+import random
+
 import pytest
+from msgspec.structs import replace
 
 from tests.api.harness import create_headers, serve_api
 from tests.api.sample_map import FLEET
@@ -8,14 +11,17 @@ from vantra.api.credentials import Role
 from vantra.api.peer_client import PEER_PATH
 from vantra.api.server import ITEM_STORE_FILE
 from vantra.detection.receiver import open_pairs
+from vantra.store.interface import MAX_REQUEST_BYTES
 from vantra.store.items import ItemStore
 
 
-async def test_evidence_is_copied_to_a_peer_and_fetched_after_the_loss_of_a_file(
-    empty_server, store, tmp_path
+@pytest.mark.parametrize("sizes", [[], [3 * MAX_REQUEST_BYTES], [100_000] * 40, [0, *[10] * 300]])
+async def test_evidence_of_any_size_is_copied_to_a_peer_and_fetched_after_the_loss_of_a_file(
+    empty_server, store, tmp_path, sizes
 ):
     await empty_server.operator.put("/v1/fleet", FLEET)
     state = open_pairs((await empty_server.coordinator.fleets.load_current()).topology, "b", None, 1)
+    state = replace(state, hold_evidence=tuple(map(random.Random(0).randbytes, sizes)))
     options = {"node_name": "node-1", "peer_names": ("node-0",), "peer_urls": (empty_server.url,)}
     async with serve_api(tmp_path / "node-1", store, **options) as server:
         receivers = server.coordinator.receivers
