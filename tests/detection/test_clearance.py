@@ -142,6 +142,19 @@ def test_precise_estimate_is_cleared_only_a_quarter_below_its_size():
     assert estimate == pytest.approx(3.0, abs=0.05)
 
 
+@pytest.mark.parametrize("previous_effect", [1.0, 5.0])
+def test_earlier_coupling_is_resolved_by_a_stricter_bound_below_its_effect(previous_effect):
+    def build_coupled_channel():
+        channel = build_channel()
+        channel.model.neighbors[0] = Neighbor(previous_effects={0: previous_effect})
+        return channel
+
+    resolved, cleared = (
+        find_largest_cleared_estimate(x, Hold(14)) for x in (build_coupled_channel, build_channel)
+    )
+    assert 0 < resolved < min(cleared - 0.1, previous_effect / 2)
+
+
 @pytest.mark.parametrize("previous_effect", [0.5, 1.0, 5.0])
 def test_earlier_coupling_is_resolved_only_by_a_bound_below_its_effect(previous_effect):
     channel = build_channel()

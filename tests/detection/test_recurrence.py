@@ -134,3 +134,15 @@ def test_intermittent_coupling_that_a_whole_pulse_shows_is_confirmed():
             if any(last - first < 50 for first, last in zip(times, times[3:], strict=False)):
                 results.append(verdicts[tuple(pair)].coupled)
     assert len(results) >= 25 and not exceeds_rate(results.count(False), len(results), 0.04)
+
+
+def test_intermittent_coupling_that_four_readings_show_is_confirmed():
+    results = []
+    for seed in range(4):
+        scenario = build_scenario("abcdef", [])
+        sweep = IdealSweep(scenario, seed)
+        sweep.plant, sweep.time = PeriodicPlant(scenario, seed), 300.0 * seed
+        sweep.plant.shown_times = {loop_id: [] for loop_id in "abcdef"}
+        verdicts = sweep.run_rounds()
+        results += (verdicts[tuple(x)].coupled for x in PAIRS if len(sweep.plant.shown_times[x[1]]) >= 4)
+    assert len(results) >= 10 and results.count(False) <= 1

@@ -80,6 +80,7 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
     first = np.where(first > 0, first, least * (least >= screening.MIN_DEFLECTION))
     # Pulses are not sized for the other ranges, so their weaker members have no share of the first look.
     has_share = (first > 0)[:, None] & ((family.ranges & planned > 0) | (deflections >= first[:, None]))
+    has_share &= (history.previous_effects == 0)[:, None]  # A wrong "resolved" is worse than a miss.
     margins = screening.compute_margins(deflections, np.where(has_share, first[:, None], 1e-9), miss_rate)
     is_excluded = (scores + margins < deflections) & ((first > 0) & history.is_measured)[:, None]
     is_retained = scores + RETAINED_MARGIN_FRACTION * screening.compute_first_margin(miss_rate) < deflections
