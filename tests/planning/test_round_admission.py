@@ -106,7 +106,7 @@ def test_fast_cohort_goes_first_only_if_the_requests_do_not_fit_before_the_deadl
     assert {x.loop for x in plan.holds} == set(topology.senders_by_resource[f"tier0-{int(is_fast_first)}"])
 
 
-def test_pulses_narrow_as_soon_as_faults_divide_the_experiments():
+def test_frequent_faults_narrow_pulses_but_leave_half_of_their_information():
     topology = build_topology(2, 2, list_channels=lambda _: (Channel("c", lag_seconds=120.0),))
     plain, faulty = (
         max(
@@ -114,6 +114,6 @@ def test_pulses_narrow_as_soon_as_faults_divide_the_experiments():
             for y in plan_round(topology, void_fraction=fraction).experiments
             for x in y.pulses
         )
-        for fraction in (0.0, 0.6)
+        for fraction in (0.0, 0.9)
     )
-    assert faulty < 0.7 * plain
+    assert 0.5 <= (faulty / plain) ** 2 < 0.7

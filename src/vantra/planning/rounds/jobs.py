@@ -22,7 +22,9 @@ MAX_JOB_FRACTION = 0.28
 MAX_PLAIN_VOID_FRACTION = 0.25
 PART_CELLS = 12
 # Its pulses narrow in proportion to the fraction of the parts that complete, down to this floor.
-MIN_WIDTH_RATIO = 0.25
+# Within the lag, a pulse's information grows with the square of its width, so the floor keeps half of it.
+# Narrower ones use up a pair's experiments and false-alarm budget before they decide it.
+MIN_WIDTH_RATIO = 0.5**0.5
 # Where its locks would be idle, a job grows to this many times its length, and to at least this length.
 REDUNDANCY = 3.0
 MIN_REDUNDANT_CELLS = 60
