@@ -96,7 +96,9 @@ class ComponentRunner:
             if await self._abandon_blocked_pairs(demands, constraints):
                 continue
             intervals = self._timing.iterate_start_intervals(window)
-            due = await self.cluster.run_blocking(select_due_demands, topology, demands, intervals)
+            due = await self.cluster.run_blocking(
+                select_due_demands, topology, demands, intervals, self.effort.void_fraction
+            )
             window = self._timing.shorten_window(window, due.next_opening, self._progress.end_seconds)
             self._forecaster.postpone_end(self._progress, due.last_start + self.component.max_hold_seconds)
             if self._timing.compute_remaining_seconds() <= self._timing.compute_lead_seconds():

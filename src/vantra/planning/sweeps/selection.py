@@ -18,6 +18,7 @@ from vantra.protocol.verdicts import DAY_SECONDS, TIME_OF_DAY_TOLERANCE_SECONDS,
 WINDOW_MARGIN_SECONDS = TIME_OF_DAY_TOLERANCE_SECONDS / 3
 # A look that leaves a window open costs a day, so it is sized like this many first looks.
 WINDOW_LOOK_COUNT = 2
+MAX_RELIABLE_VOID_FRACTION = 0.5
 
 Interval = tuple[float, float]
 
@@ -31,9 +32,15 @@ class DueDemands(NamedTuple):
 
 
 def select_due_demands(
-    topology: Topology, demands: Mapping[str, ReceiverDemand], intervals: Iterable[Interval]
+    topology: Topology,
+    demands: Mapping[str, ReceiverDemand],
+    intervals: Iterable[Interval],
+    void_fraction: float = 0.0,
 ) -> DueDemands:
-    """Rounds may start in `intervals`, which are finite and sorted. The next starts with the first."""
+    """Rounds may start in `intervals`, which are finite and sorted. The next starts with the first.
+
+    `void_fraction` of the recent experiments were lost to faults.
+    """
     timed_demands = [demand for demand in demands.values() if demand.required_windows]
     if not (timed_demands and (intervals := list(intervals))):
         return DueDemands(demands, math.inf, 0.0, math.inf, {})
@@ -43,7 +50,9 @@ def select_due_demands(
     for demand in timed_demands:
         due_indexes, waiting_indexes = list[int](), list[int]()
         for index, sender in enumerate(topology.list_senders(demand.receiver)):
-            if starts := [_find_start(x, intervals) for x in demand.required_windows.get(sender, ())]:
+            if starts := [
+                _find_start(x, intervals, void_fraction) for x in demand.required_windows.get(sender, ())
+            ]:
                 (due_indexes if now in starts else waiting_indexes).append(index)
                 next_opening = min([next_opening, *(start for start in starts if start > now)])
                 if min(starts) == math.inf:
@@ -84,9 +93,15 @@ def limit_failing_senders(
     return limited_demands
 
 
-def _find_start(window: TimeSpan, intervals: Sequence[Interval]) -> float:
-    """Return the first time in `intervals` at which a round can serve the daily `window`."""
-    start, end = window[0], window[1] - WINDOW_MARGIN_SECONDS
+def _find_start(window: TimeSpan, intervals: Sequence[Interval], void_fraction: float) -> float:
+    """Return the first time in `intervals` at which a round can serve the daily `window`.
+
+    While faults void most rounds, every attempt counts. Then they begin before the window, so that the loops
+    have recovered from the first faults when it opens, and go on until it closes.
+    """
+    start, end = float(window[0]), window[1] - WINDOW_MARGIN_SECONDS
+    if void_fraction > MAX_RELIABLE_VOID_FRACTION:
+        start, end = start - 2 * WINDOW_MARGIN_SECONDS, end + WINDOW_MARGIN_SECONDS * 0.9
     for first, last in intervals:
         midnight = DAY_SECONDS * math.ceil((first - end) / DAY_SECONDS)
         if (earliest := max(first, midnight + start)) <= last:
