@@ -140,7 +140,9 @@ def test_demand_with_an_unusable_payload_is_rebuilt():
 
 def test_sweep_that_will_miss_its_deadline_warns_early_and_names_the_channel():
     channels = (Channel("draw", min_effect_absolute=0.4),)
-    harness = SweepHarness([*map(build_loop, "abc"), build_loop("d", channels=channels)])
+    loops = [*map(build_loop, "abc"), build_loop("d", channels=channels)]
+    harness, unlimited = SweepHarness(loops), SweepHarness(loops)
+    unlimited.run_script(unlimited.finish_sweep)
 
     @harness.run_script
     async def run_test():
@@ -150,6 +152,7 @@ def test_sweep_that_will_miss_its_deadline_warns_early_and_names_the_channel():
         warning = progress.deadline_warning
         assert progress.expected_end_at > progress.deadline_at == pytest.approx(sweep.started_at + 6 * HOUR)
         assert (warning.loop, warning.channel, warning.setting) == ("d", "draw", "min_effect_absolute")
+        assert 1 / 2 < warning.required_deadline_seconds / unlimited.event_loop.now < 2
         sweep = await harness.finish_sweep(sweep)
         assert (sweep.outcome, sweep.progress.deadline_warning.loop) == ("unfinished", "d")
 
