@@ -5,6 +5,7 @@ out by enough looks without it. The second is ruled out by looks within an hour 
 showed. A confirmed coupling needs them on both sides of that time, because it is active on at least one.
 """
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -80,11 +81,11 @@ def _excludes_size(looks: Sequence[Look], size: float, margin: float) -> bool:
 
 
 def _list_missing_windows(
-    looks: Sequence[Look], time: float, size: float, margin: float, is_confirmed: bool
+    looks: Sequence[Look], time: float, size: float, margin: float, needs_both: bool
 ) -> list[TimeSpan]:
     """Return the windows around the time of day of `time` in which `looks` do not exclude `size`."""
     time, hour = int(time), TIME_OF_DAY_TOLERANCE_SECONDS
-    windows = [(time - hour, hour), (time + 1, hour)] if is_confirmed else [(time - hour, 2 * hour)]
+    windows = [(time - hour, hour), (time + 1, hour)] if needs_both else [(time - hour, 2 * hour)]
     return [
         (start % DAY_SECONDS, start % DAY_SECONDS + length)
         for start, length in windows
@@ -128,7 +129,11 @@ def assess_looks(
     credible = [x for x in responses if (x.imitation_probability or 1.0) <= INTERMITTENT_PROBABILITY]
     response_times = tuple(x.time for x in credible or responses * (not earlier_times)) if odds >= 1 else ()
     references = [*(earlier_times or response_times)][-MAX_REFERENCE_COUNT:]
-    missing = [_list_missing_windows(others, x, size, margin, bool(earlier_effect)) for x in references]
+    # The contract needs one look within an hour. The second is a precaution, which is dropped once a whole
+    # day has passed without a look, as under frequent faults: the pair would otherwise get no verdict.
+    gaps = (later.time - earlier.time for earlier, later in itertools.pairwise(looks[RETRY_COUNT - 1 :]))
+    needs_both = bool(earlier_effect) and all(gap <= DAY_SECONDS for gap in gaps)
+    missing = [_list_missing_windows(others, x, size, margin, needs_both) for x in references]
     fewest = min(map(len, missing), default=0)
     # Weak looks rule out together what none does alone, as often as their information allows.
     absence_count = len(absences) + sum(
