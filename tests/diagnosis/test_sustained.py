@@ -55,6 +55,23 @@ def test_limit_is_safe_at_the_steady_state_of_a_fast_and_a_slow_part(name):
     assert np.mean(limits) > 0.4 * POSITIONS[np.argmax(harms >= 1)]
 
 
+def test_slow_part_that_is_too_small_to_confirm_narrows_the_limit():
+    """Without the bound, about 40% of these limits are unsafe, and with it about 12%."""
+    slow_part = lambda a: 3 * a, Lag(300)
+    diagnoses = [
+        diagnose_response(lambda a: 4 * a, seed=seed, slow_part=slow_part, walk_sigma=0.1)[0]
+        for seed in range(0, 16_000, 1000)
+    ]
+    assert sum(7 * diagnosis.limits[0].high > 1.25 * MIN_EFFECT for diagnosis in diagnoses) <= 3
+
+
+@pytest.mark.parametrize("seed", [3000, 17_000])
+def test_delayed_part_is_not_taken_for_the_transient_of_a_longer_delay(seed):
+    slow_part = lambda a: 8 * a, Lag(0, 450)
+    diagnosis, _ = diagnose_response(lambda a: 4 * a, seed=seed, slow_part=slow_part, walk_sigma=0.1)
+    assert 0 < 12 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT
+
+
 def test_slow_part_limits_only_its_own_parameter():
     slow_part = lambda a, b: 12 * b, Lag(300)
     diagnosis, _ = diagnose_response(lambda a, b: 4 * b, create_sender("ab"), slow_part=slow_part)
