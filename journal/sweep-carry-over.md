@@ -44,6 +44,7 @@ as confirmed. Now only a confirmation of the same sweep turns the policy on.
 
 The other cause remains. Couplings below `min_effect` accumulate, from 791 to 869 coupled pairs in those six sweeps, because one is resolved
 only by a bound below its earlier effect. Each costs a train every week. That offsets what a later sweep gains from its known spectra and lags.
+On six new seeds, the mean of sweeps 2 to 6 was 0.987 to 1.022 times the first, and 1.002 on average. The target was at most 1.
 
 ## A sender whose pushes keep failing
 

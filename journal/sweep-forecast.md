@@ -36,6 +36,12 @@ Two corrections, on 19 traces of two detectors. The figure is the standard devia
 
 The last applies only under a fleet-wide limit. On one resource without any, it was 2.5 times too long.
 
+## On new fleets
+
+With the later planner and detector, 11 of 12 fleets that had been used for tuning were within a factor of 2 at 25%, and 8 at all six points. Of
+seeds 321 to 331, only 7 and 6 of 11 were. The target was 9 of 10. Three were 2.7 to 3.8 times too long, because their projections were too high for
+much of the sweep. One was 10 times too short, because a few pairs of one receiver ran on for days.
+
 ## What it cannot see
 
 A pair that must wait for its [time of day](sweep-time-of-day.md) is counted from when it begins to wait, and only for its next window.

@@ -32,7 +32,18 @@ twice a first look's length. In the last day of a sweep, rounds end in time for 
 | 309 | 26 | 76 | 53 |
 
 Held time changed by under 1% with these changes. No coupling in those plants depends on the time of day. Their windows are for weak former couplings and for other
-senders' effects that one look misattributed. Most sweeps have a few, so most now last over a day.
+senders' effects that one look misattributed. Later changes to the detector made them rarer.
+
+## Windows under frequent faults
+
+Once only two loops hold, every injected fault hits them, and about a tenth of the rounds yield a look. A removed coupling needed one in each of
+two windows, with two attempts a day. These are second sweeps of a fleet of 8 loops:
+
+| Rule | Seeds with every pair decided |
+| --- | --- |
+| Rounds start in the first 40 minutes of a window | 0 of 1 |
+| While most experiments are void, from 40 minutes before it until it closes | 3 of 6 |
+| And after a day without a look, one window suffices, as in the contract (chosen) | 6 of 8 |
 
 ## Hours that matter
 
