@@ -5,7 +5,6 @@ from collections.abc import Sequence
 
 import numpy as np
 from numpy.typing import NDArray
-from scipy.signal import lfilter
 
 from vantra.detection.evidence import LogKey, ParameterLog, Table
 from vantra.detection.signal.curve_search import CurveStart
@@ -42,6 +41,18 @@ CLIP_SCORE = 4.0
 def _clip_residuals(residuals: FloatArray) -> FloatArray:
     limit = CLIP_SCORE * np.sqrt(residuals @ residuals / len(residuals))
     return np.asarray(np.minimum(np.maximum(residuals, -limit), limit))
+
+
+@compile_kernel
+def _sum_later_values(values: FloatArray, decay: float) -> FloatArray:
+    """Return each value plus the later ones, weighted by `decay` per step.
+
+    `scipy.signal.lfilter` computes the same, but importing it adds about a second to every process.
+    """
+    sums = values.copy()
+    for index in range(len(sums) - 2, -1, -1):
+        sums[index] += decay * sums[index + 1]
+    return sums
 
 
 @compile_kernel
@@ -88,7 +99,7 @@ def survey_logs(
     """Return, by parameter, about the log-likelihood that its curve would gain, and a start."""
     fast, results = _clip_residuals(readings.residuals), {}
     # A slow response to a trial shows in the readings that follow it.
-    slow = lfilter([1.0], [1.0, -np.exp(-1 / SLOW_TIME_CONSTANT_TRIALS)], fast[::-1])[::-1]
+    slow = _sum_later_values(fast, np.exp(-1 / SLOW_TIME_CONSTANT_TRIALS))
     residuals = np.column_stack([fast, slow])
     for key, lag in expected_lags.items():
         trials = readings.list_trials(key)
