@@ -106,6 +106,15 @@ def _add_products(
 
 
 @compile_kernel
+def _add_weighted(total: FloatArray, rows: IndexArray, equations: FloatArray, weights: FloatArray) -> None:
+    """Compute `total[rows] += weights[rows] * equations` without temporary arrays."""
+    for index, row in enumerate(rows):
+        source, target, weight = equations[index].ravel(), total[row].ravel(), weights[row]
+        for element in range(len(source)):
+            target[element] += weight * source[element]
+
+
+@compile_kernel
 def _solve_equations(
     equations: FloatArray, deviations: FloatArray
 ) -> tuple[FloatArray, FloatArray, FloatArray]:
@@ -155,6 +164,25 @@ def _solve_equations(
     return effects, errors, gains
 
 
+@compile_kernel
+def _index_inputs(inputs: IndexArray, lags: FloatArray, probe_count: int) -> tuple[IndexArray, FloatArray]:
+    """Return the distinct rows of `lags` that `inputs` name, and their lags by group and input.
+
+    Each row in `inputs` is replaced by its index among the distinct ones.
+    """
+    rows, count = np.empty(len(inputs), np.int64), 0
+    input_lags = np.empty((lags.shape[1], len(inputs), 2))
+    for index in range(len(inputs)):
+        row, component = inputs[index, 1], inputs[index, 2] // probe_count % lags.shape[2]
+        for group in range(lags.shape[1]):
+            for field in range(2):
+                input_lags[group, index, field] = lags[row, group, component, field]
+        if not count or rows[count - 1] != row:
+            rows[count], count = row, count + 1
+        inputs[index, 1] = count - 1
+    return rows[:count], input_lags
+
+
 class LookEquations:
     """Each segment's normal equations for the valid looks at the sorted `senders`, in units of `scale`.
 
@@ -178,14 +206,12 @@ class LookEquations:
         self.parts: list[tuple[IndexArray, FloatArray]] = []
         for fit, fraction in zip(fits, fractions, strict=True):
             inputs, pulses = _list_inputs(fit, rows, lags.shape[2], probe_count)
-            input_lags = lags[inputs[:, 1], :, inputs[:, 2] % (size - 1) // probe_count]
-            present = inputs[inputs[:, 2] == size - 1, 1]
-            inputs[:, 1] = present.searchsorted(inputs[:, 1])
+            present, input_lags = _index_inputs(inputs, lags, probe_count)
             equations = np.zeros((len(present), *self._shape[1:]))
             self.parts.append((present, equations))
             if not len(present):
                 continue
-            responses = compute_responses(fit.design.times, pulses, input_lags.transpose(1, 0, 2).copy())
+            responses = compute_responses(fit.design.times, pulses, input_lags)
             whitened = kalman.whiten_series(fit.rows, responses)
             products = fit.whitened.T @ whitened
             height = fraction * self.scale / fit.design.scale
@@ -205,7 +231,7 @@ class LookEquations:
         """Return the equations by sender and group. `weights` are by fit and sender."""
         total = np.zeros(self._shape)
         for (rows, equations), fit_weights in zip(self.parts, weights, strict=True):
-            total[rows] += fit_weights[rows, None, None, None] * equations
+            _add_weighted(total, rows, equations, fit_weights)
         return total
 
     def estimate_effects(self, equations: FloatArray, deviations: FloatArray) -> Estimates:
@@ -226,12 +252,10 @@ def _list_inputs(
         if is_valid and sender in rows and probe < probe_count:
             for slot in range(probe, tuner_slot, probe_count):
                 edges[sender, rows[sender], slot].append((start, end))
-    holds = (
-        {row[0]: [(-np.inf, row[1]), (row[2], np.inf)] for row in fit.design.explorers.tolist()}
-        if edges
-        else {}
-    )
-    for sender in {sender for sender, _, _ in edges}:
+    senders = {sender for sender, _, _ in edges}
+    explorers = fit.design.explorers.tolist() if edges else ()
+    holds = {x[0]: [(-np.inf, x[1]), (x[2], np.inf)] for x in explorers if x[0] in senders}
+    for sender in senders:
         edges[sender, rows[sender], tuner_slot] = holds.get(sender, [(-np.inf, 0.0)])
     keys = sorted(edges)
     pulses = [(index, start, end, 1.0) for index, key in enumerate(keys) for start, end in edges[key]]
