@@ -40,12 +40,15 @@ class ChannelState:
         self.max_hold_seconds = loop.get_max_hold_seconds(settings)
         self.tests: Table = np.frombuffer(bytearray(model.tests), TEST_DTYPE)
         self._keys = self.tests["sender"].astype(np.int64) << 16 | self.tests["probe"]
+        self._found_tests: dict[bytes, tuple[NDArray[np.intp], NDArray[np.bool_]]] = {}  # By the looks.
 
     def find_tests(self, looks: Table) -> tuple[NDArray[np.intp], NDArray[np.bool_]]:
-        """Return the index of each look's test, and whether that test exists."""
-        keys = looks["sender"].astype(np.int64) << 16 | looks["probe"]
-        indexes = np.minimum(self._keys.searchsorted(keys), len(self._keys) - 1)
-        return indexes, self._keys[indexes] == keys
+        """Return the index of each look's test, and whether that test exists. Callers share the arrays."""
+        if (data := looks.tobytes()) not in self._found_tests:
+            keys = looks["sender"].astype(np.int64) << 16 | looks["probe"]
+            indexes = np.minimum(self._keys.searchsorted(keys), len(self._keys) - 1)
+            self._found_tests[data] = indexes, self._keys[indexes] == keys
+        return self._found_tests[data]
 
     def get_probe_factor(self, sender: int, probe: int) -> float:
         """Return the multiple of `min_effect` to exclude; 1 for a probe that the sender no longer has."""

@@ -54,7 +54,7 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
     """Update the tests of `senders` after a new segment, or all tests if `senders` is None."""
     fit = update_fit(channel, senders)
     if fit.senders and fit.segment_fits:
-        indexes = np.isin(channel.tests["sender"], fit.senders).nonzero()[0]
+        indexes = _mark_senders(context, channel.tests, fit.senders).nonzero()[0]
         history = _load_history(context, channel, indexes)
         measurement = measure_tests(channel, fit, indexes, history)
         channel.model.noise.placebo_factor = measurement.placebo_factor
@@ -74,6 +74,13 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
             by_channel = context.pairs[tests["sender"][test]].required_windows
             by_channel[channel.model.id] = sorted({*by_channel.get(channel.model.id, ()), *windows})
         channel.tests[indexes] = tests
+
+
+def _mark_senders(context: PairContext, tests: Table, senders: list[int]) -> BoolArray:
+    """Mark the `tests` of `senders`, in a fraction of the time of `np.isin`."""
+    is_marked = np.zeros(len(context.pairs), bool)
+    is_marked[senders] = True
+    return np.asarray(is_marked[tests["sender"]])
 
 
 def _build_rules(channel: ChannelState) -> ClearingRules:
@@ -115,7 +122,8 @@ def _load_history(context: PairContext, channel: ChannelState, indexes: IndexArr
     confirmed = [
         x for x, y in channel.model.neighbors.items() if y.is_confirmed and context.pairs[x].is_confirmed
     ]
-    return History(tests, effects, times, np.isin(tests["sender"], confirmed), is_measured[tests["sender"]])
+    is_confirmed = _mark_senders(context, tests, confirmed)
+    return History(tests, effects, times, is_confirmed, is_measured[tests["sender"]])
 
 
 def _list_confirmed_times(context: PairContext, sender: int, channel_id: str, probe: int) -> list[float]:

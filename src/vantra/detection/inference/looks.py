@@ -89,7 +89,9 @@ def list_looks(channel: ChannelState, fits: Sequence[SegmentFit], indexes: Index
         tails = np.zeros(len(design.looks))
         tails[design.pulses[::-1, 0].astype(int)] = design.times[-1] - design.pulses[::-1, 2]
         spreads = measure_spreads(fit, channel.model.noise.unit)
-        is_disturbed = mark_disturbances(fit, 0.0, True) @ design.own_lag_responses > 1 / 2
+        is_disturbed = np.zeros(len(design.looks), bool)
+        if fit.disturbance_count:
+            is_disturbed = mark_disturbances(fit, 0.0, True) @ design.own_lag_responses > 1 / 2
         columns = spreads[looks], is_disturbed[looks], tails[looks]
         parts.append((positions[tests[looks]], np.full(len(looks), fit_index), looks, *columns))
     return LookTable(fits, *map(np.concatenate, zip(*parts, strict=True)))
@@ -111,9 +113,10 @@ def pool_spreads(table: LookTable, history: History, assessments: Mapping[int, L
     sums = np.zeros((len(tests), table.spreads.shape[1]))
     np.add.at(sums, table.tests[is_used], table.spreads[is_used])
     # If trains do not confirm a response of the mean, its readings may be those of a smaller rise.
-    senders = tests["sender"][(tests["failure_count"] > 0) | tests["is_variance"]]
-    is_smaller = np.isin(tests["sender"], senders) & (sums[:, -1] > CERTAIN_SCORE)
-    sums[is_smaller, 0] = np.maximum(sums[is_smaller, 0], sums[is_smaller, -1])
+    if (is_smaller := sums[:, -1] > CERTAIN_SCORE).any():
+        senders = tests["sender"][(tests["failure_count"] > 0) | tests["is_variance"]]
+        is_smaller &= np.isin(tests["sender"], senders)
+        sums[is_smaller, 0] = np.maximum(sums[is_smaller, 0], sums[is_smaller, -1])
     return _summarize_spreads(sums)
 
 

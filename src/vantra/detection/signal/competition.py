@@ -49,10 +49,11 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     is_disturbed = (fit.extras != extras).any(axis=0)
     elapsed = design.times[is_disturbed, None] - design.pulses[:, 1]
     reach = design.pulses[:, 2] - design.pulses[:, 1] + delay_count * model.trial_seconds
-    looks = np.unique(design.pulses[((elapsed > 0) & (elapsed < reach)).any(axis=0), 0].astype(int))
-    if not len(looks):
+    pulse_looks, is_candidate = design.pulses[:, 0].astype(int), np.zeros(len(design.looks), bool)
+    is_candidate[pulse_looks[((elapsed > 0) & (elapsed < reach)).any(axis=0)]] = True
+    if not len(looks := is_candidate.nonzero()[0]):
         return design, []
-    pulses = design.pulses[np.isin(design.pulses[:, 0], looks)]
+    pulses = design.pulses[is_candidate[pulse_looks]]
     pulses[:, 0] = looks.searchsorted(pulses[:, 0])
     lags = _list_candidate_lags(delay_count, model.trial_seconds)
     candidates = compute_responses(design.times, pulses, repeat_lags(lags, len(looks)))
@@ -76,7 +77,8 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
         penalties[0] - np.log(CANDIDATE_ODDS * weights / weights.mean())[indexes % len(lags)]
     )
     coefficients = kalman.select_terms(rows, columns, values, precisions, penalties)
-    selected = coefficients[first_candidate:].nonzero()[0]
+    if not len(selected := coefficients[first_candidate:].nonzero()[0]):
+        return design, []
     # Among many disturbances, some resemble a response by chance, but leave others beside its edges.
     is_left = coefficients[:disturbance_count].reshape(2, -1).any(axis=0)
     is_edge = changes[:, indexes[selected]] > changes[:, indexes[selected]].max(axis=0) / 2

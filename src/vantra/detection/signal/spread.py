@@ -19,18 +19,27 @@ _LOWER_QUARTILE = 0.1015  # Of a squared standard normal variable.
 
 @compile_kernel
 def _score_changes(
-    squares: FloatArray, responses: FloatArray, ratio: float, outlier_rate: float
+    squares: FloatArray,
+    responses: FloatArray,
+    null_variance: float,
+    ratios: tuple[float, float],
+    outlier_rate: float,
 ) -> FloatArray:
-    sums = np.zeros((responses.shape[1], 3))
+    """Return the sums of `measure_spreads`. `ratios` are its two rises, relative to `null_variance`."""
+    sums = np.zeros((responses.shape[1], 4))
     for index in range(len(squares)):
+        square = squares[index] / null_variance
         for look in range(responses.shape[1]):
             weight = responses[index, look] ** 2 + responses[index + 1, look] ** 2
             if weight > 0.01:
-                variance = 1 + ratio * weight
-                odds = np.sqrt(variance) * np.exp(squares[index] / 2 * (1 / variance - 1))
-                sums[look, 0] -= np.log((1 - outlier_rate) * odds + outlier_rate)
-                sums[look, 1] += squares[index] - 1
+                for column, ratio in ((0, ratios[0]), (3, ratios[1])):
+                    variance = 1 + ratio * weight
+                    odds = np.sqrt(variance) * np.exp(square / 2 * (1 / variance - 1))
+                    sums[look, column] -= np.log((1 - outlier_rate) * odds + outlier_rate)
+                sums[look, 1] += square - 1
                 sums[look, 2] += weight
+    for look in range(len(sums)):
+        sums[look, 1] *= null_variance
     return sums
 
 
@@ -39,9 +48,7 @@ def _score_looks(fit: SegmentFit, squares: FloatArray, responses: FloatArray, va
     outlier_rate = min(MIN_RESPONSE_RATE + 2 * fit.model.disturbance_rate, 0.5)
     # The rise to find may be small beside `variance`, and then no look shows much either way.
     ratios = ratio, min(max(ratio * SMALLER_FRACTION**2, MIN_VARIANCE_RATIO), ratio)
-    sums, smaller = (_score_changes(squares / variance, responses, x, outlier_rate) for x in ratios)
-    sums[:, 1] *= variance
-    return np.column_stack([sums, smaller[:, 0]])
+    return _score_changes(squares, responses, variance, ratios, outlier_rate)
 
 
 def _measure_reference(fit: SegmentFit, squares: FloatArray, look: int) -> float:
@@ -70,7 +77,7 @@ def measure_spreads(fit: SegmentFit, unit: float) -> FloatArray:
     squares = ((fit.residuals[1:] - fit.residuals[:-1]) * design.scale) ** 2
     variance = max(2 * unit**2, float(np.sort(squares)[len(squares) // 4]) / _LOWER_QUARTILE / 2)
     sums = _score_looks(fit, squares, design.own_lag_responses, variance)
-    for look in np.flatnonzero(sums[:, [0, 3]].max(axis=1) > 0).tolist():
+    for look in (np.maximum(sums[:, 0], sums[:, 3]) > 0).nonzero()[0].tolist():
         if (reference := _measure_reference(fit, squares, look)) > MIN_VARIANCE_RATIO * variance:
             sums[look] = _score_looks(fit, squares, design.own_lag_responses[:, [look]].copy(), reference)
     return sums
