@@ -1,6 +1,6 @@
 # One model for screening
 
-Its covariates and its last section are superseded by neighbor-curves.md.
+Its covariates and its last section are superseded by neighbor-curves.md; its lag family, clearing rules and sizing by test-decisions.md.
 
 ## Problem
 
