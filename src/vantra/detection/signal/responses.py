@@ -93,37 +93,28 @@ def compute_responses(times: FloatArray, pulses: FloatArray, lags: FloatArray) -
     """
     group_count, input_count, _ = lags.shape
     result = np.zeros((len(times), group_count * input_count))
-    # A response is `level - rest`, and `rest` decays between the edges. The inner loops run over the groups,
-    # which are adjacent in `result`, so that the compiler vectorizes them.
-    levels, rests, decays = np.empty(group_count), np.empty(group_count), np.empty(group_count)
-    edges = np.empty(group_count)  # Each group's next edge.
     for pulse in pulses:
-        source, last_step, next_edge = int(pulse[0]), -1.0, -np.inf
+        source, first = int(pulse[0]), np.searchsorted(times, pulse[1])
         for group in range(group_count):
-            levels[group], rests[group], edges[group] = 0.0, 0.0, pulse[1] + lags[group, source, 1]
-        for index in range(np.searchsorted(times, pulse[1]), len(times)):
-            time = times[index]
-            if (step := time - times[max(index - 1, 0)]) != last_step:
-                last_step = step
-                for group in range(group_count):
-                    time_constant = lags[group, source, 0]
-                    decays[group] = np.exp(-step / time_constant) if time_constant else 0.0
-            for group in range(group_count):
-                rests[group] = rests[group] * decays[group] if abs(rests[group]) > 1e-9 else 0.0
-            if time > next_edge:
-                next_edge = np.inf
-                for group in range(group_count):
-                    time_constant, delay = lags[group, source, 0], lags[group, source, 1]
-                    while time > edges[group]:
-                        height, edge = -pulse[3] if levels[group] else pulse[3], edges[group]
-                        if time - edge < 30 * time_constant:
-                            rests[group] += height * np.exp((edge - time) / time_constant)
-                        levels[group] += height
-                        edges[group] = pulse[2] + delay if levels[group] else np.inf
-                    next_edge = min(next_edge, edges[group])
-            target = result[index, source * group_count :]
-            for group in range(group_count):
-                target[group] += levels[group] - rests[group]
+            time_constant, column = lags[group, source, 0], source * group_count + group
+            start, end = pulse[1] + lags[group, source, 1], pulse[2] + lags[group, source, 1]
+            # The response is `level - rest`, and `rest` decays between the edges.
+            level, rest, last_step, decay, edge_count = 0.0, 0.0, -1.0, 0.0, 0
+            for index in range(first, len(times)):
+                time = times[index]
+                if rest:
+                    if time - times[index - 1] != last_step:
+                        last_step = time - times[index - 1]
+                        decay = np.exp(-last_step / time_constant)
+                    rest = rest * decay if abs(rest) > 1e-9 else 0.0
+                while edge_count < 2 and time > (end if edge_count else start):
+                    height, edge = (-pulse[3], end) if edge_count else (pulse[3], start)
+                    level, edge_count = level + height, edge_count + 1
+                    if time - edge < 30 * time_constant:
+                        rest += height * np.exp((edge - time) / time_constant)
+                if edge_count == 2 and not rest:
+                    break
+                result[index, column] += level - rest
     return result
 
 
