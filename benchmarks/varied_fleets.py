@@ -12,6 +12,7 @@ from typing import NamedTuple
 
 from benchmarks.fair_bound import compute_fair_bound
 from benchmarks.sweep_runs import start_pool
+from benchmarks.sweep_series import ELAPSED_FRACTIONS, ForecastRecorder
 from benchmarks.varied_generator import generate_varied_scenario
 from vantra.simulation.scoring import Score, score_run
 from vantra.simulation.virtual.runner import run_simulation
@@ -25,17 +26,20 @@ class FleetResult(NamedTuple):
     score: Score  # Of the first sweep.
     bound_multiple: float
     open_fractions: list[float]  # Of the pairs that no sweep has decided, after each sweep.
+    forecast_ratios: list[float]  # Of the first sweep; see `ForecastRecorder.list_ratios`.
 
 
 def measure_fleet(trace_directory: Path | None, seed: int) -> FleetResult:
     scenario = generate_varied_scenario(seed, trace_directory)
-    first = run_simulation(scenario, seed)
+    recorder = ForecastRecorder()
+    first = run_simulation(scenario, seed, on_progress=recorder.record_forecast)
     score = score_run(scenario, first.build_record())
     open_fractions = [score.pairs_without_verdict / score.candidate_pairs]
     if open_fractions[0] > MAX_OPEN_FRACTION:
         verdicts = [*first.verdicts, *run_simulation(scenario, seed, previous=first.snapshot).verdicts]
         open_fractions.append(1 - len({(x.sender, x.receiver) for x in verdicts}) / score.candidate_pairs)
-    return FleetResult(seed, score, score.held_loop_hours / compute_fair_bound(scenario), open_fractions)
+    bound_multiple = score.held_loop_hours / compute_fair_bound(scenario)
+    return FleetResult(seed, score, bound_multiple, open_fractions, recorder.list_ratios(first.sweep))
 
 
 def print_fleet(result: FleetResult) -> None:
@@ -43,7 +47,8 @@ def print_fleet(result: FleetResult) -> None:
     print(
         f"seed {result.seed}: {score.held_loop_hours:.0f} loop-hours, {result.bound_multiple:.2f} x bound,",
         f"in {score.sweep_hours:.0f} h; open {', '.join(f'{x:.1%}' for x in result.open_fractions)};",
-        f"{score.misses} of {score.relevant_pairs} couplings not found; {score.false_detections} false",
+        f"{score.misses} of {score.relevant_pairs} couplings not found; {score.false_detections} false;",
+        f"expected over actual remaining time at {ELAPSED_FRACTIONS}: {result.forecast_ratios}",
         *score.violations,
         flush=True,
     )
