@@ -85,6 +85,41 @@ def build_lag_family(own: Lag, own_bound: float, slower_bound: float, trial_seco
 
 
 @compile_kernel
+def _fill_decays(decays: FloatArray, times: FloatArray, time_constant: float) -> None:
+    """Set `decays` to the factor by which a transient decays between each time and its predecessor."""
+    last_step, decay = -1.0, 0.0
+    for index in range(1, len(times)):
+        if time_constant and times[index] - times[index - 1] != last_step:
+            last_step = times[index] - times[index - 1]
+            decay = np.exp(-last_step / time_constant)
+        decays[index] = decay
+
+
+@compile_kernel
+def _integrate_edges(
+    result: FloatArray, column: int, first: int, steps: FloatArray, transients: FloatArray, decays: FloatArray
+) -> None:
+    """Add the sum of `steps` less the decaying `transients` to `result[first:, column:]`, and zero both.
+
+    The arrays are by time and group. The groups are independent, so the inner loop is vectorized.
+    """
+    count = steps.shape[1]
+    levels, remainders = np.zeros(count), np.zeros(count)
+    for index in range(first, len(steps)):
+        target, step, transient, decay = (
+            result[index, column:],
+            steps[index],
+            transients[index],
+            decays[index],
+        )
+        for group in range(count):
+            remainder = remainders[group] if abs(remainders[group]) > 1e-9 else 0.0
+            level, remainder = levels[group] + step[group], remainder * decay[group] + transient[group]
+            levels[group], remainders[group], step[group], transient[group] = level, remainder, 0.0, 0.0
+            target[group] += level - remainder
+
+
+@compile_kernel
 def compute_responses(times: FloatArray, pulses: FloatArray, lags: FloatArray) -> FloatArray:
     """Return the responses at `times`, with one column per input and group.
 
@@ -92,29 +127,33 @@ def compute_responses(times: FloatArray, pulses: FloatArray, lags: FloatArray) -
     by group and input.
     """
     group_count, input_count, _ = lags.shape
-    result = np.zeros((len(times), group_count * input_count))
-    for pulse in pulses:
-        source, first = int(pulse[0]), np.searchsorted(times, pulse[1])
-        for group in range(group_count):
-            time_constant, column = lags[group, source, 0], source * group_count + group
-            start, end = pulse[1] + lags[group, source, 1], pulse[2] + lags[group, source, 1]
-            # The response is `level - rest`, and `rest` decays between the edges.
-            level, rest, last_step, decay, edge_count = 0.0, 0.0, -1.0, 0.0, 0
-            for index in range(first, len(times)):
-                time = times[index]
-                if rest:
-                    if time - times[index - 1] != last_step:
-                        last_step = time - times[index - 1]
-                        decay = np.exp(-last_step / time_constant)
-                    rest = rest * decay if abs(rest) > 1e-9 else 0.0
-                while edge_count < 2 and time > (end if edge_count else start):
-                    height, edge = (-pulse[3], end) if edge_count else (pulse[3], start)
-                    level, edge_count = level + height, edge_count + 1
-                    if time - edge < 30 * time_constant:
-                        rest += height * np.exp((edge - time) / time_constant)
-                if edge_count == 2 and not rest:
-                    break
-                result[index, column] += level - rest
+    result, shape = np.zeros((len(times), group_count * input_count)), (len(times), group_count)
+    steps, transients, decays = np.zeros(shape), np.zeros(shape), np.zeros(shape)
+    time_constants, first = np.zeros(group_count), len(times)
+    for row in range(len(pulses)):
+        source = int(pulses[row, 0])
+        for edge, height in ((pulses[row, 1], pulses[row, 3]), (pulses[row, 2], -pulses[row, 3])):
+            start_index = np.searchsorted(times, edge)
+            first = min(first, start_index)
+            for group in range(group_count):
+                time_constant, onset, index = (
+                    lags[group, source, 0],
+                    edge + lags[group, source, 1],
+                    start_index,
+                )
+                while index < len(times) and times[index] <= onset:
+                    index += 1
+                if index < len(times):
+                    steps[index, group] += height
+                    if times[index] - onset < 30 * time_constant:
+                        transients[index, group] += height * np.exp((onset - times[index]) / time_constant)
+        if row + 1 == len(pulses) or pulses[row + 1, 0] != source:
+            for group in range(group_count):  # Consecutive inputs mostly have the same time constants.
+                if time_constants[group] != lags[group, source, 0]:
+                    time_constants[group] = lags[group, source, 0]
+                    _fill_decays(decays[:, group], times, time_constants[group])
+            _integrate_edges(result, source * group_count, first, steps, transients, decays)
+            first = len(times)
     return result
 
 
