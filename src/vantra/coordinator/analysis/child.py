@@ -31,6 +31,9 @@ from vantra.store.receiver_states import EncodedState, decode_state
 from vantra.store.receivers import ReceiverWrite, prepare_write
 
 NICENESS = 10
+# Freeing a block of this size raises glibc's dynamic mmap threshold to it, and its trim threshold to twice
+# that. The detector's temporary arrays then reuse the heap instead of causing page faults. See mallopt(3).
+MMAP_THRESHOLD_BYTES = 16 * 2**20
 
 AnalysisArguments = tuple[EncodedState, Observation, HoldContext]
 
@@ -176,6 +179,7 @@ def _serve_requests(connection: Connection, priority: Priority | None) -> None:
     bind_to_parent()
     threadpool_limits(1)
     compile_detector()
+    bytes(MMAP_THRESHOLD_BYTES)
     gc.freeze()
     gc.set_threshold(100_000)  # Decoding a large fleet would otherwise trigger many full collections.
     _set_priority(priority)
