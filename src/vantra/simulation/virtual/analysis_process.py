@@ -15,9 +15,8 @@ from vantra.store.batching import BATCH_SIZE
 # A full batch indicates a backlog, which a long duration would let grow.
 BATCH_SECONDS = 18.0
 FULL_BATCH_SECONDS = 3.0
-MAX_CHILD_COUNT = 2  # Per coordinator.
+MAX_CHILD_COUNT = 4  # Per coordinator.
 CORES_PER_CHILD = 4  # One child for each of three coordinators, and the main process.
-MIN_SPLIT_SIZE = 2
 
 
 class VirtualAnalysisProcess(AnalysisProcess):
@@ -34,7 +33,7 @@ class VirtualAnalysisProcess(AnalysisProcess):
         self._children = [AnalysisChild(None, may_fork=True) for _ in range(child_count)]
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
-        size = max(math.ceil(len(batch) / len(self._children)), MIN_SPLIT_SIZE)
+        size = max(math.ceil(len(batch) / len(self._children)), 1)
         children = self._children[: math.ceil(len(batch) / size)]
         for index, child in enumerate(children):
             child.send_batch(batch[index * size : (index + 1) * size])
