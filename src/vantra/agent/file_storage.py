@@ -1,18 +1,20 @@
 """The marker as a JSON file, guarded by an exclusive `flock`."""
 
+import asyncio
 import fcntl
 import logging
 import os
 import time
 from collections.abc import Awaitable
+from concurrent.futures import Future
+from functools import cached_property
 from pathlib import Path
 from urllib.parse import quote
 
 import msgspec
 
-from vantra.agent.callbacks import wrap_blocking_callback
 from vantra.agent.marker import AgentRunningError, Marker
-from vantra.files import write_atomically
+from vantra.agent.write_queue import get_write_queue
 
 logger = logging.getLogger("vantra.agent")
 
@@ -40,7 +42,12 @@ class FileMarkerStorage:
         self.marker_path = self.directory / f"{name}.json"
         self._lock_path = self.directory / f"{name}.lock"
         self._lock_descriptor: int | None = None
-        self._write_in_thread = wrap_blocking_callback(write_atomically)
+        self._last_write: Future[None] | None = None
+        self._has_push = False  # In the marker of `_last_write`.
+
+    @cached_property
+    def _device_id(self) -> int:
+        return self.directory.stat().st_dev
 
     def acquire_lock(self) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -57,6 +64,8 @@ class FileMarkerStorage:
         raise AgentRunningError(f"another agent of this loop holds the lock {self._lock_path}")
 
     def release_lock(self) -> None:
+        if self._last_write:
+            self._last_write.cancel()  # A queued write must not replace the marker of the lock's next holder.
         if self._lock_descriptor is not None:
             fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
             os.close(self._lock_descriptor)
@@ -82,4 +91,10 @@ class FileMarkerStorage:
             return None
 
     def save_marker(self, marker: Marker) -> Awaitable[None]:
-        return self._write_in_thread(self.marker_path, msgspec.json.encode(marker))
+        # The writes of a push wait for its marker, and a watchdog enforces its deadline until it is removed.
+        had_push, self._has_push = self._has_push, marker.push is not None
+        queue = get_write_queue(self._device_id)
+        self._last_write = queue.submit_write(
+            self.marker_path, msgspec.json.encode(marker), is_urgent=had_push or self._has_push
+        )
+        return asyncio.wrap_future(self._last_write)
