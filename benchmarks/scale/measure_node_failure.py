@@ -1,0 +1,220 @@
+"""Measure grants, saves and voids in a sweep's first round, while the etcd leader's node is paused twice.
+
+It runs three nodes, each on its own cores, and the load on the remaining cores of this machine. It measures
+the version that this interpreter imports, from e847266 on, and prints one JSON line.
+"""
+
+import argparse
+import asyncio
+import json
+import os
+import shlex
+import subprocess
+import sys
+import time
+from contextlib import AsyncExitStack, closing, suppress
+from pathlib import Path
+from typing import Any
+
+import psutil
+from measure_service import SCRAPE_TIMEOUT_SECONDS, Buckets, scrape_buckets, summarize_buckets
+
+from vantra.agent.endpoints import parse_endpoints
+from vantra.api.client import ApiClient
+from vantra.api.errors import ApiError
+from vantra.simulation.live.messages import GetTime, Time
+from vantra.simulation.live.plant_group import PlantGroup
+from vantra.simulation.live.rpc import ClientConnection
+from vantra.simulation.live.sweep import LiveSweep
+
+SCRIPT_DIRECTORY = Path(__file__).resolve().parent
+HOST = "127.0.0.1"
+NODE_COUNT = 3
+PLANT_PORT_OFFSET = 100
+POLL_SECONDS = 2.0
+RECOVERY_SECONDS = 10.0  # A pause's interval includes this much of the node's return.
+
+
+class Processes:
+    """Python processes, each with the files NAME.out and NAME.log in the working directory."""
+
+    def __init__(self) -> None:
+        self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def start_process(self, name: str, command: str, cores: list[int] | None = None) -> int:
+        """Return the process id. `command` begins with `vantra` or the name of a script in this directory."""
+        program, *options = shlex.split(command)
+        target = ["-m", program] if program == "vantra" else [str(SCRIPT_DIRECTORY / program)]
+        prefix = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+        with Path(f"{name}.out").open("wb") as output, Path(f"{name}.log").open("wb") as log:
+            process = subprocess.Popen(
+                [*prefix, sys.executable, *target, *options], stdout=output, stderr=log
+            )
+        self._processes[name] = process
+        return process.pid
+
+    def run_process(self, name: str, command: str) -> None:
+        self.start_process(name, command)
+        self._processes[name].wait()
+        self.check_exit_codes()
+
+    def check_exit_codes(self) -> None:
+        for name, process in self._processes.items():
+            if exit_code := process.poll():
+                log = Path(f"{name}.log").read_text()
+                raise RuntimeError(f"{name} exited with code {exit_code}:\n{log[-1000:]}")
+
+    def close(self) -> None:
+        """Kill the processes and their descendants."""
+        while self._processes:
+            _, process = self._processes.popitem()
+            if process.poll() is None:
+                root = psutil.Process(process.pid)
+                for member in [root, *root.children(recursive=True)]:
+                    with suppress(psutil.NoSuchProcess):
+                        member.kill()
+                process.wait()
+
+
+def read_output(name: str) -> list[dict[str, Any]]:
+    return [json.loads(line) for line in Path(f"{name}.out").read_text().splitlines()]
+
+
+def load_environment(role: str) -> None:
+    words = shlex.split(Path(f"cluster/client/{role}.env").read_text(), comments=True)
+    os.environ.update(word.split("=", 1) for word in words if "=" in word)
+
+
+async def start_cluster(processes: Processes, arguments: argparse.Namespace) -> None:
+    cores, count = sorted(os.sched_getaffinity(0)), arguments.node_cores
+    if len(cores) <= NODE_COUNT * count:
+        raise SystemExit(f"--node-cores is {count}, which leaves none of {len(cores)} cores for the load")
+    os.sched_setaffinity(0, cores[NODE_COUNT * count :])
+    processes.run_process("init", f"vantra init cluster --speed {arguments.speed} --port {arguments.port}")
+    process_ids = [
+        processes.start_process(
+            f"node-{index}",
+            f"vantra node cluster/node-{index} --workers {arguments.workers}",
+            cores[index * count : (index + 1) * count],
+        )
+        for index in range(NODE_COUNT)
+    ]
+    load_environment("operator")
+    for endpoint in parse_endpoints(()):
+        async with ApiClient([endpoint]) as client:
+            while True:
+                await asyncio.sleep(POLL_SECONDS)
+                processes.check_exit_codes()
+                with suppress(ApiError):
+                    await client.get("/v1/status")
+                    break
+    delays = " ".join(map(str, arguments.delays))
+    for index, process_id in enumerate(process_ids):
+        command = f"pause_leader.py cluster/node-{index} {process_id} --delays {delays}"
+        processes.start_process(f"pause-{index}", command)
+
+
+async def start_sweep(processes: Processes, arguments: argparse.Namespace) -> float:
+    """Return the Unix time at which the plant time was 0."""
+    plant_port = arguments.port + PLANT_PORT_OFFSET
+    processes.run_process(
+        "generate", f"vantra scenario generate scenario --loops {arguments.loops} --seed {arguments.seed}"
+    )
+    processes.run_process("apply", "vantra fleet apply scenario/fleet.json")
+    processes.start_process(
+        "load",
+        f"vantra load start scenario --directory load --record-messages --speed {arguments.speed} "
+        f"--port {plant_port} --plants {arguments.plants} --hosts-per-plant {arguments.hosts_per_plant}",
+    )
+    async with ApiClient() as client:
+        with closing(await PlantGroup.connect((HOST, plant_port))) as plants:
+            sweep = LiveSweep(client, plants)
+            await sweep.wait_for_agents()
+            await sweep.start_sweep()
+    load_environment("reader")
+    processes.start_process("readers", f"measure_service.py --readers {arguments.readers} --processes 1")
+    processes.start_process("rounds", "monitor_store.py rounds cluster/node-0")
+    with closing(await ClientConnection.connect((HOST, plant_port), POLL_SECONDS)) as connection:
+        reply = await connection.send_request(GetTime(), Time)
+    return time.time() - reply.time / arguments.speed
+
+
+async def sample_histograms(processes: Processes) -> dict[float, Buckets]:
+    """Return the nodes' histograms by Unix time, until the first round has finished."""
+    samples: dict[float, Buckets] = {}
+    buckets: Buckets = {}
+    async with AsyncExitStack() as resources:
+        clients = [
+            await resources.enter_async_context(ApiClient([url], timeout_seconds=SCRAPE_TIMEOUT_SECONDS))
+            for url in parse_endpoints(())
+        ]
+        while not read_output("rounds"):
+            await asyncio.sleep(POLL_SECONDS)
+            processes.check_exit_codes()
+            buckets = buckets | await scrape_buckets(clients)
+            samples[time.time()] = buckets
+    return samples
+
+
+def summarize_saves(samples: dict[float, Buckets], start: float, end: float) -> dict[str, float]:
+    first_time = max((x for x in samples if x <= start), default=min(samples))
+    last_time = min((x for x in samples if x >= end), default=max(samples))
+    return summarize_buckets(samples[first_time], samples[last_time])["verdict_save"]
+
+
+async def measure_round(processes: Processes, arguments: argparse.Namespace) -> dict[str, Any]:
+    async with asyncio.timeout(arguments.timeout_seconds):
+        await start_cluster(processes, arguments)
+        plant_epoch = await start_sweep(processes, arguments)
+        started_at = time.time()
+        samples = await sample_histograms(processes)
+    processes.close()
+    pauses = sorted(
+        (row["start"], row["end"] + RECOVERY_SECONDS)
+        for index in range(NODE_COUNT)
+        for row in read_output(f"pause-{index}")
+    )
+    intervals = {f"pause_{index + 1}": pause for index, pause in enumerate(pauses)}
+    usage = read_output("rounds")[0]
+    result = {key: usage[key] for key in ("experiments", "void_percent", "voids")}
+    logs = " ".join(map(str, Path("load").glob("*.messages.jsonl")))
+    for name, (start, end) in (intervals | {"round": (started_at, max(samples))}).items():
+        plant_start, plant_end = ((x - plant_epoch) * arguments.speed for x in (start, end))
+        processes.run_process(
+            name,
+            f"summarize_messages.py {logs} --speed {arguments.speed} --start {plant_start} --end {plant_end}",
+        )
+        (summary,) = read_output(name)
+        result[name] = {
+            "interval_seconds": [round(start - started_at), round(end - started_at)],
+            **{key: summary[key] for key in ("lease_grant", "lease_release", "unanswered") if key in summary},
+            "verdict_save": summarize_saves(samples, start, end),
+        }
+    return result
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("output_directory", type=Path, help="A new directory for the cluster and the logs.")
+    parser.add_argument("--loops", type=int, default=12_000)
+    parser.add_argument("--seed", type=int, default=840, help="Of the scenario.")
+    parser.add_argument("--speed", type=float, default=40.0)
+    parser.add_argument("--readers", type=int, default=30)
+    parser.add_argument("--node-cores", type=int, default=4, help="Of each node.")
+    parser.add_argument("--workers", type=int, default=2, help="Of each node.")
+    parser.add_argument("--plants", type=int, default=4)
+    parser.add_argument("--hosts-per-plant", type=int, default=4)
+    parser.add_argument("--port", type=int, default=7400, help="Of the first node.")
+    parser.add_argument(
+        "--delays", type=float, nargs="+", default=[10.0, 60.0], help="Of the pauses, after the first lease."
+    )
+    parser.add_argument("--timeout-seconds", type=float, default=600.0)
+    arguments = parser.parse_args()
+    arguments.output_directory.mkdir(parents=True)
+    os.chdir(arguments.output_directory)
+    with closing(Processes()) as processes:
+        print(json.dumps(asyncio.run(measure_round(processes, arguments))))
+
+
+if __name__ == "__main__":
+    main()
