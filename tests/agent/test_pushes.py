@@ -40,6 +40,7 @@ from vantra.protocol.messages import (
     ReleaseLease,
     RenewLease,
     RevokeLease,
+    StopState,
     SubmitObservation,
 )
 from vantra.protocol.records import VoidReason
@@ -244,6 +245,20 @@ async def test_only_an_urgent_abort_overrides_the_dwell_time(reason, fall_time):
     assert fall.time == pytest.approx(fall_time, abs=0.1)
     assert restore.time == pytest.approx(HOLD_END, abs=1)
     assert get_time() >= restore.time + 120
+
+
+@pytest.mark.parametrize(
+    ("stop_time", "expected_values"), [(PULSE_START + 50, [NEUTRAL, TUNED]), (PULSE_END + 10, [TUNED])]
+)
+@use_virtual_time
+async def test_emergency_stop_overrides_the_dwell_time_before_the_restore(stop_time, expected_values):
+    harness = await start_push(replace(LOOP, min_dwell_seconds=120))
+    await sleep_until(stop_time)
+    harness.service.send_message(StopState(("stop-1",)))
+    await sleep_until(stop_time + 1)
+    assert harness.plant.list_values(since=stop_time) == expected_values
+    async with harness.agent.trial():
+        assert get_time() >= harness.plant.writes[-1].time + 120
 
 
 @use_virtual_time

@@ -319,7 +319,7 @@ class LocalHold:
                 # A watchdog may have restored the loop already, so it must not return to neutral.
                 self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
             if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
-                if context.poll_deadline(
+                if self._has_emergency_stop or context.poll_deadline(
                     deadline - configuration.ramp_seconds - configuration.trial_seconds / 2
                 ):
                     actuator.move.ignores_dwell = True
