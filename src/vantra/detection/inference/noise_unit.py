@@ -85,12 +85,19 @@ def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
 
 
 def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray) -> NDArray[np.bool_]:
-    """Mark the outlying changes beside a far larger response or a mistimed subtracted step."""
-    changes, steps = np.abs(np.diff([fit.residuals, fit.design.subtracted]))
-    limits = np.maximum(3 * maximum_filter1d(steps, 3), MAX_MISFIT_FRACTION * activities)
-    return np.asarray(
-        (changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION) & (changes < limits)
-    )
+    """Mark the outlying changes that a response explains.
+
+    They lie beside a far larger response or a mistimed subtracted step, or at both edges of one pulse. The
+    fit can take equal responses to consecutive pulses for a level shift, with a spike in each gap.
+    """
+    differences, steps = np.diff([fit.residuals, fit.design.subtracted])
+    changes = np.abs(differences)
+    is_outlying = changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION
+    limits = np.maximum(3 * maximum_filter1d(np.abs(steps), 3), MAX_MISFIT_FRACTION * activities)
+    is_explained = changes < limits
+    edges = (fit.design.times.searchsorted(fit.design.pulses[:, 1:3]) - 1).clip(0, len(changes) - 1)
+    is_explained[edges[(differences * is_outlying)[edges].prod(axis=1) < 0]] = True
+    return np.asarray(is_outlying & is_explained)
 
 
 def _drop_misfits(changes: FloatArray) -> FloatArray:
