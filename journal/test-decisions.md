@@ -46,6 +46,26 @@ decay 52 (7), an integrator 57 (46), and a trip after 60 s of load never.
 - The noise has a floor of 1e-4 of the channel's largest response, which raises `min_effect` beside a neighbour of over 10,000 noise units.
 - `coarsely_quantized` leaves 20% of its pairs undecided, against 11%. The cause was not isolated.
 
+## Combined signals
+
+Combinations 4000 to 4079 with reactive tuners, and those of 3000 to 3199 with a time constant of 90 s, showed these failures at cb7086f.
+
+| combinations | cause |
+| --- | --- |
+| 3096, 3173: 5 and 4 of 36 cleared | Slow transients on a quantized sensor set `is_often_stuck`. Dropping its repeated readings raised the noise unit by 20 to 40%. |
+| 4062, 4066: no verdict | No pulse that fits the hold cap serves a request. `choose_pulses` then takes one cell, and defers the rest to a wide pulse that never fits. |
+| 4030: 94 of 182 pairs open | In the traced pairs, looks of the first day began to count as responses after two more days, and later looks could not outweigh them. The suspected cause is that a line's frequency is fitted to the newest 8,000 trials only. |
+| 3109, 3115, 3134, 3188: 124, 173, 48 and 126 pairs open | Not traced. All have correlated noise as slow as the response. |
+
+Requiring that a stuck sensor's changes also cluster (stuck-clusters.diff) was rejected. A first version cut the held time of 3096, 3173
+and 3185 by 17 to 51%, but the final one missed 16 of 104 couplings in `stuck_quantized`, against 4 without it (seeds 940004 to 940007).
+
+The second sweep of `test_later_sweep_uses_only_fresh_evidence` completed on 7 of seeds 0 to 7. In the other, two former couplings
+needed a look at their time of day, and got none before the deadline; see sweep-time-of-day.md.
+
+A response of 4 noise units at once and 12 over 300 s was within two stated errors in 48 of 90 cases, and one five times as large in 72
+(the fleet of `test_slow_part_of_a_response_is_sized_with_longer_pushes`, seeds 500 to 529). Most of the 42 had no push above 60 s.
+
 ## Guard
 
 The pooled miss rate test misses 39 of 924 couplings, with a bound of 6.6%. With `FIRST_MISS_SHARE` multiplied by 2.2 it misses 107 and fails.
