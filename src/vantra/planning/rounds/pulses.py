@@ -16,6 +16,8 @@ OVERHEAD_FACTOR = 1.2
 IDLE_FACTOR = 1.7
 # Pulses serve at least this fraction of some request if they can, or a hard one would be deferred forever.
 MIN_SERVED_FRACTION = 0.9
+# If the cheapest pulses serve less than this of every request, they only defer to pulses that do not fit.
+NEGLIGIBLE_FRACTION = 0.05
 
 
 @compile_kernel
@@ -36,19 +38,26 @@ def _choose_pulses(
     result = np.zeros((len(limits), 2), np.int64)
     for group in range(len(limits)):
         cell_cost, min_width, max_width, max_cells, max_count = limits[group]
-        best_cost = np.inf
+        best_cost, best_fraction, best_rate, efficient_width = np.inf, 0.0, 0.0, 0.0
         for index in range(max(np.searchsorted(widths, min_width, side="right") - 1, 0), len(widths)):
             width, count = max(widths[index], min_width), 1
             if width > max(max_width, min_width):
                 break
+            if best_fraction < NEGLIGIBLE_FRACTION and width <= max_cells:
+                rate = 0.0
+                for request in range(offsets[group], offsets[group + 1]):
+                    rate += gains[rows[request], 0, index] / needs[request, 0] / width
+                if rate > best_rate:
+                    best_rate, efficient_width = rate, width
             while count <= max_count and (2 * count - 1) * width <= max_cells:
                 cost = cell_cost * (2 * count - 1) * width
                 if cost >= best_cost:
                     break
-                shortfall = np.inf
+                shortfall, max_fraction = np.inf, 0.0
                 for request in range(offsets[group], offsets[group + 1]):
                     gain = gains[rows[request], 0, index] + (count - 1) * gains[rows[request], 1, index]
                     fraction = gain / needs[request, 0]
+                    max_fraction = max(max_fraction, fraction)
                     shortfall = min(shortfall, needs[request, 1] * max(MIN_SERVED_FRACTION - fraction, 0.0))
                     if fraction < 2:
                         # An uncoupled test stays open with about this probability.
@@ -58,7 +67,10 @@ def _choose_pulses(
                 cost += 2 * shortfall
                 if cost < best_cost:
                     best_cost, result[group, 0], result[group, 1] = cost, width, count
+                    best_fraction = max_fraction
                 count += 1 + count // 3
+        if best_fraction < NEGLIGIBLE_FRACTION and 0 < result[group, 0] < efficient_width:
+            result[group, 0], result[group, 1] = efficient_width, 1
     return result
 
 
