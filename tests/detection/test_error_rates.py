@@ -271,3 +271,10 @@ def test_corrupt_readings_cause_no_error_and_no_invalid_number(seed):
     for verdict in sweep.run_rounds(30).values():
         assert all(math.isfinite(x) for x in msgspec.structs.astuple(verdict) if isinstance(x, float))
         assert verdict.token > 0
+
+
+def test_hold_cap_too_short_for_a_sufficient_pulse_still_decides_every_pair():
+    model = ChannelModel(1, 100, 1000, time_constant_seconds=45, ar_sigma=0.7, ar_seconds=60)
+    kind = SignalKind(model, declared_lag_seconds=112.5, max_hold_seconds=630)
+    scenario = build_uniform_scenario(kind, Settings(), 14, 0.2, 2, 0)
+    assert len(IdealSweep(scenario, 0).run_rounds()) == 14 * 13
