@@ -53,7 +53,7 @@ Combinations 4000 to 4079 with reactive tuners, and those of 3000 to 3199 with a
 | combinations | cause |
 | --- | --- |
 | 3096, 3173: 5 and 4 of 36 cleared | Slow transients on a quantized sensor set `is_often_stuck`. Dropping its repeated readings raised the noise unit by 20 to 40%. |
-| 4062, 4066: no verdict | No pulse that fits the hold cap serves a request. `choose_pulses` then takes one cell, and defers the rest to a wide pulse that never fits. |
+| 4062, 4066: no verdict | No pulse that fits the hold cap serves a request. `choose_pulses` then takes one cell, and defers the rest to a wide pulse that never fits. It now takes the width with the most gain per cell if the cheapest serves under 5%. With exploring tuners, both then decide all 182 pairs in about 370 held hours, and `white` and `lagged_autocorrelated` are unchanged (one seed each). |
 | 4030: 94 of 182 pairs open | In the traced pairs, looks of the first day began to count as responses after two more days, and later looks could not outweigh them. The suspected cause is that a line's frequency is fitted to the newest 8,000 trials only. |
 | 3109, 3115, 3134, 3188: 124, 173, 48 and 126 pairs open | Not traced. All have correlated noise as slow as the response. |
 
