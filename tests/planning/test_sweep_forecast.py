@@ -63,3 +63,28 @@ def test_warning_names_the_costliest_channel(slow_loops, expected_setting, expec
     assert (warning.loop, warning.channel) == ("c", "inlet")
     assert (warning.setting, warning.value) == (expected_setting, expected_value)
     assert "A deadline of 96 hours would fit" in warning.message
+
+
+def measure_push_seconds(slow_loops, lag_seconds):
+    loops = [
+        build_loop(x, channels=(Channel("draw", lag_seconds=lag_seconds * (x in slow_loops)),))
+        for x in "abcd"
+    ]
+    return measure_workload(loops)[1].push_load.total_seconds
+
+
+def test_projection_of_one_receiver_has_a_bounded_effect_on_the_load():
+    assert (
+        measure_push_seconds("", 0.0) < measure_push_seconds("a", 300.0) == measure_push_seconds("a", 900.0)
+    )
+
+
+def test_projections_of_most_receivers_are_not_bounded():
+    assert measure_push_seconds("abc", 900.0) > 2 * measure_push_seconds("abc", 300.0)
+
+
+def test_held_time_follows_the_open_requests_however_many_pairs_are_closed():
+    workload = measure_workload([*map(build_loop, "abcd")])[1]
+    effort = ComponentEffort(12, held_seconds=9000.0, peak_open_count=10_000, push_seconds=1000.0)
+    forecast = forecast_completion(workload, effort, HOUR, DurationBounds(5.0, 0.0, 0.0), None)
+    assert forecast.held_seconds == pytest.approx(9 * workload.push_load.total_seconds)

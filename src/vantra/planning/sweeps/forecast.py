@@ -10,6 +10,10 @@ from vantra.planning.sweeps.workload import Workload
 
 # A request is sized to decide its test about half of the time, so it stands for this many in all.
 REQUESTS_PER_TEST = 2.0
+# The next two are fitted. The fraction of the time between rests in which the busiest resource has a push.
+RESOURCE_UTILIZATION = 0.8
+# Later pushes have fewer receivers, so a held limit allows this many times more of them at once than so far.
+CONCURRENCY_GROWTH = 4 / 3
 # The first rounds gather evidence on many pairs but decide few, so less progress is not extrapolated.
 MIN_CLOSED_FRACTION = 0.1
 
@@ -35,8 +39,9 @@ def compute_duration_bounds(
     duty_cycle = settings.max_hold_seconds / (settings.max_hold_seconds + settings.min_rest_seconds)
     is_limited = (settings.max_held_fraction < 1 or settings.max_concurrent_pushes) and effort.push_seconds
     push_count = effort.push_seconds / active_seconds if is_limited and active_seconds else math.inf
+    push_count *= CONCURRENCY_GROWTH if settings.max_held_fraction < 1 else 1.0
     return DurationBounds(
-        REQUESTS_PER_TEST * load.resource_seconds / duty_cycle,
+        REQUESTS_PER_TEST * load.resource_seconds / (RESOURCE_UTILIZATION * duty_cycle),
         REQUESTS_PER_TEST * load.total_seconds / push_count,
         math.floor(REQUESTS_PER_TEST * load.day_count) * DAY_SECONDS,
     )
@@ -63,13 +68,20 @@ def forecast_completion(
         return math.pow(previous_total - spent, weight) * math.pow(estimate, 1 - weight)
 
     previous_seconds, previous_held_seconds = previous or (0.0, 0.0)
-    held_seconds = _extrapolate(effort.held_seconds, workload, effort)
+    held_seconds = _estimate_held_seconds(workload, effort)
     return Forecast(
         max(combine_estimates(max(bounds), previous_seconds, active_seconds), workload.duration_seconds),
         max(
             combine_estimates(held_seconds, previous_held_seconds, effort.held_seconds), workload.hold_seconds
         ),
     )
+
+
+def _estimate_held_seconds(workload: Workload, effort: ComponentEffort) -> float:
+    """Return the held time of the open requests, if as many loops hold for each push as so far."""
+    if workload.push_load is None or not effort.push_seconds:
+        return _extrapolate(effort.held_seconds, workload, effort)
+    return workload.push_load.total_seconds * effort.held_seconds / effort.push_seconds
 
 
 def _extrapolate(spent: float, workload: Workload, effort: ComponentEffort) -> float:

@@ -11,6 +11,7 @@ from vantra.experiment.demand import CHANNEL_DTYPE, REQUEST_DTYPE, DemandPayload
 from vantra.experiment.lag import FloatArray
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.arrays import IntArray
+from vantra.planning.rounds.jobs import MAX_JOB_FRACTION
 
 MAX_PROJECTED_SECONDS = 1e9
 BATCH_RECEIVER_COUNT = 1000  # Bounds the temporary arrays.
@@ -52,13 +53,16 @@ class PushLoadModel:
     def measure_load(self, payloads: Iterator[tuple[str, DemandPayload]]) -> PushLoad:
         """Each of `payloads` comes with its receiver's id."""
         seconds, pulse_counts = np.zeros((2, self._shape[0] * self._shape[1]))
+        medians: list[float] = []  # Of the requests' durations, by batch.
         while batch := dict(itertools.islice(payloads, BATCH_RECEIVER_COUNT)):
             keys, request_seconds, request_pulse_counts = self._measure_requests(batch)
             np.maximum.at(seconds, keys, request_seconds)
             np.maximum.at(pulse_counts, keys, request_pulse_counts)
-        # The largest projections are mostly overestimates, which each hold corrects. So a request for several
-        # holds counts with the geometric mean of its length and one hold.
-        seconds = np.sqrt(seconds * seconds.clip(max=self._topology.settings.max_hold_seconds))
+            medians += [float(np.median(request_seconds))] if len(keys) else []
+        # The longest of a probe's many requests is mostly an overestimate, which its first job corrects.
+        # So it counts for at most one full job, unless most requests are longer.
+        job_seconds = MAX_JOB_FRACTION * self._topology.settings.max_hold_seconds
+        seconds = seconds.clip(max=max(job_seconds, float(np.median(medians or [0.0]))))
         sender_seconds = seconds.reshape(self._shape).sum(axis=1)
         resource_seconds, resource = max(
             ((float(sender_seconds[senders].sum()), x) for x, senders in self._members.items()),
