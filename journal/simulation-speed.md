@@ -89,9 +89,87 @@ Wall time for 400 loops. Each row alternated the two commits on an otherwise idl
 With enough cores, a run takes two thirds of the old time on either host. That meets the minute on the
 faster host, and misses it by up to 7% on the slower one. There, 4,000 loops took 560 and 572 s.
 
-## What remains
+## What remained then
 
 No function of the main process but the planner's search takes more than 4%. The detector's profile is as
 flat: its compiled kernels are a sixth, and the rest is mostly the overhead of NumPy calls on arrays of about
 60 elements. On 2 cores, that CPU time is what limits a run. Removing it means compiling the whole
 detector, which would lengthen the first run and make its rules harder to change.
+
+## The regression after `e847266`
+
+Simulation was required not to become slower than at `e847266`. It did, and the changes below recover only a small part.
+**The requirement is missed** by 18% at 100 loops, 26% at 400 and 61% on a hard fleet (medians).
+
+### Comparison
+
+The first two fleets are default ones of generator seed 71, which was not profiled. Their runs alternated. The hard fleet is varied seed 210
+reduced to 60 loops, which was profiled; three of its runs went at a time. The columns list simulation seeds 1, 2 and 3. Kernels were
+cached and bytecode was not. The load average was 17 to 28 on 32 cores, but 50 to 71 for the last pair at 400 loops and for the hard fleet.
+There is no comparison on an idle machine.
+
+| fleet | measure | `e847266` | `d7f2197` |
+| --- | --- | --- | --- |
+| 100 loops | Wall time, s | 23.7, 20.9, 20.2 | 24.6, 23.8, 25.4 |
+| | CPU of the main process, s | 16.1, 13.9, 13.6 | 18.6, 16.8, 18.7 |
+| | Observations per CPU second of the analysis processes | 60, 61, 63 | 46, 45, 48 |
+| 400 loops | Wall time, s | 73.3, 65.0, 86.1 | 82.9, 92.3, 103.1 |
+| | CPU of the main process, s | 49.2, 42.5, 51.3 | 64.2, 65.7, 69.0 |
+| | Observations per CPU second of the analysis processes | 66, 79, 66 | 50, 48, 48 |
+| Hard, in one process | Wall time, s | 136, 135, 136 | 218, 238, 219 |
+| | Decided pairs, of 3,540 | 1,369, 1,350, 1,232 | 3,326, 3,404, 3,333 |
+| | Recall | 0.02, 0.02, 0.01 | 0.80, 0.88, 0.80 |
+
+### Each change
+
+Analyses were recorded from two simulations and replayed: 250 of a 100-loop fleet and 87 of the hard one. The table gives the mean
+milliseconds per analysis in three alternating runs, each with the faster of two passes. A row includes those above it.
+
+| version | 100 loops | hard fleet |
+| --- | --- | --- |
+| `b926d1d` | 18.7, 14.6, 15.3 | 42.1, 50.5, 47.8 |
+| The look equations are indexed and summed without temporary arrays (`8fd572d`) | 18.9, 16.7, 16.1 | 54.0, 49.5, 45.2 |
+| Lookups that cannot change a measurement are skipped (`8862a8e`) | 16.2, 17.1, 14.9 | 45.7, 45.9, 53.3 |
+| An input's responses at all lags are integrated in one pass (`655bf84`) | 15.2, 16.1, 16.3 | 41.4, 55.3, 44.1 |
+| Temporary arrays stay on the heap (`1d27e5a`) | 13.8, 14.5, 14.7 | 48.4, 44.6, 45.6 |
+
+Only the last gain exceeds the noise, and only at 100 loops: 10%. In one simultaneous run, which cancels the machine's drift, `655bf84`
+gained 8% and 5% on the two fleets. Under the profiler it gained under 1%, so its gain is not established. With both changes, a
+100-loop run had identical actuations and verdicts, and estimates equal to a relative 2e-10.
+
+Not importing `scipy.signal` (`5a8afde`) saves 1.1 to 1.5 s in every process that loads the detector.
+
+`999bc1a` splits a batch among up to four processes per coordinator instead of two. Its gain is not established. It cannot be large
+at 100 loops: after it, 661 of 831 batches had one observation, and those caused 4.3 of the 7.4 s that the main process spent on
+the analysis processes.
+
+### Rejected
+
+The first three are in [simulation-speed.diff](simulation-speed.diff). Times are for the hard fleet's replay, from one simultaneous profile.
+
+| attempt | result |
+| --- | --- |
+| The survey sums residuals by trial, and then correlates them in a matrix product | 0.43 against 0.33 s |
+| The scores of the look equations are vectorized over lags | 0.109 against 0.102 s |
+| The projection of stacked segments loads each factor once | The whole kernel is under 1% of an analysis |
+| A first vectorization of the responses (`c4ce0f4`) | It did not compile, and was reverted |
+
+### Roofline and remaining costs
+
+The wrong guess was that the detector's kernels caused the regression. The main process is serial, so its CPU time bounds the
+wall time, and at 400 loops it alone grew by 15 to 23 s, which is about the whole difference. No faster detector gives less than
+those 64 to 69 s. The floor of about 22 s above was not estimated again.
+
+| inclusive share of the main process's samples, 400 loops, one profile | |
+| --- | --- |
+| Agents | 14% |
+| Requests between coordinators, with their handlers | 14% |
+| Pipes to the analysis processes, with encoding | 10% |
+| Reads and writes of the evidence in SQLite | 8% |
+| Planner | 5% |
+
+Each analysis reads all of its receiver's stored holds, verifies their digests and sends them through a pipe, and the result is written to two
+replicas. That path is the next to shorten, for example with a cache of items by digest in the analysis process. It has not been tried.
+
+In the detector, no function takes more than 5% at 100 loops, or 9% on the hard fleet. An analysis at 100 loops makes 11,000 function calls and
+fits 11 segments, because stored holds are fitted again. Reusing those fits would change the estimates.
