@@ -46,6 +46,37 @@ The other cause remains. Couplings below `min_effect` accumulate, from 791 to 86
 only by a bound below its earlier effect. Each costs a train every week. That offsets what a later sweep gains from its known spectra and lags.
 On six new seeds, the mean of sweeps 2 to 6 was 0.987 to 1.022 times the first, and 1.002 on average. The target was at most 1.
 
+## Where a later sweep's time goes
+
+Held loop-hours of `generate_scenario.py --exact-effects --loops 100 --seed 1`, at cb7086f:
+
+| Rounds | Sweep 1 | Sweep 3 |
+| --- | --- | --- |
+| Until every test has had its first look | 303 | 264 |
+| From then until under 60 retests are open | 94 | 116 |
+| The rest, mostly trains | 47 | 45 |
+
+Known spectra and lags shorten the first pass, but it leaves more retests: 1,076 against 845. A former coupling's first look costs nothing
+to speak of, since its pulse serves the sender's other receivers, and 97% of the pairs are uncoupled.
+
+Each row is the total of sweeps 3 and 4 on seeds 1 and 2, against 1,845 loop-hours. Differences of under 1% are noise.
+
+| Change | Cost |
+| --- | --- |
+| A former coupling's other effects need a bound below its largest effect, not below their own | +1.2% |
+| A train is sized for the mean of the earlier effect and the new estimate, if that is larger | +0.5% |
+| Both | +0.1% |
+| That train, and a former coupling is a suspect from 1 standard error, not 2 | −0.4% |
+| Neighbors without a coupling are forgotten, and `must_hold` is decided again | +0.7% |
+| First looks ask for 1.3 times the deficit | +1.9% |
+| For 0.77 times | +6.2% |
+| A former coupling below 0.8 times `min_effect` is screened like any pair ([diff](sweep-weak-couplings.diff)) | −2.7% |
+| That, with the fourth and fifth rows | −2.7% |
+
+The guess was that former couplings waste screening looks and trains. They do not. Only dropping the weak ones saves anything, and that was
+rejected. It clears a confirmed coupling without a bound below its earlier effect and without a look at its time of day, which the contract
+requires. The maps had 8 to 16 fewer coupled pairs, and one of the four sweeps missed a coupling of at least `min_effect`.
+
 ## A sender whose pushes keep failing
 
 Each retry held all of its receivers. It now gets one request at a time, until an experiment completes. One of 8 loops always fails:
