@@ -42,10 +42,31 @@ With the later planner and detector, 11 of 12 fleets that had been used for tuni
 seeds 321 to 331, only 7 and 6 of 11 were. The target was 9 of 10. Three were 2.7 to 3.8 times too long, because their projections were too high for
 much of the sweep. One was 10 times too short, because a few pairs of one receiver ran on for days.
 
+## The longest request of a probe
+
+On 19 finished fleets of seeds 321 to 341 with at most 200 loops, at cb7086f, six forecasts were 2.8 to 4.0 times too long at 25%. A probe's load is the longest of its
+receivers' requests, so one overestimated channel sets it for every sender of its resources. Five of the six had a held fraction of 0.25.
+
+The requests of every round were recorded once, and the models were fitted to them. The error is the root mean square of the ratio's binary logarithm,
+limited to 2, at five points from 25% to 80%. Each row but the first has its best factors for the busiest resource and for the fleet-wide limit.
+
+| A probe's load | Factors | Error | Within a factor of 2 at 25% |
+| --- | --- | --- | --- |
+| Beyond one hold, the geometric mean with that (replaced) | 2, 2 | 0.90 | 12 |
+| At most half a hold | 2, 1.5 | 0.78 | 15 |
+| Beyond one full job, which is 0.28 holds, the geometric mean with that | 2.5, 1.5 | 0.76 | 14 |
+| The geometric mean of its longest and its typical request, and at most one job | 3, 3 | 0.74 | 16 |
+| At most one job | 3, 1.5 | 0.73 | 17 |
+| At most one job, or the median request if that is longer (chosen) | 2.5, 1.5 | 0.71 | 17 |
+| As that, from half a job, but growing with the fourth root beyond it | 3, 2 | 0.70 | 17 |
+
+The median keeps a fleet whose channels are all slow from looking fast. The last row needs two more constants for no clear gain.
+
+Held time was extrapolated from the count of closed pairs. At 65% and 80% of a sweep, its median was 0.56 and 0.40 of the truth. It is now the
+load of all senders, times the held time per second of pushing so far. The mean absolute binary logarithm of its ratio fell from 0.91 to 0.64.
+
 ## What it cannot see
 
 A pair that must wait for its [time of day](sweep-time-of-day.md) is counted from when it begins to wait, and only for its next window.
 A single pair that runs into an effort limit can add days. One round of a channel's overestimated noise can raise a deadline warning that
 the next round withdraws.
-
-Held time is still extrapolated from the count of closed pairs. In the second half of a sweep it is typically half of the truth.
