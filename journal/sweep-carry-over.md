@@ -77,6 +77,9 @@ The guess was that former couplings waste screening looks and trains. They do no
 rejected. It clears a confirmed coupling without a bound below its earlier effect and without a look at its time of day, which the contract
 requires. The maps had 8 to 16 fewer coupled pairs, and one of the four sweeps missed a coupling of at least `min_effect`.
 
+Without any of them, at d7f2197, 400-loop seeds 61 to 63 gave 1.000, 0.991 and 1.007, with every pair decided. So the target is still missed on one of three.
+Their coupled pairs grew by 9% to 11% in six sweeps.
+
 ## A sender whose pushes keep failing
 
 Each retry held all of its receivers. It now gets one request at a time, until an experiment completes. One of 8 loops always fails:
