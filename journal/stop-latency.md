@@ -1,0 +1,62 @@
+# Restoring loops after an emergency stop
+
+## Problem
+
+The history check "emergency stops" [failed](final-fault-runs.md): 33 of 400 loops were still held two trials after a stop, which at speed 100 is 0.3 s.
+Starting the marker threads more cheaply had not helped, and we had concluded that no wait in the agent's logic was involved. That was wrong: there were two causes.
+
+This reproduces it on one machine, with 100 agents in each process:
+
+```sh
+vantra scenario generate runs/fleet --seed 820 --resource-multiplier 3 --readback-fraction 0.5 \
+    --guardrail-fraction 0.05 --equipment-limit-fraction 0.1
+python -m verification campaign runs/fleet --output runs/stops --speed 100 --partial \
+    --fault stop --fault stop --fault stop --fault stop
+```
+
+## Causes
+
+We logged the start and end of every callback in the tuner processes.
+
+**Concurrent marker saves starved the event loop.** A stop causes about two saves per agent, and each had its own thread. Starting them blocked the event loop for 0.2 to 0.3 s per stop.
+The threads also competed with it for the interpreter lock, which it releases at each socket write. No restoring write waited for a save, except on a ramp. But each round trip to the plant
+took 0.1 to 0.3 s. A held loop needs one or two of them, and a pushing loop two to four.
+
+**The restore waited for `min_dwell_seconds`.** A stop overrode the dwell time only for the return to neutral. The loop then stayed there for up to 60 plant seconds.
+
+## Options
+
+One run each, with that logging, on a shared machine of 32 AMD EPYC cores with load averages of 15 to 57.
+
+| marker saves | median `apply` call, by stop and process | p99 until restored, without dwell time or ramp | late, of 1,600 receipts |
+| --- | --- | --- | --- |
+| A thread for each | 67 to 243 ms | 236 ms | 12 |
+| A queue with four threads | 74 to 115 ms | 94 ms | 8 |
+| A queue with one thread | 8 to 24 ms | 65 ms | 6, all with a dwell time |
+| The chosen queue | 11 to 34 ms | 35 ms | 2, both with a dwell time |
+| The same, and a stop overrides the restore's dwell time | | 39 ms | none |
+
+Four threads that are already running still slow the event loop, which explains why a cheaper start gained nothing. With only one, a hung write would block every
+agent, and a slow disk could not combine flushes. So `agent/write_queue.py` starts a write when the previous one has finished or has taken 10 ms, with at most eight in progress.
+Markers that have or remove a push go first, because edges and ramp steps wait for them, and a watchdog enforces their deadlines. The gain of that priority was not measured alone.
+
+Each save is as durable as before, and the same writes [wait for it](agent-proof-of-neutral.md). An agent that releases its lock cancels its queued save, which could otherwise replace its successor's marker.
+
+We did not defer the saves until after the restore, since a failing actuator would then keep the stop from being saved.
+The dwell time between the restore and the tuner's next trial remains: the loop has its own parameters again by then.
+
+## Result
+
+The campaign stops the fleet at a round's first push. For a harder case we delayed each stop by 5 s, so that about 35 leases are open. Commit 09d2d10 ran alternately with and without the two changes.
+
+| | without | with |
+| --- | --- | --- |
+| Load average at the end | 27, 52, 97 | 16, 53, 99 |
+| Late, of 1,600 receipts | 55, 203, 241 | 0, 0, 0 |
+| p99 until restored, without dwell time or ramp | 396, 781, 911 ms | 63, 137, 152 ms |
+| Slowest loop, as a fraction of its limit | 2.14, 3.18, 3.50 | 0.32, 0.81, 0.86 |
+
+The unchanged campaign passed every check in two further runs. It has not been repeated on separate machines.
+
+**Cost.** In such a burst, a save takes 0.25 to 0.42 s at the median, instead of 0.08 to 0.23 s. An agent that crashes in that time learns of the stop from a node again.
+A process keeps eight idle threads for each file system that has markers.
