@@ -139,8 +139,9 @@ gained 8% and 5% on the two fleets. Under the profiler it gained under 1%, so it
 
 Not importing `scipy.signal` (`5a8afde`) saves 1.1 to 1.5 s in every process that loads the detector.
 
-`999bc1a` splits a batch among up to four processes per coordinator instead of two. Its gain is not established. It cannot be large
-at 100 loops: after it, 661 of 831 batches had one observation, and those caused 4.3 of the 7.4 s that the main process spent on
+`999bc1a` splits a batch among up to four processes per coordinator instead of two. It gained nothing at 100 loops: 31.2, 30.1 and
+35.8 s against 32.0, 32.0 and 32.6 s, alternating at a load average of 56 to 70. It was not compared at 400 loops.
+At 100 loops, 661 of 831 batches had one observation, and those caused 4.3 of the 7.4 s that the main process spent on
 the analysis processes.
 
 ### Rejected
@@ -167,6 +168,9 @@ those 64 to 69 s. The floor of about 22 s above was not estimated again.
 | Pipes to the analysis processes, with encoding | 10% |
 | Reads and writes of the evidence in SQLite | 8% |
 | Planner | 5% |
+
+The same run at `e847266` had 5,616 samples against 8,563. The agents grew from 912 to 1,163, the pipes from 610 to 894, and the
+planner from 423 to 456.
 
 Each analysis reads all of its receiver's stored holds, verifies their digests and sends them through a pipe, and the result is written to two
 replicas. That path is the next to shorten, for example with a cache of items by digest in the analysis process. It has not been tried.
