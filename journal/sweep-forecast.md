@@ -65,6 +65,17 @@ The median keeps a fleet whose channels are all slow from looking fast. The last
 Held time was extrapolated from the count of closed pairs. At 65% and 80% of a sweep, its median was 0.56 and 0.40 of the truth. It is now the
 load of all senders, times the held time per second of pushing so far. The mean absolute binary logarithm of its ratio fell from 0.91 to 0.64.
 
+Both models were then applied to the same runs of new seeds 701 to 712, at d7f2197. Of the 10 that ended before the deadline, these were within a factor of 2:
+
+| | At 25% | At 50% | At 80% |
+| --- | --- | --- | --- |
+| Remaining time, replaced model | 9 | 8 | 6 |
+| Chosen model | 10 | 8 | 8 |
+| Remaining held time, replaced model | 5 | 7 | 2 |
+| Chosen model | 10 | 6 | 7 |
+
+The replaced model also met the target at 25% on these seeds, so they show a smaller gain than the fit did. Later in a sweep, 9 of 10 is still missed.
+
 ## What it cannot see
 
 A pair that must wait for its [time of day](sweep-time-of-day.md) is counted from when it begins to wait, and only for its next window.
