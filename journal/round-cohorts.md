@@ -84,6 +84,19 @@ These are whole simulations of 6 to 8 of the seeds 1 to 8.
 They now narrow from 0.75, where experiments are also divided. Shorter or longer rounds, and more or no redundancy, changed
 nothing. [sweep-tail.md](sweep-tail.md) had only tried to narrow them less.
 
+That was tuned on one kind of fleet, and it broke `test_constant_faults`. With two loops nearly every experiment is voided, so
+pulses stayed at their floor, and the pair was given up before they decided it. That scenario on seeds 0 to 23:
+
+| narrowing starts at; floor | runs with an undecided pair | 16 loops: open pairs, median |
+| --- | --- | --- |
+| e847266, with its detector: 0.35; 0.25 | 0 of 20 | 17% |
+| 0.35; 0.25 | 11 of 20 | 18% |
+| 0.75; 0.25 | 16 of 19 | 4% (at 0.7) |
+| The same, but 0.72 for trains | 9 of 18 | 2.5% |
+| 0.75; 0.5 | 7 of 20 | |
+| 0.75; 0.6 | 2 of 20 | |
+| **0.75; 0.71, which keeps half of a pulse's information** | 0 of 24 | 3.5%, and up to 24% (6 runs, at 0.72) |
+
 ## What failed
 
 | attempt | result |
@@ -106,4 +119,7 @@ nothing. [sweep-tail.md](sweep-tail.md) had only tried to narrow them less.
 - On densely coupled fleets a quarter of the held time is trains and their required neighbours, which P6 needs.
 - A collided or unread first look returns with few receivers. With mixed channels, those and the retests cost as much as
   the whole first pass. Choosing receivers inside the annealing would address it, and was not built.
+- A job gains value from every neighbour that it shares, so one channel with 18 to 41 falsely noisy neighbours took most of the
+  rounds of seeds 204 and 226. The detector now limits those; the planner has no bound of its own.
+- A fleet whose bound exceeds a week stays unfinished: seed 305 (218 h) left 40% of its pairs and 69% of its couplings.
 - Annealing does not displace a job that only collides.

@@ -44,3 +44,24 @@ Whole sweeps took 134 hours on seed 804, and 92, 96 and 157 on the new seeds 811
 
 Its pulses were narrowed to less than half of the lag, so we tried that floor again on 90 two-loop fleets with such
 faults: 44 ± 3 hours at 0.25, and 42 ± 3 at 0.5. Two and three of those fleets left a pair undecided.
+
+## With a deadline of a week
+
+At cb7086f the open pairs of `--harsh --faults` halve about every 10 hours from hour 48 on, and two of three sweeps reach the
+deadline. Their three undecided pairs are real couplings near `min_effect`, on channels with time constants of 89 to 145 s.
+A train of four cells of 200 s rarely survives six faults an hour, and a crash also costs a rest of 15 minutes. The two pairs
+that we inspected had only 13 and 15 counted experiments and most of their attempts left, so no effort limit ended them.
+
+| option; one run per seed | sweep hours (undecided pairs), seeds 1; 2; 3 | held loop-hours, mean |
+| --- | --- | --- |
+| Unchanged | 168 (2); 168 (1); 150 | 6,360 |
+| Divide and repeat experiments from 10% of voids on; narrow them from 25% as before | 168 (1); 136; 97 | 6,348 |
+| Add four times the void fraction to the lateness, so that trains stop waiting sooner | 168 (1); 168 (2); 98 | 6,552 |
+| Both | 168 (4); 168 (2); 117 | 6,553 |
+
+[sweep-tail.diff](sweep-tail.diff) has both changes. The lateness costs 3% and finishes no further sweep. Earlier division costs
+nothing and is the one to try again, but three runs do not separate it from chance, so it is not adopted. The unchanged seed 3
+had one open pair from hour 104 on. At d7f2197 the new seeds 701 to 703 take 168 (4), 168 (1) and 87 hours.
+
+No option changes the cause: a fault voids a whole train. Testing the cells that completed before the fault would, if P6 can
+be shown to hold for a truncated draw. That was not built.
