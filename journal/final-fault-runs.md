@@ -98,3 +98,38 @@ In the run at 222d884, `evidence_not_found` stayed at 0 through an emptied disk.
 At `--speed 20` (commit 1a99c9b), a stop of 399 held loops made none late. The slowest without a ramp took 10 plant seconds, again 0.5 real
 seconds. So the delay is real time in a process of 100 agents, and not a wait in the agent's logic. That run then aborted, because the driver killed
 a node 4 s after a stop without a quorum, whose response takes 4.1 s. Every agent had that stop within 0.25 s. Both machines now kill it after 8 s.
+
+## Schedules from seed 900000
+
+3 of 7,500 failed, and none is fixed. Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
+Recall was 0.980, with 0 false detections in 204,357 uncoupled pairs.
+
+The three failures at d7f2197 repeat at 84f5a49. The findings come from the plant's log, and were not traced in the agent's code.
+
+| seed | failure | finding |
+| --- | --- | --- |
+| 902390 | P7 hold cap | A delayed write of neutral landed while the agent was paused and had a duplicate process. The agent resumed 563 s later and pushed without a rest, so the loop was held for 1,823 s. It resembles 309407. |
+| 902992 | Short rest | The agent restarted after a crash, and its actuator rejected writes for 110 s. Neutral was applied 7 s after the tuner had resumed, and was in force for 1.3 s. It resembles 208487. |
+| 904117 | `max_pushes_per_day` | The agent was paused in a pulse and got a duplicate process. The plant logged two more pushes under that token, one of them during the pause. A later push came 47 minutes too early for the limit. |
+
+## Upgrades to d7f2197
+
+Both passed every check, with `--loops 16` and `--speed 120`, on an overloaded machine. The stored map and the old backup opened whole, and each sweep decided all 240 pairs.
+
+| from | seed | map reads | acknowledged writes | leases | longest outage of reads | of agent sessions |
+| --- | --- | --- | --- | --- | --- | --- |
+| f012e28 | 833 | 64,720 | 2,595 | 351 | 0.30 s | 0.51 s |
+| e847266 | 832 | 72,394 | 2,880 | 450 | 0.14 s | 0.43 s |
+
+## Separate machines, at commit d7f2197: no result
+
+The run with seed 820 and `--speed 100 --workers 3` was repeated on three nodes of 4 cores and a load machine of 8, with etcd 3.4.23.
+A power loss of all nodes and all 23 scheduled faults were injected. The machines were released before the history was copied, so
+**no check's result is known**, and the changes for "emergency stops" (1486412, 09d2d10) are not verified on separate machines.
+
+At the last status, 14 minutes after the last fault, all 400 loops were online, with no stop or quarantine. The first sweep was still running
+after 42.4 plant hours and 2,832 held loop-hours, with 424 of 8,498 pairs open. It counted 13,088 experiments, with 2,777 voids for `late_push`
+and 1,942 for `late_grant`. It listed 66 blocking loops, some with `late_push` in 6 consecutive rounds, so these voids continued without faults.
+
+Their cause is unknown. A trial lasts 0.15 real seconds at this speed, so the nodes may have had too few cores. But 1486412 also saves the markers
+of a process's 100 agents in series, which may delay pushes on a slow disk. Comparing `late_push` before and after that commit on such machines would tell.
