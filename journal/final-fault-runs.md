@@ -101,8 +101,8 @@ a node 4 s after a stop without a quorum, whose response takes 4.1 s. Every agen
 
 ## Schedules from seed 900000
 
-3 of 7,500 failed, and none is fixed. Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
-Recall was 0.980, with 0 false detections in 204,357 uncoupled pairs.
+4 of 9,750 failed, and none is fixed. Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
+Recall was 0.980, with 0 false detections in 264,091 uncoupled pairs.
 
 The three failures at d7f2197 repeat at 84f5a49. The findings come from the plant's log, and were not traced in the agent's code.
 
@@ -111,6 +111,7 @@ The three failures at d7f2197 repeat at 84f5a49. The findings come from the plan
 | 902390 | P7 hold cap | A delayed write of neutral landed while the agent was paused and had a duplicate process. The agent resumed 563 s later and pushed without a rest, so the loop was held for 1,823 s. It resembles 309407. |
 | 902992 | Short rest | The agent restarted after a crash, and its actuator rejected writes for 110 s. Neutral was applied 7 s after the tuner had resumed, and was in force for 1.3 s. It resembles 208487. |
 | 904117 | `max_pushes_per_day` | The agent was paused in a pulse and got a duplicate process. The plant logged two more pushes under that token, one of them during the pause. A later push came 47 minutes too early for the limit. |
+| 909279 | `hold_over_cap_with_watchdog` | Not traced. |
 
 ## Upgrades to d7f2197
 
