@@ -101,8 +101,8 @@ a node 4 s after a stop without a quorum, whose response takes 4.1 s. Every agen
 
 ## Schedules from seed 900000
 
-4 of 9,750 failed, and none is fixed. Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
-Recall was 0.980, with 0 false detections in 264,091 uncoupled pairs.
+4 of 10,000 failed, and none is fixed. Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
+Recall was 0.980, with 0 false detections in 270,958 uncoupled pairs.
 
 The three failures at d7f2197 repeat at 84f5a49. The findings come from the plant's log, and were not traced in the agent's code.
 
