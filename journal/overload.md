@@ -41,18 +41,14 @@ They were measured together, except where a row says otherwise.
 | Requests go to another member while the local one is slow | With the rows above, one round still voided 3.9%, nearly all late grants: for 10 s one member spent half of its time in backend commits. |
 | A database above 256 MiB is compacted when a round's last lease has closed | A compaction blocks the backend for 30% to 55% of its 20 s. It now delays saves instead of grants. |
 | Sessions move only after their rounds, newest first, and return to the agent's first node | An agent used to try the node that had failed last, so a recovered node needed four moves per agent and kept 15 sessions. |
-| 250 handshakes a second per worker | Each takes about 2 ms of the event loop. The rest wait in the kernel. |
+| 250 handshakes a second per worker | Each takes about 2 ms of the event loop. The rest wait in the kernel. Our first version accepted one per turn of the event loop, so a busy worker took far fewer, and agents waited up to 24 s. With 25 in a turn they waited 6.7 s, but 21% of the round was void (one run). It now takes 4. |
 | An agent with nothing due tolerates 4.4 s of silence instead of 2.4 | Senders reconnect first, and half of the pongs go. We first chose 6.4 s, which broke the checked failover limit of 5 s. |
 | Closed sockets are freed by reference counting; full collections run hourly, between rounds | Deferring them was not enough: one still took 0.6 s. A closed connection left 53 to 72 objects in cycles, and now none. |
+| A large round's analyses wait while grants are slow | From round 9 on, holds end throughout the round, and their analyses ran at half of the full rate beside the leases. We took that for the cause of an earlier run's rounds above 2%. Its own gain was not measured. |
 
 ## A node fails
 
-Three nodes of 4 cores with 2 workers each, 12,000 loops, speed 40 and 30 readers. `benchmarks/scale/pause_leader.py` pauses the etcd leader's node
-for 20 s, once during the first round's leases and once during its saves. The versions ran alternately. Grants and releases are timed at the agents,
-from the first request to the answer, and a cell has the worse of two load machines. A denial counts as an answer.
-
-COMPARISON_TABLE
-
+[failure-latency.md](failure-latency.md) compares both versions alternately, and [simulation-speed.md](simulation-speed.md) their analyses per core.
 The nodes' own histograms of grants do not show the collapse, because they omit denials and releases.
 
 ## Readers
@@ -64,8 +60,8 @@ One machine of 8 cores ran a node with 2 workers, 2,000 loops at speed 40, and 1
 
 | | void | reads a second |
 | --- | --- | --- |
-| e847266, five runs | 91% to 97% | 447 to 538 |
-| Adaptive limit, three runs | none | 265 to 340 |
+| e847266, five runs | 91% to 99% | 447 to 538 |
+| Adaptive limit, three runs | none | 265 to 333 |
 | The same, and waiting reads of one URL share an execution, three runs | none | 531, 645, 615 |
 
 The old version had its whole CPU for reads because it had stopped serving leases. Readers that never repeat a URL get the second row.
@@ -93,6 +89,9 @@ a flat profile. Its 20 processes run at idle priority and get about 0.6 cores ea
 
 Two processes per worker would use the remaining idle quarter, for 1 GB a node. In real time the same analyses take a fifth of the rest, so neither was kept.
 
+One gap lasted 7.5 minutes. After round 9 the lag policies changed, and the leader alone rewrote most receivers, at about 12 ms each. All nodes now share that work
+(`sweeps/policy_updates.py`), which should take about a minute at the rate of the sweep's opening. That is not measured.
+
 ## Memory
 
 | saving | prototype | built, one process |
@@ -100,3 +99,30 @@ Two processes per worker would use the remaining idle quarter, for 1 GB a node. 
 | The fleet | 108 to 16 MB, mapped and decoded lazily | 107 to 39 MB, by sharing equal values. Lookups stay as fast, and a load takes 0.2 s longer. |
 | The coupling index | 104 to 205 MB, to 34 to 63 | 129 to 45 MB for 77,000 couplings, as encoded rows |
 | Imports and compiled code | 131 to 53 MB, by preloading and forking | Not built: a node would have to fork its workers, for 0.6 GB. |
+
+## The long run
+
+[docs/scale.md](../docs/scale.md) has the run of cb7086f. An earlier one, of 0b25831, voided 9.8%, 4.8% and 9.4% in its rounds with a fault; its later records were lost.
+
+Half of the 23,252 voids were late pushes. From round 17 on we recorded the time that each machine lost to other guests:
+
+| mean loss of the worst load machine during the leases | rounds | with over 2% void |
+| --- | --- | --- |
+| Up to 24% | 14 | 0; 13 had no void |
+| 29% to 62% | 28 | 26 |
+
+That is a correlation, and rounds 6 to 15, of which seven exceeded 2% without a fault, have no such record. Round 14 had mostly late grants.
+Three small late rounds voided half of their experiments. The run should be repeated on dedicated load machines.
+
+etcd's pages in use peaked at 47 KB a loop, and were at most 32 just after compactions. `benchmarks/store_size.py` counts only current keys and values, so it
+shows neither history nor partly filled pages. Workers grew from 1.7 GB a node to between 3.5 and 5.6; we did not find out what they keep.
+
+## Capacity in real time
+
+| limit | basis at 40,000 loops | loops |
+| --- | --- | --- |
+| A fifth of the agents reconnect within 5 s | 16 workers at 250 handshakes a second | 100,000 |
+| 32 GiB of memory | 10.2 GB | 130,000 |
+| etcd's quota of 8 GiB | 47 KB a loop | 180,000 |
+| A round's analyses fit a rest of 30 minutes | 440 a second | 790,000 |
+| Leases | Served at speed 40 | 1,600,000 |
