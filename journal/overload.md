@@ -124,5 +124,5 @@ shows neither history nor partly filled pages. Workers grew from 1.7 GB a node t
 | A fifth of the agents reconnect within 5 s | 16 workers at 250 handshakes a second | 100,000 |
 | 32 GiB of memory | 10.2 GB | 130,000 |
 | etcd's quota of 8 GiB | 47 KB a loop | 180,000 |
-| A round's analyses fit a rest of 30 minutes | 440 a second | 790,000 |
+| A round's analyses fit a rest of 15 minutes | 440 a second | 400,000 |
 | Leases | Served at speed 40 | 1,600,000 |
