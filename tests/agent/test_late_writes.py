@@ -15,6 +15,7 @@ from tests.agent.harness import (
     PULSE_END,
     PULSE_START,
     TUNED,
+    Harness,
     Plant,
     get_time,
     sleep_until,
@@ -23,6 +24,8 @@ from tests.agent.harness import (
 )
 from vantra import Actuation
 from vantra.protocol.messages import ReleaseLease
+from vantra.protocol.records import VoidReason
+from vantra.simulation.virtual.event_loop import Process
 
 
 class DelayingPlant(Plant):
@@ -87,3 +90,21 @@ async def test_push_that_may_return_after_neutral_counts_twice_against_the_daily
     await sleep_until(4000)
     assert plant.list_values().count(HIGH) == 2
     assert [x.late_write_count for x in harness.service.list_messages(ReleaseLease)] == [1, 0]
+
+
+@use_virtual_time
+async def test_no_hold_continues_a_late_neutral_that_landed_during_a_pause():
+    plant, process = DelayingPlant(HOLD_START + 2500), Process(asyncio.get_running_loop(), "tuner")
+    harness = Harness(plant=plant)
+    process.start_service(harness.start_agent(max_apply_seconds=3000))
+    await asyncio.sleep(1)
+    await harness.apply_tuned_value()
+    harness.service.assign_round()
+    harness.service.assign_round(round_id=2, hold=(HOLD_START + 3500, HOLD_START + 5000))
+    await sleep_until(HOLD_START + 2400)
+    process.pause()
+    await sleep_until(HOLD_START + 3600)
+    process.resume()
+    await asyncio.sleep(60)
+    assert plant.list_values(since=HOLD_END + 500) == [NEUTRAL, TUNED]
+    assert harness.service.list_observations()[-1].abort_reason is VoidReason.ACTUATOR_ERROR

@@ -11,6 +11,7 @@ from tests.agent.harness import (
     HOLD_END,
     HOLD_START,
     LOOP,
+    LOW,
     NEUTRAL,
     PULSE_END,
     PULSE_START,
@@ -399,3 +400,42 @@ async def test_watchdog_continues_a_restore_that_a_second_crash_interrupts():
     start_watchdog(harness)
     await asyncio.sleep(10)
     assert plant.list_values(since=get_time() - 10)[0] == plant.writes[-1].value == TUNED
+
+
+@use_virtual_time
+async def test_restarts_within_the_dwell_time_do_not_extend_the_cap():
+    harness = await start_harness(replace(LOOP, min_dwell_seconds=60, max_hold_seconds=900))
+    start_watchdog(harness)
+    harness.service.assign_round()
+    await sleep_until(HOLD_END - 10)
+    for _ in range(40):
+        harness.agent.terminate()
+        await harness.start_agent()
+        await asyncio.sleep(20)
+    hold, restore = [write for write in harness.plant.writes if write.time > 100][:2]
+    assert (hold.value, restore.value) == (NEUTRAL, TUNED)
+    assert restore.time - hold.time <= 900
+
+
+@use_virtual_time
+async def test_watchdog_writes_no_neutral_after_the_tuner_of_a_replacement_has_resumed():
+    class RejectingPlant(Plant):
+        is_rejecting = False
+
+        def apply(self, actuation):
+            if self.is_rejecting:
+                raise WriteRejectedError
+            super().apply(actuation)
+
+    harness = await start_push(replace(LOOP, min_dwell_seconds=60), plant=RejectingPlant())
+    harness.agent.terminate()
+    harness.plant.is_rejecting = True
+    await harness.start_agent()
+    async with harness.agent.trial():
+        harness.agent.record_parameters({"setpoint": LOW})
+    await asyncio.sleep(16)
+    harness.agent.terminate()
+    harness.plant.is_rejecting, resumed_at = False, get_time()
+    start_watchdog(harness)
+    await asyncio.sleep(60)
+    assert set(harness.plant.list_values(since=resumed_at)) == {LOW}

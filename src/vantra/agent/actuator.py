@@ -146,6 +146,10 @@ class Actuator:
                     names.append(name)
         return names
 
+    def list_late_writes(self, since: float) -> list[LateWrite]:
+        """Return the late writes that may have replaced the values written at `since`."""
+        return [write for write in self.late_writes if write.time >= since]
+
     def get_applied_value(self, name: str, target: float) -> float:
         """Return the value that was in force after the last confirmed write of `target`."""
         if name in self.noisy_names:

@@ -50,7 +50,7 @@ class LateWriteMonitor:
             if has_lasted:
                 return True
             actuator.late_writes += [LateWrite(values, context.now) for values in matches]
-        writes = [write for write in actuator.late_writes if write.time >= self._tuner.values_changed_at]
+        writes = actuator.list_late_writes(self._tuner.values_changed_at)
         # An active tuner replaces them with its next trial, which the agent must not race with.
         delay = context.configuration.trial_seconds
         due_writes = [x for x in writes if context.poll_deadline(max(x.time, self.resumed_at) + delay)]

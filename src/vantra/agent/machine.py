@@ -454,7 +454,7 @@ class AgentMachine:
 
     def _build_marker(self, hold: LocalHold | None) -> Marker:
         configuration = self.context.configuration
-        hold_marker = hold.marker if hold else self.recovery.hold_marker
+        hold_marker = hold.marker if hold else self.recovery.build_hold_marker()
         push_marker = self.sender.build_push_marker(self.incarnation)
         move = self.actuator.move
         if hold_marker and push_marker and move and move.token is None:

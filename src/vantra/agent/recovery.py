@@ -20,7 +20,9 @@ class Recovery:
         self.blocks_trials = False
         # Nothing known has overwritten what was in force before the marker was created.
         self.is_state_unknown = True
-        self.hold_marker: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
+        self._hold: HoldMarker | None = None  # Of an earlier incarnation, until it is restored.
+        self._restore_time = math.inf  # When the first write that ends `_hold` is due.
+        self._restore_deadline = math.inf
         self._late_writes = LateWriteMonitor(context, actuator, tuner)
         self.process_started_at = -math.inf
         self._has_foreign_push = False
@@ -32,13 +34,29 @@ class Recovery:
     def is_active(self) -> bool:
         return self._started_at < math.inf
 
+    @property
+    def _has_tuner_resumed(self) -> bool:
+        return max(self._tuner.trial_started_at, self._tuner.values_changed_at) >= self._started_at
+
+    def build_hold_marker(self) -> HoldMarker | None:
+        """Return what a watchdog must know of an earlier incarnation's hold."""
+        if self._hold is None or self._has_tuner_resumed:
+            return None
+        # A watchdog waits for a restore in progress, so that two ramps do not add up. Until then the cap
+        # stays as it was, or each restart would extend it.
+        if self._context.poll_deadline(self._restore_time):
+            return replace(self._hold, deadline=self._restore_deadline)
+        return self._hold
+
     def adopt_marker(self, marker: Marker) -> None:
         """Plan the writes that end the hold and the push of the incarnation that saved `marker`."""
         context, configuration, hold = self._context, self._context.configuration, marker.hold
         self.is_state_unknown = marker.is_state_unknown
         self._actuator.adopt_levels(marker)
-        if hold:  # A watchdog waits for this deadline, so that two ramps do not add up.
-            self.hold_marker = replace(hold, deadline=context.now + self._compute_timeout())
+        if hold:
+            self._restore_time, self._restore_deadline = context.now, context.now + self._compute_timeout()
+            # After a reboot, `hold.deadline` refers to another origin of the clock.
+            self._hold = replace(hold, deadline=min(hold.deadline, self._restore_deadline))
             one_call_end = context.now + context.call_timeout_seconds
             self._cap_time = max(
                 hold.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds, one_call_end
@@ -58,6 +76,7 @@ class Recovery:
             # The time of the last write is unknown. The dwell time starts now, but ends before the cap.
             latest_time = hold.deadline - configuration.trial_seconds / 2 if hold else math.inf
             self._actuator.changed_at = min(context.now, latest_time - marker.loop.min_dwell_seconds)
+            self._restore_time = self._actuator.changed_at + marker.loop.min_dwell_seconds
             self._targets.append(restore_values)
 
     def adopt_foreign_push(self, token: int) -> None:
@@ -68,7 +87,7 @@ class Recovery:
             if self._actuator.push_token is None:
                 self._actuator.push_levels = ()
             self._actuator.adopt_push(token, is_write_pending=False)
-            if not self.hold_marker:
+            if not self._hold:
                 configuration = context.configuration
                 self._cap_time = context.now + configuration.max_hold_seconds - configuration.trial_seconds
                 if self._tuner.trial_started_at == -math.inf:
@@ -92,7 +111,7 @@ class Recovery:
             ):
                 actuator.release_control()
         has_push = actuator.push_token is not None or actuator.revoked_token is not None
-        if max(tuner.trial_started_at, tuner.values_changed_at) >= self._started_at:
+        if self._has_tuner_resumed:
             # The tuner has resumed, so its pre-hold parameters are outdated.
             self._targets.clear()
             if actuator.move and not has_push:
@@ -109,20 +128,20 @@ class Recovery:
             actuator.move.ignores_dwell |= self._has_foreign_push and has_emergency_stop
             self._started_at = min(self._started_at, context.now)
             if context.poll_deadline(self._started_at + self._compute_timeout()) or (
-                self.hold_marker and actuator.move.failure_count and context.poll_deadline(self._cap_time)
+                self._hold and actuator.move.failure_count and context.poll_deadline(self._cap_time)
             ):
                 self.blocks_trials = False
                 if self._targets and actuator.move.mismatch_count:
                     actuator.start_move(self._targets.pop(), ignores_dwell=True)
                 actuator.move.yields_to_writer = True
-            elif self.hold_marker or self._has_foreign_push:
+            elif self._hold or self._has_foreign_push:
                 self.blocks_trials = True
             return
-        if self.hold_marker or self._has_foreign_push or (self.is_active and not knows_tuner_values):
+        if self._hold or self._has_foreign_push or (self.is_active and not knows_tuner_values):
             tuner.start_rest(context)  # The loop was at neutral until now.
         if self.is_active:
             self._late_writes.resumed_at = context.now
-        self._started_at, self.hold_marker = math.inf, None
+        self._started_at, self._hold = math.inf, None
         self.blocks_trials = self._has_foreign_push = False
         if self._late_writes.poll_overwrite():
             actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
