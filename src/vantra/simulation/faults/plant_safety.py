@@ -121,7 +121,10 @@ class PlantSafetyChecker:
             for start, end in self._promises.pulses[sender, token][len(targets) :]:
                 if self._promises.has_other_writer(loop.id, start, start) and all(
                     write.actuation not in targets
-                    and _is_step_back(loop, previous.actuation, write.actuation)
+                    and any(
+                        _is_step_back(loop, origin, write.actuation)
+                        for origin in (previous.actuation, write.previous_values)
+                    )
                     for previous, write in pairwise(writes)
                     if start <= write.time < end
                 ):
