@@ -26,7 +26,7 @@ from vantra.coordinator.tasks import RunBlocking, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.detection.analysis import HoldContext
 from vantra.protocol.records import LeaseState, Observation
-from vantra.store.batching import BATCH_SIZE, Batcher, BatchingStore
+from vantra.store.batching import BATCH_SIZE, BatchingStore
 from vantra.store.interface import Compare, Store, StoreError
 from vantra.store.items import BundleStore
 from vantra.store.receiver_states import EncodedState, get_root_key
@@ -70,7 +70,6 @@ class Analyzer:
         self._retry = partial(retry_store_errors, retry_seconds=timing.retry_seconds)
         self._timing = timing
         self._process = process
-        self._analyses = Batcher(process.analyze_holds, process.batch_size) if process else None
         self._analysis_lock = asyncio.Lock()
         self._save_limit = asyncio.Semaphore(MAX_CONCURRENT_SAVES)
         # Each request takes the next free connection, so a node's workers get as much as they complete.
@@ -83,10 +82,10 @@ class Analyzer:
         try:
             async with asyncio.TaskGroup() as group:
                 group.create_task(self._store.run())
-                if self._process and self._analyses:
+                if self._process:
                     group.create_task(self._prepare_rounds(self._process))
                     for _ in range(self._process.pipeline_depth):
-                        group.create_task(self._analyses.run())
+                        group.create_task(self._process.process_batches())
         finally:
             if self._process:
                 await self._process.close()
@@ -172,11 +171,11 @@ class Analyzer:
         self, state: EncodedState, observation: Observation, context: HoldContext
     ) -> EncodedAnalysis:
         process, loop_count = self._process, len(context.round_index.topology.loops)
-        is_large = process and observation.times and loop_count >= process.min_loop_count
         if (
-            is_large
-            and self._analyses
-            and (analysis := await self._analyses.submit_item((state, observation, context)))
+            process
+            and observation.times
+            and loop_count >= process.min_loop_count
+            and (analysis := await process.analyze_hold((state, observation, context)))
         ):
             return analysis
         async with self._analysis_lock:

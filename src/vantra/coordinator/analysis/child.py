@@ -114,6 +114,10 @@ class AnalysisChild:
         """Return the results of `analyze_stored_hold`, with None for each call that raised an error."""
         return msgspec.msgpack.decode(self._connection.recv_bytes(), type=list[EncodedAnalysis | None])
 
+    def fileno(self) -> int:
+        """Return a descriptor that is readable once the child sends results, or has exited."""
+        return self._connection.fileno()
+
     async def analyze_batch(
         self, batch: Sequence[AnalysisArguments], rounds: Sequence[RoundIndex]
     ) -> list[EncodedAnalysis | None]:

@@ -14,6 +14,7 @@ import psutil
 from vantra.coordinator.analysis.child import AnalysisArguments, AnalysisChild, EncodedAnalysis, Priority
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.experiment.round_index import RoundIndex
+from vantra.store.batching import Batcher
 
 __all__ = ["AnalysisProcess", "Priority"]
 
@@ -38,6 +39,14 @@ class AnalysisProcess:
     def __init__(self, priority: Priority = Priority.NICE) -> None:
         self.priority = priority
         self.child: AnalysisChild | None = None
+        self._batcher = Batcher(self.analyze_holds, self.batch_size)
+
+    async def process_batches(self) -> None:
+        """Serve `analyze_hold`, one batch at a time, until cancelled."""
+        await self._batcher.run()
+
+    async def analyze_hold(self, arguments: AnalysisArguments) -> EncodedAnalysis | None:
+        return await self._batcher.submit_item(arguments)
 
     async def analyze_holds(self, batch: Sequence[AnalysisArguments]) -> list[EncodedAnalysis | None]:
         """Return the results of `analyze_stored_hold`, with None for each that the child failed to give."""

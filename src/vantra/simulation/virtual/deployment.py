@@ -14,9 +14,11 @@ from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.sweeps import SCHEDULE_ACTOR, ConflictError, Sweep
 from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.protocol.views import VerdictRow
+from vantra.simulation.cores import count_cores
 from vantra.simulation.plant import Plant
 from vantra.simulation.run_record import ActuationRow
 from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
+from vantra.simulation.virtual.analysis_pool import MAX_CHILD_COUNT, AnalysisPool
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.event_loop import MAX_SILENT_SECONDS, SimulationError, VirtualEventLoop
 from vantra.simulation.virtual.host import Host
@@ -64,7 +66,6 @@ class Deployment:
         self.nodes = [NodeHost(self.store, i, seed, self._unix_offset, timing) for i in range(node_count)]
         for node in self.nodes:
             node.cluster_nodes = {x.id: x for x in self.nodes}
-            node.has_analysis_process = len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count
         self.loops = {
             loop.id: LoopHost(loop, scenario, self.plant, self.network, self.nodes, seed)
             for loop in scenario.fleet.loops
@@ -74,6 +75,16 @@ class Deployment:
         if reserved_ids := sorted(self.hosts.keys() & self.loops.keys()):
             raise SimulationError(f"the loop id {reserved_ids[0]!r} is reserved for a simulated node")
         self.hosts.update(self.loops)
+        self._analysis_pool: AnalysisPool | None = None
+        if len(scenario.fleet.loops) >= VirtualAnalysisProcess.min_loop_count:
+            self._analysis_pool = AnalysisPool(min(count_cores(), MAX_CHILD_COUNT))
+        for node in self.nodes:
+            node.analysis_pool = self._analysis_pool
+
+    def close(self) -> None:
+        """End the child processes."""
+        if self._analysis_pool:
+            self._analysis_pool.close()
 
     async def start_hosts(self) -> None:
         """Start the cluster, apply the fleet, and wait until every agent is connected."""

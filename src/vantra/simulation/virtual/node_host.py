@@ -7,6 +7,7 @@ from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.messages import CoordinatorMessage
+from vantra.simulation.virtual.analysis_pool import AnalysisPool
 from vantra.simulation.virtual.analysis_process import VirtualAnalysisProcess
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import ServerSession
@@ -21,7 +22,7 @@ SIMULATED_TIMING = CoordinatorTiming(heartbeat_seconds=20.0, quorum_timeout_seco
 class NodeHost(Host):
     coordinator: Coordinator
     cluster_nodes: Mapping[str, "NodeHost"]  # By id, with this one.
-    has_analysis_process = False
+    analysis_pool: AnalysisPool | None = None
 
     def __init__(
         self, store: StoreCluster, index: int, seed: int, unix_offset: float, timing: CoordinatorTiming
@@ -57,7 +58,7 @@ class NodeHost(Host):
             get_unix_time=lambda: self.unix_offset + self.event_loop.now,
             timing=self._timing,
             stop_storage=self._stop_storage,
-            analysis_process=VirtualAnalysisProcess() if self.has_analysis_process else None,
+            analysis_process=VirtualAnalysisProcess(self.analysis_pool) if self.analysis_pool else None,
             peer_transport=SimulatedPeerTransport(
                 self._store.network, self.process, self.cluster_nodes, self._peer_rng
             ),

@@ -37,7 +37,7 @@ LIMITS_FILE = "limits.jsonl"
 MAX_SWEEP_SECONDS = 60 * 86400.0
 RECOVERY_SECONDS = 300.0  # Lets the loops resume after the last fault or hold.
 # Above the number of objects that a round allocates and frees again, so that collections are rare.
-_GC_ALLOCATION_THRESHOLD = 1_000_000
+GC_ALLOCATION_THRESHOLD = 1_000_000
 
 
 @dataclasses.dataclass(frozen=True)
@@ -106,7 +106,8 @@ def run_simulation(
         snapshot = await deployment.take_snapshot()
         return SimulationResult(sweep, verdicts, deployment.actuations, injector.rows, snapshot, limits)
 
-    return run_strictly(deployment.event_loop, run_sweep())
+    with contextlib.closing(deployment):
+        return run_strictly(deployment.event_loop, run_sweep())
 
 
 async def start_diagnosis(deployment: Deployment, request: DiagnosisRequest) -> Sweep:
@@ -153,7 +154,7 @@ def _raise_logged_exceptions(event_loop: VirtualEventLoop) -> Iterator[None]:
 @contextlib.contextmanager
 def _reduce_collections() -> Iterator[None]:
     thresholds = gc.get_threshold()
-    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
     try:
         yield
     finally:
