@@ -1,5 +1,6 @@
 """`vantra simulate`: one sweep of a scenario in virtual time."""
 
+import gc
 from pathlib import Path
 from typing import Annotated
 
@@ -30,6 +31,7 @@ def simulate_sweep(
     as_json: JsonOption = False,
 ) -> None:
     """Map a scenario in virtual time with the real agent and coordinator code, and score the result."""
+    gc.disable()  # The imports create no garbage.
     from rich.console import Console
     from rich.progress import Progress
 
@@ -39,9 +41,12 @@ def simulate_sweep(
     from vantra.simulation.scenario import load_scenario
     from vantra.simulation.scoring import score_run
     from vantra.simulation.virtual.event_loop import SimulationError
-    from vantra.simulation.virtual.runner import run_simulation
+    from vantra.simulation.virtual.runner import GC_ALLOCATION_THRESHOLD, run_simulation
     from vantra.simulation.virtual.snapshot import load_snapshot
 
+    gc.freeze()
+    gc.set_threshold(GC_ALLOCATION_THRESHOLD)
+    gc.enable()
     if runs_diagnosis and not previous_directory:
         raise CommandError("--diagnose needs --previous, the run whose map it diagnoses", 2)
     try:
@@ -74,6 +79,7 @@ def simulate_sweep(
             )
         except (SimulationError, ConflictError) as error:
             raise CommandError(str(error)) from error
+    gc.freeze()  # The process is about to exit, and each full collection of the deployment takes seconds.
     result.save_files(output_directory)
     if result.limits is None:
         report_score(score_run(scenario, result.build_record()), as_json)
