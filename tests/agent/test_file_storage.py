@@ -1,6 +1,7 @@
 """The order in which the agents of one process save their markers."""
 
 import asyncio
+import functools
 import threading
 
 import pytest
@@ -17,7 +18,7 @@ PUSH_MARKER = replace(IDLE_MARKER, push=PushMarker("1-0", 1, "first", 100.0, Tru
 
 
 class BlockingDisk:
-    """Records the loop of each write. That of the loop "blocked" waits for `unblocked`."""
+    """Records the loop of each write. Those of the loops "blocked..." wait for `unblocked`."""
 
     def __init__(self):
         self.started_loops = []
@@ -26,7 +27,7 @@ class BlockingDisk:
 
     def write_file(self, path, data):
         self.started_loops.append(path.stem)
-        if path.stem == "blocked":
+        if path.stem.startswith("blocked"):
             self.unblocked.wait()
         write_atomically(path, data)
         self.finished_loops.append(path.stem)
@@ -39,14 +40,14 @@ class BlockingDisk:
 
 @pytest.fixture
 def disk(monkeypatch):
-    disk, queue = BlockingDisk(), write_queue.WriteQueue()
+    disk, create_queue = BlockingDisk(), functools.cache(write_queue.WriteQueue)
     monkeypatch.setattr(write_queue, "write_atomically", disk.write_file)
-    monkeypatch.setattr(file_storage, "get_write_queue", lambda _: queue)
+    monkeypatch.setattr(file_storage, "get_write_queue", lambda _: create_queue())
     yield disk
     disk.unblocked.set()
 
 
-async def test_saves_run_in_series_and_those_of_pushes_go_first(disk, tmp_path, monkeypatch):
+async def test_saves_without_a_push_run_in_series_and_delay_no_push(disk, tmp_path, monkeypatch):
     monkeypatch.setattr(write_queue, "OVERLAP_DELAY_SECONDS", None)
     released = FileMarkerStorage("released", tmp_path)
     await released.save_marker(PUSH_MARKER)
@@ -54,20 +55,43 @@ async def test_saves_run_in_series_and_those_of_pushes_go_first(disk, tmp_path, 
     saves = [
         await disk.start_blocked_save(tmp_path),
         *(FileMarkerStorage(loop, tmp_path).save_marker(IDLE_MARKER) for loop in held_loops),
-        FileMarkerStorage("pushing", tmp_path).save_marker(PUSH_MARKER),
-        released.save_marker(IDLE_MARKER),
     ]
-    assert disk.started_loops == ["released", "blocked"]
+    await wait_until(FileMarkerStorage("pushing", tmp_path).save_marker(PUSH_MARKER).done)
+    await wait_until(released.save_marker(IDLE_MARKER).done)
+    assert disk.started_loops == ["released", "blocked", "pushing", "released"]
     disk.unblocked.set()
     await asyncio.gather(*saves)
-    assert disk.finished_loops == ["released", "blocked", "pushing", "released", *held_loops]
+    assert disk.finished_loops == ["released", "pushing", "released", "blocked", *held_loops]
+
+
+async def test_saves_of_pushes_wait_for_the_disk_concurrently(disk, tmp_path, monkeypatch):
+    monkeypatch.setattr(write_queue, "OVERLAP_DELAY_SECONDS", None)
+    loops = [f"blocked-{index}" for index in range(30)]
+    saves = [FileMarkerStorage(loop, tmp_path).save_marker(PUSH_MARKER) for loop in loops]
+    await wait_until(lambda: len(disk.started_loops) == len(loops))
+    disk.unblocked.set()
+    await asyncio.gather(*saves)
+    assert sorted(disk.finished_loops) == sorted(loops)
+
+
+async def test_saves_complete_when_no_thread_can_be_started(disk, tmp_path, monkeypatch):
+    def refuse_start(_thread):
+        raise RuntimeError("can't create new thread at interpreter shutdown")
+
+    storage = FileMarkerStorage(LOOP.id, tmp_path)
+    file_storage.get_write_queue(0)
+    monkeypatch.setattr(threading.Thread, "start", refuse_start)
+    for marker in (IDLE_MARKER, PUSH_MARKER, IDLE_MARKER, IDLE_MARKER):
+        await wait_until(storage.save_marker(marker).done)
+        assert storage.load_marker() == marker
 
 
 async def test_hung_save_does_not_block_other_loops(disk, tmp_path):
     blocked_save = await disk.start_blocked_save(tmp_path)
     storage = FileMarkerStorage("other", tmp_path)
-    await wait_until(storage.save_marker(PUSH_MARKER).done)
-    assert storage.load_marker() == PUSH_MARKER
+    for marker in (IDLE_MARKER, PUSH_MARKER):
+        await wait_until(storage.save_marker(marker).done)
+        assert storage.load_marker() == marker
     assert not blocked_save.done()
     disk.unblocked.set()
     await blocked_save
@@ -90,7 +114,7 @@ async def test_queued_save_does_not_replace_the_marker_of_the_next_lock_holder(d
 async def test_failed_saves_raise_and_end_no_writer_thread(tmp_path):
     storage = FileMarkerStorage(LOOP.id, tmp_path)
     storage.marker_path.mkdir()
-    for _ in range(write_queue.WRITER_THREAD_COUNT):
+    for _ in range(write_queue.MAX_THREAD_COUNT):
         with pytest.raises(IsADirectoryError):
             await storage.save_marker(IDLE_MARKER)
     storage.marker_path.rmdir()
