@@ -7,9 +7,11 @@ removes the looks in which the response is largest, and the others then clear it
 import functools
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vantra.detection.signal import kalman
-from vantra.detection.signal.design import Design
+from vantra.detection.signal.design import NO_INDEX, Design
+from vantra.detection.signal.pooling import ANY_SENDER
 from vantra.detection.signal.regression import SegmentFit, list_penalties
 from vantra.detection.signal.responses import (
     MAX_EXCESS_TIME_CONSTANT_TRIALS,
@@ -21,8 +23,8 @@ from vantra.experiment.lag import FloatArray, Lag
 
 # A candidate's prior, relative to that of a disturbance. A disturbance has about 100 candidates.
 CANDIDATE_ODDS = 0.01
-# In standard errors: the smallest level shift that a test's fit removes. The edge of a slow response of the
-# smallest size to find often scores 5 as a shift, and no lag explains it clearly better.
+# In standard errors: the smallest level shift that is removed under every lag. The edge of a slow response
+# of the smallest size to find often scores 5 as a shift, and no lag explains it clearly better.
 MIN_SHIFT_SCORE = 7.0
 MAX_ISOLATED_COUNT = 3  # With more level shifts in a hold, they are a part of its noise.
 MAX_DISTURBED_FRACTION = 0.25  # Of a selected response's edges.
@@ -36,6 +38,23 @@ def _list_candidate_lags(delay_count: int, trial_seconds: float) -> FloatArray:
     """A sharp response needs every delay; a smooth one every second."""
     trials = [(x, y) for x in _TIME_CONSTANT_TRIALS for y in range(0, delay_count, 2 if x else 1)]
     return np.asarray(np.array(trials, float) * trial_seconds)
+
+
+def _insert_columns(
+    design: Design,
+    columns: FloatArray,
+    deviations: FloatArray,
+    owners: NDArray[np.int64] | int,
+    sources: NDArray[np.int64] | int,
+) -> Design:
+    indexes = np.full(len(deviations), len(design.looks))
+    return design._replace(
+        columns=np.insert(design.columns, indexes, columns, axis=1),
+        deviations=np.insert(design.deviations, indexes, deviations),
+        owners=np.insert(design.owners, indexes, owners),
+        sources=np.insert(design.sources, indexes, sources),
+        is_curve_error=np.insert(design.is_curve_error, indexes, False),
+    )
 
 
 def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
@@ -88,14 +107,8 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     ]
     if not len(selected) or np.count_nonzero(coefficients[:disturbance_count]) >= fit.disturbance_count:
         return design, []
-    index, sources = len(design.looks), looks[indexes[selected] // len(lags)]
-    design = design._replace(
-        columns=np.insert(design.columns, [index], candidates[:, selected], axis=1),
-        deviations=np.insert(design.deviations, index, np.abs(coefficients[first_candidate + selected])),
-        owners=np.insert(design.owners, index, design.owners[sources]),
-        sources=np.insert(design.sources, index, sources),
-        is_curve_error=np.insert(design.is_curve_error, index, np.zeros(len(selected), bool)),
-    )
+    sources, sizes = looks[indexes[selected] // len(lags)], np.abs(coefficients[first_candidate + selected])
+    design = _insert_columns(design, candidates[:, selected], sizes, design.owners[sources], sources)
     responses = [
         (look, Lag(*lag))
         for look, lag in zip(sources.tolist(), lags[indexes[selected] % len(lags)].tolist(), strict=True)
@@ -103,10 +116,25 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     return design, responses
 
 
+def _refit_weak_shifts(fit: SegmentFit) -> SegmentFit:
+    """Return the fit in which each weak, isolated level shift may be a part of a slow response.
+
+    It is still removed under the own lag, whose response the fit has offered in its place.
+    """
+    indexes = fit.extras[kalman.SHIFTS].nonzero()[0]
+    if not 0 < len(indexes) <= MAX_ISOLATED_COUNT:
+        return fit
+    variances = fit.extras[kalman.SHIFTS, indexes]
+    steps = 1.0 * (np.arange(len(fit.trials))[:, None] >= indexes)
+    # The filter includes each shift's own variance, so this is score**2 / (1 + score**2).
+    fractions = variances * np.multiply(*fit.project_series(steps)).sum(axis=0)[:-1]
+    if not (is_weak := fractions < MIN_SHIFT_SCORE**2 * (1 - fractions)).any():
+        return fit
+    design = _insert_columns(fit.design, steps[:, is_weak], np.sqrt(variances[is_weak]), ANY_SENDER, NO_INDEX)
+    return SegmentFit(fit.segment, design, fit.model)
+
+
 def fit_competing_responses(fit: SegmentFit) -> tuple[SegmentFit, list[tuple[int, Lag]]]:
     """Return the fit on which tests are measured, and the look and the lag of each response that it adds."""
     design, responses = _select_responses(fit)
-    are_shifts_isolated = 0 < np.count_nonzero(fit.extras[kalman.SHIFTS]) <= MAX_ISOLATED_COUNT
-    if responses or are_shifts_isolated:
-        fit = SegmentFit(fit.segment, design, fit.model, MIN_SHIFT_SCORE * are_shifts_isolated)
-    return fit, responses
+    return _refit_weak_shifts(SegmentFit(fit.segment, design, fit.model) if responses else fit), responses

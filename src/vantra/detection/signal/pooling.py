@@ -19,6 +19,8 @@ from vantra.experiment.lag import FloatArray
 
 # Prior deviation of a tuner's mean effect, relative to that of its probes.
 TUNER_MEAN_FRACTION = 0.5
+# The owner of a column that may be any sender's response, at another lag than the own one.
+ANY_SENDER = -2
 IndexArray = NDArray[np.int64]
 
 
@@ -41,12 +43,13 @@ def _add_equations(
     covariance: FloatArray,
     coefficients: FloatArray,
     owners: IndexArray,
+    is_own_lag: NDArray[np.bool_],
 ) -> None:
     """Add one segment to each sender's normal `equations`, with all other terms integrated out.
 
     Each row of `inputs` is (sender, its index in `equations`, unknown), sorted by sender. `whitened` are the
     responses, `products` their products with the design and the readings, and `fitted` their regression
-    on the design. `weights` scale the information and the scores.
+    on the design. `weights` scale the information and the scores. `is_own_lag` is indexed like `equations`.
     """
     lag_count, first = equations.shape[1], 0
     while first < len(inputs):
@@ -54,8 +57,9 @@ def _add_equations(
         while end < len(inputs) and inputs[end, 0] == sender:
             end += 1
         # The design has columns for this sender too. Sweeping them out again restores what they absorbed.
-        own, offset = np.flatnonzero(owners == sender), first * lag_count
-        width = (end - first) * lag_count
+        own = np.flatnonzero(owners == sender)
+        certain_count, own = len(own), np.append(own, np.flatnonzero(owners == ANY_SENDER))
+        offset, width = first * lag_count, (end - first) * lag_count
         restored = np.empty((len(own), width + 1 + len(own)))
         for index in range(len(own)):
             for column in range(width):
@@ -71,6 +75,9 @@ def _add_equations(
             factor = pivot**-0.5 if pivot > 0 else 0.0
             for column in range(restored.shape[1]):
                 restored[index, column] *= factor
+        for index in range(certain_count, len(own)):
+            for column in range(width):
+                restored[index, column] *= not is_own_lag[row, column % lag_count]
         sums = np.empty(lag_count)
         for one in range(first, end):
             left = one * lag_count
@@ -202,6 +209,8 @@ class LookEquations:
         self.scale, rows = fits[0].model.scale, {sender: row for row, sender in enumerate(senders)}
         size = lags.shape[2] * probe_count + 1
         self._shape = (len(senders), lags.shape[1], size, size + 1)
+        own_lag = fits[0].model.own_lag
+        is_own_lag = (lags == (own_lag.time_constant, own_lag.delay)).all(axis=(2, 3))
         # By fit: the rows of its senders, and their equations by group.
         self.parts: list[tuple[IndexArray, FloatArray]] = []
         for fit, fraction in zip(fits, fractions, strict=True):
@@ -225,6 +234,7 @@ class LookEquations:
                 fit.covariance,
                 fit.coefficients,
                 fit.design.owners,
+                is_own_lag[present],
             )
 
     def sum_equations(self, weights: FloatArray) -> FloatArray:

@@ -39,12 +39,8 @@ def list_penalties(model: SignalModel, reading_count: int, column_count: int) ->
 class SegmentFit:
     """Values are in units of `design.scale`."""
 
-    def __init__(
-        self, segment: Segment, design: Design, model: SignalModel, min_shift_score: float = 0
-    ) -> None:
-        """A level shift of fewer standard errors than `min_shift_score` is not selected."""
+    def __init__(self, segment: Segment, design: Design, model: SignalModel) -> None:
         self.segment, self.design, self.model = segment, design, model
-        self._min_shift_score = min_shift_score
         self.trials = design.times / model.trial_seconds
         self.extras = np.zeros((3, len(design.times)))
         explorers, times = design.explorers, design.times[:, None]
@@ -64,7 +60,6 @@ class SegmentFit:
         self.whitened = kalman.whiten_series(self.rows, series)
         response_rate = max(model.response_rate, MIN_RESPONSE_RATE)
         penalties = list_penalties(model, count, len(design.deviations))
-        penalties[count : 2 * count] = max(penalties[count], self._min_shift_score**2 / 2)
         precisions = (design.deviations > 0) / (design.deviations**2 + 1e-12)
         columns, values = self.whitened[:, :-1].copy(), self.whitened[:, -1].copy()
         squares = kalman.select_terms(self.rows, columns, values, precisions, penalties) ** 2
