@@ -10,7 +10,7 @@ from vantra.detection.evidence import LOOK_DTYPE, TEST_DTYPE, ChannelModel, Segm
 from vantra.detection.signal.design import Design, SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.responses import LagFamily, LagRange, build_lag_family
-from vantra.detection.signal.sensor import find_stuck_readings
+from vantra.detection.signal.sensor import mark_live_readings
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel, Loop, Settings
@@ -173,9 +173,9 @@ class ChannelState:
         if hidden_look is not None:
             effects[hidden_look] = 0.0
         spreads = effects * self.tests["is_variance"][indexes]
-        if self.model.sensor.is_often_stuck:  # That may not have been known when it was stored.
+        if self.model.sensor.is_often_stuck:
             segment = segment.select_readings(
-                ~find_stuck_readings(self.model.sensor, segment.get_readings()[1])
+                mark_live_readings(self.model.sensor, segment.get_readings()[1])
             )
         return build_design(segment, model, effects - spreads, spreads)
 

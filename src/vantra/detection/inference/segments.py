@@ -92,7 +92,7 @@ class SegmentBuilder:
             steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds
             model.period_seconds = max(round(steps), 1) * channel.trial_seconds
         indexes = indexes[~_mark_guard_cells(times[indexes], self._errors[indexes], pushes, channel.own_lag)]
-        model.reading_count += len(indexes)
+        model.reading_count += int(sensor.mark_live_readings(model, values[indexes]).sum())
         model.sampled_seconds += max(self._observation.end - self._hold.start, 0.0)
         if incomplete := [push for push in pushes if type(push) is Push]:
             indexes = indexes[~_mark_intervals(times[indexes], incomplete)]
@@ -105,10 +105,12 @@ class SegmentBuilder:
             return
         others = [push for push in pushes if push.sender != self._observation.loop]
         pulses = _compute_offsets(own, origin), _compute_offsets(others, origin)
+        is_live = sensor.mark_live_readings(channel.model.sensor, readings.values)
+        times = readings.times[is_live] - origin
         channel.model.own_lag = learn_own_lag(
             known,
-            readings.times - origin,
-            readings.values - self._predict_exploration(channel, readings.times - origin),
+            times,
+            readings.values[is_live] - self._predict_exploration(channel, times),
             *pulses,
             channel.trial_seconds,
             channel.model.noise.unit or math.inf,

@@ -84,9 +84,7 @@ def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]
         return np.zeros(len(values), bool)
     starts = _find_run_starts(values)
     lengths = np.diff(starts, append=len(values))
-    if sensor.is_often_stuck:
-        is_stuck = lengths > 3
-    elif sensor.quantum:
+    if sensor.quantum:
         # Noise repeats a reading most often at a level midway between two boundaries.
         probability = math.erf(0.5 / math.sqrt(2) / max(sensor.dither, 1e-3))
         is_stuck = probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
@@ -95,6 +93,19 @@ def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]
     is_repeated = np.repeat(is_stuck, lengths)
     is_repeated[starts[1:]] = False
     return is_repeated
+
+
+def mark_live_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]:
+    """Mark all readings except those of an often stuck sensor that follow three equal ones.
+
+    The mark does not depend on the reading itself. So it biases neither the mean nor the noise unit, even if
+    the sensor only seems stuck because its level varies slowly.
+    """
+    is_live = np.ones(len(values), bool)
+    if sensor.is_often_stuck:
+        is_live[3:] = (values[2:-1] != values[1:-2]) | (values[1:-2] != values[:-3])
+        is_live[:3] = is_live[3:4].all()  # The first value may be from before the hold.
+    return is_live
 
 
 @functools.cache
