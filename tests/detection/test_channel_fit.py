@@ -12,8 +12,12 @@ from vantra.detection.inference.neighbors import list_curves
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import open_pairs
 from vantra.detection.requests import build_payload
+from vantra.detection.signal.competition import fit_competing_responses
 from vantra.detection.signal.curves import filter_trials
 from vantra.detection.signal.own_lag import OwnLag
+from vantra.detection.signal.pooling import LookEquations
+from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.sensor import update_resolution
 from vantra.experiment import demand
 from vantra.experiment.lag import Lag
 from vantra.fleet.topology import Topology
@@ -132,6 +136,64 @@ def test_oscillating_unavailable_neighbor_is_not_taken_for_periodic_noise():
         segment.logs = [replace(segment.logs[0], positions=(0.8 * signs).astype("<f2").tobytes())]
         segment.explorers = np.array([(0, 0, 0, True, True)], EXPLORER_DTYPE).tobytes()
     assert add_segments(channel, segments).model.noise.unit < 1.25
+
+
+def build_oscillating_segment(rng, index, cycle, sizes):
+    """Each explorer repeats the positions in `cycle` from a random phase, and has one of `sizes`."""
+    segment = build_segment(rng, index, [scale_shape("linear", 0)] * len(sizes), 30)
+    times, values = segment.get_readings()
+    for sender, size in enumerate(sizes):
+        starts = segment.logs[sender].get_trials()[0]
+        positions = np.resize(np.roll(cycle, rng.integers(len(cycle))), len(starts))
+        segment.logs[sender] = replace(segment.logs[sender], positions=positions.astype("<f2").tobytes())
+        values += compute_dense_response(times, starts, size * np.maximum(positions, 0), Lag(0.0))
+    return replace(segment, values=values.astype("<f4").tobytes())
+
+
+@pytest.mark.parametrize("cycle", [(0.8, -0.8), (0.8, 0.8, -0.8, -0.8)], ids=len)
+def test_weak_neighbors_that_oscillate_alike_stay_out_of_the_noise_unit(cycle):
+    units = []
+    for seed in range(8):
+        rng = np.random.default_rng(seed)
+        segments = [build_oscillating_segment(rng, x, cycle, [2] * 5 + [0] * 10) for x in range(8)]
+        units.append(add_segments(build_channel(), segments).model.noise.unit)
+    assert 0.85 < np.mean(units) < 1.1
+
+
+@pytest.mark.parametrize("quantum", [2.0, 2.5])
+@pytest.mark.parametrize(("transient_size", "stuck_run_count"), [(25, 0), (0, 4)], ids=["slow", "stuck"])
+def test_quantized_sensor_that_seems_stuck_keeps_its_noise_unit(quantum, transient_size, stuck_run_count):
+    rng, channel = np.random.default_rng(0), build_channel()
+    channel.model.own_lag = OwnLag(Lag(15 * TRIAL_SECONDS), 0.0, is_verified=True)
+    for index in range(12):
+        levels = rng.uniform(0, quantum) + transient_size * np.exp(-np.arange(100) / 15)
+        values = quantum * np.rint((levels + rng.normal(size=100)) / quantum)
+        for start in 10 * rng.permutation(10)[:stuck_run_count]:
+            values[start : start + 10] = values[start]
+        update_resolution(channel.model.sensor, values)
+        add_segments(channel, [build_segment(rng, index, [], noise=values)])
+    assert channel.model.sensor.is_often_stuck
+    assert channel.model.noise.unit == pytest.approx(np.hypot(1, quantum / 12**0.5), rel=0.1)
+
+
+def test_level_shifts_do_not_bias_effects_at_the_own_lag():
+    """The shifts of 4 noise units lie in three of the pulses. No sender has a response."""
+    senders, scores = list(range(12)), []
+    looks = np.array([(x, 0, True) for x in senders], LOOK_DTYPE).tobytes()
+    pulses = np.array([(x, 60 + 120 * x, 135 + 120 * x) for x in senders], PULSE_DTYPE).tobytes()
+    for seed in range(20):
+        rng, channel = np.random.default_rng(seed), build_channel()
+        noise = rng.normal(size=100) + np.repeat([0, 4, 0, 4], [22, 24, 24, 30])
+        segment = replace(build_segment(rng, 0, [], noise=noise), looks=looks, pulses=pulses)
+        channel.model.noise.scale = channel.model.noise.unit = 1.0
+        model = channel.build_signal_model()
+        fit, _ = fit_competing_responses(SegmentFit(segment, channel.build_design(segment, model), model))
+        equations = LookEquations([fit], [1.0], senders, np.zeros((12, 1, 1, 2)), 1)
+        effects, errors, _ = equations.estimate_effects(
+            equations.sum_equations(np.ones((1, 12))), np.ones((12, 1, 1))
+        )
+        scores += (effects / errors).ravel().tolist()
+    assert np.sqrt(np.mean(np.square(scores))) < 1.0
 
 
 def test_a_few_trials_that_match_a_disturbance_give_no_curve():

@@ -35,6 +35,8 @@ MISFIT_SCORE = 2.5  # Standard errors by which the changes beside large response
 OUTLIER_SCORE = 4.0
 MAX_MISFIT_FRACTION = 0.25  # Of a response. A burst that passes for one is about as large as its edges.
 BOUND_SCORE = 1.5  # Standard errors in an upper bound that fails about as often as a test misses.
+MAX_CYCLE_READING_COUNT = 6  # A longer cycle adds little to the changes between readings.
+CYCLE_SCORE = 3.0  # Standard errors by which the changes over a cycle are smaller than consecutive ones.
 MAX_UNIT_RATIO = 1.15  # One standard error of the ratio of two units from `MIN_PRECISE_COUNT` changes.
 
 
@@ -102,7 +104,7 @@ def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray) -> NDArray[n
 
 def _drop_misfits(changes: FloatArray) -> FloatArray:
     """Return the columns of `changes` without those beside large responses, if those are clearly larger."""
-    differences, _, activities = changes
+    differences, _, activities, _ = changes
     order = np.argsort(activities, kind="stable")
     count = int((activities <= MAX_EXACT_ACTIVITY).sum())
     count = count if count >= MIN_DIFFERENCE_COUNT else max(len(order) // 4, MIN_DIFFERENCE_COUNT)
@@ -170,12 +172,30 @@ def _bound_exploration_variances(channel: ChannelState) -> dict[int, float]:
     return dict(enumerate(sums.tolist()))
 
 
+def _estimate_acyclic_fraction(differences: FloatArray, indexes: FloatArray) -> float:
+    """Return the fraction of the squared unit that is not a short cycle. `indexes` number the changes.
+
+    Tuners that react to their own channels oscillate alike, so their logs do not tell their responses apart.
+    A cycle cancels in the change over its period, whereas noise is no smaller there than in one reading.
+    """
+    order, unit, fractions = indexes.argsort(), estimate_unit(differences), [1.0]
+    indexes, levels = indexes[order], np.append(0.0, differences[order].cumsum())
+    for period in range(2, MAX_CYCLE_READING_COUNT + 1) if unit else ():
+        is_consecutive = indexes[period - 1 :] - indexes[: 1 - period] == period - 1
+        changes = (levels[period:] - levels[:-period])[is_consecutive]
+        if 2 * len(changes) >= MIN_DIFFERENCE_COUNT:
+            fraction = (estimate_unit(changes) / unit) ** 2
+            # For white noise, the logarithm of the fraction has a variance of 2 per change.
+            fractions += [fraction] * (fraction < math.exp(-CYCLE_SCORE * math.sqrt(2 / len(changes))))
+    return min(fractions)
+
+
 def _collect_differences(
     channel: ChannelState, fits: Sequence[SegmentFit]
 ) -> tuple[FloatArray, list[FloatArray], bool]:
     """Return changes between undisturbed residuals, the readings behind them, and whether they suffice.
 
-    The changes are scaled down by what responses that are too weak to be fitted add to them.
+    The changes are scaled down by what the responses that no curve describes add to them.
     """
     unscreened = set(channel.tests["sender"][np.isinf(channel.tests["error"])].tolist())
     variances = survey.estimate_hidden_variances(
@@ -184,7 +204,7 @@ def _collect_differences(
     quiet_marks = [_mark_quiet_readings(channel, fit, unscreened) for fit in fits]
     has_reference = sum(int(is_quiet[1].sum()) for is_quiet in quiet_marks) >= MIN_PRECISE_COUNT
     bounds = {} if has_reference else _bound_exploration_variances(channel)
-    changes, marks, series = [], [], []
+    changes, marks, series, index_offset = [], [], [], 0
     for fit, is_quiet in zip(fits, quiet_marks, strict=True):
         design, count = fit.design, len(fit.design.looks)
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
@@ -194,7 +214,9 @@ def _collect_differences(
         is_usable &= ~_mark_outlying_misfits(fit, activities)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
-        changes.append(np.array([residuals[1:] - residuals[:-1], hidden, activities])[:, is_usable])
+        indexes = np.arange(len(hidden)) + index_offset
+        index_offset += len(residuals)
+        changes.append(np.array([np.diff(residuals), hidden, activities, indexes])[:, is_usable])
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:
             values = design.values + design.subtracted
@@ -214,11 +236,13 @@ def _collect_differences(
         )
         further = (x[:, rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
         selected += [x for x in further if x.size and _is_consistent(x[0], limits, not index)]
-    differences, hidden, _ = _drop_misfits(np.concatenate(_drop_dominant_hold(selected), axis=1))
+    differences, hidden, _, indexes = _drop_misfits(np.concatenate(_drop_dominant_hold(selected), axis=1))
     channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
     variance = float(differences @ differences) / len(differences) / 2
-    excess = min(max(float(hidden.mean()), 0.0), MAX_HIDDEN_FRACTION * variance)
-    return differences * math.sqrt(1 - excess / (variance or 1.0)), series, True
+    fraction = 1 - min(max(float(hidden.mean()) / (variance or 1.0), 0.0), MAX_HIDDEN_FRACTION)
+    if channel.model.noise.is_exposed:
+        fraction = min(fraction, _estimate_acyclic_fraction(differences, indexes))
+    return differences * math.sqrt(fraction), series, True
 
 
 def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit]) -> int:
