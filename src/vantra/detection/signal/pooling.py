@@ -107,9 +107,9 @@ def _add_products(
     sums: FloatArray, first: FloatArray, left: int, second: FloatArray, right: int, sign: float
 ) -> None:
     for index in range(len(first)):
-        one, two = first[index, left:], second[index, right:]
         for lag in range(len(sums)):
-            sums[lag] += sign * one[lag] * two[lag]
+            # Unsigned indexes need no check for wraparound, and no slice of each row.
+            sums[lag] += sign * first[index, np.uint64(left + lag)] * second[index, np.uint64(right + lag)]
 
 
 @compile_kernel

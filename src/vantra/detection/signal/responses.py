@@ -101,22 +101,19 @@ def _integrate_edges(
 ) -> None:
     """Add the sum of `steps` less the decaying `transients` to `result[first:, column:]`, and zero both.
 
-    The arrays are by time and group. The groups are independent, so the inner loop is vectorized.
+    The arrays are by time and group. The groups are independent, so the inner loop is vectorized. It uses
+    unsigned indexes, which need no check for wraparound, instead of a slice of each row.
     """
     count = steps.shape[1]
     levels, remainders = np.zeros(count), np.zeros(count)
-    for index in range(first, len(steps)):
-        target, step, transient, decay = (
-            result[index, column:],
-            steps[index],
-            transients[index],
-            decays[index],
-        )
+    for index in range(np.uint64(first), np.uint64(len(steps))):
         for group in range(count):
             remainder = remainders[group] if abs(remainders[group]) > 1e-9 else 0.0
-            level, remainder = levels[group] + step[group], remainder * decay[group] + transient[group]
-            levels[group], remainders[group], step[group], transient[group] = level, remainder, 0.0, 0.0
-            target[group] += level - remainder
+            remainder = remainder * decays[index, group] + transients[index, group]
+            level = levels[group] + steps[index, group]
+            levels[group], remainders[group] = level, remainder
+            steps[index, group] = transients[index, group] = 0.0
+            result[index, np.uint64(column + group)] += level - remainder
 
 
 @compile_kernel

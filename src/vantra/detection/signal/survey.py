@@ -66,22 +66,25 @@ def _correlate_trials(
         for kind in range(2):
             moments[kind, 0] += residuals[index, kind]
             moments[kind, 1] += residuals[index, kind] ** 2
+    trials = np.empty(count, np.uint64)  # The one in force at each reading.
     for delay in range(len(delays)):
-        sums, trial = np.zeros((4, width)), 0
+        trial = 0
         for index in range(count):
-            while trial + 1 < len(starts) and starts[trial + 1] < times[index] - delays[delay]:
+            while trial + 1 < len(starts) and starts[np.uint64(trial + 1)] < times[index] - delays[delay]:
                 trial += 1
-            for shape in range(width):
-                value = shapes[trial, shape]
-                sums[0, shape] += value * residuals[index, 0]
-                sums[1, shape] += value * residuals[index, 1]
-                sums[2, shape] += value
-                sums[3, shape] += value * value
+            trials[index] = trial
         for shape in range(width):
-            norm = sums[3, shape] - sums[2, shape] ** 2 / count
-            if norm > 1e-6 * sums[3, shape]:
-                for kind in range(2):
-                    product = sums[kind, shape] - sums[2, shape] * moments[kind, 0] / count
+            first_sum = second_sum = value_sum = square_sum = 0.0
+            for index in range(count):
+                value = shapes[trials[index], shape]
+                first_sum += value * residuals[index, 0]
+                second_sum += value * residuals[index, 1]
+                value_sum += value
+                square_sum += value * value
+            norm = square_sum - value_sum**2 / count
+            if norm > 1e-6 * square_sum:
+                for kind, product_sum in enumerate((first_sum, second_sum)):
+                    product = product_sum - value_sum * moments[kind, 0] / count
                     result[delay, shape, kind] = product**2 / (norm * moments[kind, 1] + 1e-30)
     return result
 
