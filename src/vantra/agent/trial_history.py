@@ -74,6 +74,6 @@ class TrialHistory:
             for column in columns:
                 value = column.pop()
                 column[-1] += weight * (value - column[-1])
-        if len(times) > 2 * RECENT_ENTRY_COUNT and times[RECENT_ENTRY_COUNT] < self.needed_since:
+        while len(times) > 2 * RECENT_ENTRY_COUNT and times[RECENT_ENTRY_COUNT] < self.needed_since:
             for column in (times, *columns):
                 del column[:RECENT_ENTRY_COUNT]

@@ -146,11 +146,18 @@ def draw_position(trajectory: Record, segment: FloatArray, step_start: float, pa
 
 
 @compile_kernel
-def read_position(
-    trajectories: Records, segments: FloatArray, index: int, parameter: int, time: float
-) -> float:
-    row, start, _ = find_step(trajectories[index], segments[index], time)
-    return draw_position(trajectories[index], segments[index, row], start, parameter)
+def read_positions(
+    trajectories: Records, segments: FloatArray, index: int, times: FloatArray, min_time: float
+) -> FloatArray:
+    """Return the positions by parameter and time. An earlier time counts as `min_time`."""
+    positions = np.empty((trajectories[index].parameter_count, len(times)))
+    for column, time in enumerate(times):
+        row, start, _ = find_step(trajectories[index], segments[index], max(time, min_time))
+        for parameter in range(len(positions)):
+            positions[parameter, column] = draw_position(
+                trajectories[index], segments[index, row], start, parameter
+            )
+    return positions
 
 
 @compile_subroutine

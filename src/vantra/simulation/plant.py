@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Callable, Collection, Mapping
+from collections.abc import Callable, Collection, Mapping, Sequence
 
 from vantra.agent.actuation import Actuation
 from vantra.agent.fence import ActuatorFence
@@ -80,12 +80,21 @@ class Plant:
         """Return the values in force."""
         if now >= self.next_deadline:
             self.expire_pushes(now)
+        if (values := self._actuators[loop_id].values) is not None:
+            return dict(values)
+        return {name: series[0] for name, series in self.read_parameter_series(loop_id, [now]).items()}
+
+    def read_parameter_series(self, loop_id: str, times: Sequence[float]) -> dict[str, list[float]]:
+        """Return each parameter's values at the sorted `times`, which follow the loop's last write."""
+        self.expire_pushes(times[-1])
         actuator = self._actuators[loop_id]
         if actuator.values is not None:
-            return dict(actuator.values)
-        positions = self._trajectories.read_positions(actuator.index, now - self._start_time)
-        parameters = actuator.loop.parameters.items()
-        return {name: compute_value(p, u) for (name, p), u in zip(parameters, positions, strict=True)}
+            return {name: [value] * len(times) for name, value in actuator.values.items()}
+        rows = self._trajectories.read_positions(actuator.index, [time - self._start_time for time in times])
+        return {
+            name: [compute_value(parameter, position) for position in row]
+            for (name, parameter), row in zip(actuator.loop.parameters.items(), rows, strict=True)
+        }
 
     def write_parameters(self, loop_id: str, values: Mapping[str, float], now: float) -> None:
         """Apply an agent's `Actuation` or a tuner's values. A fence may raise `WriteRejectedError`."""

@@ -6,7 +6,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from vantra.simulation.dynamics import TRAJECTORY_DTYPE, read_position
+from vantra.simulation.dynamics import TRAJECTORY_DTYPE, read_positions
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.tuner import get_search_range
 
@@ -38,7 +38,7 @@ class Trajectories:
             self.records[index] = (rng.getrandbits(64), trial_seconds, len(loop.parameters), 0, -1)
             self.append_segment(index, self.trial_offsets[index] - trial_seconds, None)
         if max_parameter_count:
-            read_position(self.records, self.segments, 0, 0, 0.0)  # Compiles it before the first read.
+            self.read_positions(0, [])  # Compiles the kernel before the first read.
 
     def append_segment(self, index: int, time: float, positions: Positions | None) -> None:
         """A segment without `positions` explores: it redraws them in every trial."""
@@ -63,10 +63,10 @@ class Trajectories:
         self.segments[index, last % capacity, : len(row)] = row
         self._last_segments[index] = last
 
-    def read_positions(self, index: int, now: float) -> Positions:
-        """Return the positions of the last segment, also if several were appended at `now`."""
-        time = max(now, self._last_rows[index][0])
-        return [
-            read_position(self.records, self.segments, index, parameter, time)
-            for parameter in range(self._parameter_counts[index])
-        ]
+    def read_positions(self, index: int, times: Sequence[float]) -> list[list[float]]:
+        """Return the last segment's positions by parameter and time, also if several start at one time."""
+        start = self._last_rows[index][0]
+        positions: list[list[float]] = read_positions(
+            self.records, self.segments, index, np.array(times, float), start
+        ).tolist()
+        return positions

@@ -1,7 +1,8 @@
 """The public agent with two shortcuts that only virtual time allows. Neither changes what it does."""
 
 import asyncio
-from collections.abc import Callable
+import operator
+from collections.abc import Callable, Mapping
 
 from vantra import AsyncAgent
 from vantra.agent.context import Context
@@ -18,6 +19,22 @@ class LazyTrialHistory(TrialHistory):
     def __init__(self, context: Context, record_trials: Callable[[float], None]) -> None:
         super().__init__(context)
         self._record_trials = record_trials
+
+    def append_entries(self, times: list[float], series: Mapping[str, list[float]]) -> None:
+        """Like `append_entry` for each of `times`, which are one trial apart."""
+        is_changing = any(all(map(operator.ne, values, values[1:])) for values in series.values())
+        for index, time in enumerate(times):
+            # After two entries of this call, none is merged with its predecessor any more.
+            if is_changing and index > 1 and self._times[-2:].tolist() == times[index - 2 : index]:
+                self._extend_columns(times[index:], {name: x[index:] for name, x in series.items()})
+                return
+            self.append_entry(time, {name: values[index] for name, values in series.items()})
+
+    def _extend_columns(self, times: list[float], series: Mapping[str, list[float]]) -> None:
+        self._times.fromlist(times[:-1])
+        for name, column in self._columns.items():
+            column.fromlist(series[name][:-1] if name in series else [column[-1]] * (len(times) - 1))
+        self.append_entry(times[-1], {name: x[-1] for name, x in series.items()})  # Drops old entries.
 
     def build_log(self, start: float, end: float) -> TrialLog:
         self._record_trials(min(start - self._context.clock.offset, self.needed_since))
@@ -44,7 +61,7 @@ class _BatchingDriver(Driver):
 class VirtualAgent(AsyncAgent):
     batching_process: Process | None = None
 
-    def install_lazy_history(self, record_trials: Callable[[float], None]) -> TrialHistory:
+    def install_lazy_history(self, record_trials: Callable[[float], None]) -> LazyTrialHistory:
         history = self._machine.trial_reporter.history = LazyTrialHistory(
             self._machine.context, record_trials
         )

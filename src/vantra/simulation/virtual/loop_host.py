@@ -8,14 +8,13 @@ from collections.abc import Sequence
 from vantra import AsyncAgent
 from vantra.agent.limits import OwnerLimits
 from vantra.agent.marker import MemoryMarkerStorage
-from vantra.agent.trial_history import TrialHistory
 from vantra.agent.watchdog import Watchdog
 from vantra.fleet.model import Loop
 from vantra.simulation.plant import Plant
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.tuner import TunerPolicy
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, PlantClient
-from vantra.simulation.virtual.agent import VirtualAgent
+from vantra.simulation.virtual.agent import LazyTrialHistory, VirtualAgent
 from vantra.simulation.virtual.event_loop import Process
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.network import Network, Server, SimulatedConnector
@@ -27,7 +26,7 @@ _TRIAL_END_MARGIN_SECONDS = 1e-5
 class LoopHost(Host):
     # A batch ends before a pause or a crash, but not before a fault of the clock or the sensors.
     batches_reads = False
-    _history: TrialHistory
+    _history: LazyTrialHistory
 
     def __init__(
         self,
@@ -185,8 +184,12 @@ class LoopHost(Host):
         if (skipped_count := (since - start) // self._trial_seconds) > 0:
             self._history.append_unknown_entry(self.clock_offset + self.clock_rate * start)
             start += skipped_count * self._trial_seconds
+        local_starts, middles = [], []
         while start < now:
-            values = self._plant.read_parameters(self.id, min(start + self._trial_seconds / 2, now))
-            self._history.append_entry(self.clock_offset + self.clock_rate * start, values)
+            local_starts.append(self.clock_offset + self.clock_rate * start)
+            middles.append(start + self._trial_seconds / 2)
             start += self._trial_seconds
+        if middles:
+            middles[-1] = min(middles[-1], now)
+            self._history.append_entries(local_starts, self._plant.read_parameter_series(self.id, middles))
         self._next_trial_start = start
