@@ -11,10 +11,10 @@ import logging
 import sqlite3
 import threading
 from collections import defaultdict
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple, Protocol
+from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
@@ -28,6 +28,7 @@ LOCK_TIMEOUT_SECONDS = 2.0
 _SCHEMA = """
 PRAGMA auto_vacuum = INCREMENTAL;
 PRAGMA journal_mode = WAL;
+PRAGMA secure_delete = FAST;
 PRAGMA journal_size_limit = 16777216;
 CREATE TABLE IF NOT EXISTS bundles (
     key TEXT, root BLOB, guard_revision INTEGER, guard_key TEXT, digests BLOB,
@@ -35,7 +36,6 @@ CREATE TABLE IF NOT EXISTS bundles (
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS items (key TEXT, digest BLOB, data BLOB, UNIQUE (key, digest));
 """
-_HAS_KEY = "key IN (SELECT value FROM json_each(?))"
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
@@ -135,9 +135,7 @@ class ItemStore:
         with self._open_transaction("BEGIN") as connection:
             manifests = _read_manifests(connection, {name.key for name in names})
             items: dict[str, dict[bytes, bytes]] = defaultdict(dict)
-            for key, digest, data in connection.execute(
-                f"SELECT key, digest, data FROM items WHERE {_HAS_KEY}", [json.dumps(list(manifests))]
-            ):
+            for key, digest, data in _select_rows(connection, "items", manifests):
                 items[key][digest] = data
         bundles: list[Bundle | None] = []
         for key, root in names:
@@ -225,12 +223,18 @@ class ItemStore:
             return None
 
 
+def _select_rows(connection: sqlite3.Connection, table: str, keys: Collection[str]) -> Iterable[Any]:
+    """Return the rows of `table` with one of `keys`. `IN` builds a temporary table, which one key avoids."""
+    if len(keys) <= 1:
+        return connection.execute(f"SELECT * FROM {table} WHERE key = ?", list(keys)) if keys else ()
+    query = f"SELECT * FROM {table} WHERE key IN (SELECT value FROM json_each(?))"
+    return connection.execute(query, [json.dumps(sorted(keys))])
+
+
 def _read_manifests(connection: sqlite3.Connection, keys: set[str]) -> dict[str, dict[BundleRecord, bytes]]:
     """Return the `digests` of each bundle, by key."""
     manifests: dict[str, dict[BundleRecord, bytes]] = defaultdict(dict)
-    for *record, digests in connection.execute(
-        f"SELECT * FROM bundles WHERE {_HAS_KEY}", [json.dumps(sorted(keys))]
-    ):
+    for *record, digests in _select_rows(connection, "bundles", keys):
         manifests[record[0]][BundleRecord(*record)] = digests
     return manifests
 

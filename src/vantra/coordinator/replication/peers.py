@@ -1,6 +1,7 @@
 """Requests to the other nodes, and the order in which the nodes are responsible for a key."""
 
 import asyncio
+import functools
 import hashlib
 import logging
 import math
@@ -17,6 +18,8 @@ logger = logging.getLogger(__name__)
 
 # A node that failed a request is avoided for this many quorum timeouts.
 BACKOFF_QUORUM_TIMEOUTS = 10
+# A key is ranked for its analysis, its read and its write, within seconds.
+RANKING_CACHE_SIZE = 2048
 
 Request = TypeVar("Request")
 Response = TypeVar("Response")
@@ -26,6 +29,11 @@ def expire_timeouts(timeouts: Iterable[asyncio.Timeout]) -> None:
     for timeout in timeouts:
         if not timeout.expired():
             timeout.reschedule(asyncio.get_running_loop().time())
+
+
+@functools.lru_cache(maxsize=RANKING_CACHE_SIZE)
+def _rank_nodes(node_names: tuple[str, ...], key: str) -> tuple[str, ...]:
+    return tuple(sorted(node_names, key=lambda name: hashlib.sha256(f"{name}/{key}".encode()).digest()))
 
 
 class PeerTransport(Protocol):
@@ -86,7 +94,7 @@ class Peers:
 
     def rank_nodes(self, key: str) -> list[str]:
         """Return all nodes by rendezvous hashing, so that a node's failure moves only its own keys."""
-        return sorted(self.node_names, key=lambda name: hashlib.sha256(f"{name}/{key}".encode()).digest())
+        return list(_rank_nodes(tuple(self.node_names), key))
 
     def rank_available_nodes(self, key: str) -> list[str]:
         """The result always contains this node."""
