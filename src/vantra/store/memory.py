@@ -43,6 +43,8 @@ class MemoryStore:
         self._current_keys: SortedList[str] = SortedList()
         self._log: list[Change] = []
         self._watchers: list[_Watcher] = []
+        # By a key's first character: the watchers that it may match, in the order of `_watchers`.
+        self._watcher_cache: dict[str, list[_Watcher]] = {}
 
     async def get(self, key: str, *, revision: int = 0) -> Entry | None:
         self._check_revision(revision)
@@ -85,6 +87,7 @@ class MemoryStore:
         backlog = self._log[bisect_right(self._log, after_revision, key=_get_revision) :]
         watcher = _Watcher(prefix, after_revision, [item for item in backlog if item.key.startswith(prefix)])
         self._watchers.append(watcher)
+        self._watcher_cache.clear()
         try:
             while True:
                 while not watcher.pending:
@@ -94,6 +97,7 @@ class MemoryStore:
                 yield changes
         finally:
             self._watchers.remove(watcher)
+            self._watcher_cache.clear()
 
     async def compact(self, revision: int) -> None:
         if revision <= self._compacted_revision:
@@ -145,7 +149,9 @@ class MemoryStore:
             self._retained_keys.add(key)
         self._versions[key].append(change)
         self._log.append(change)
-        for watcher in self._watchers:
+        if (watchers := self._watcher_cache.get(key[0])) is None:
+            watchers = self._watcher_cache[key[0]] = [x for x in self._watchers if x.prefix[:1] in key[0]]
+        for watcher in watchers:
             if key.startswith(watcher.prefix) and change.revision > watcher.after_revision:
                 watcher.pending.append(change)
                 watcher.has_changes.set()

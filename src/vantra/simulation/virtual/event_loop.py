@@ -2,12 +2,15 @@
 
 import asyncio
 import contextvars
+import functools
 import heapq
 import itertools
 import math
 from collections import deque
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar, TypeVarTuple
+
+import msgspec
 
 Result = TypeVar("Result")
 Arguments = TypeVarTuple("Arguments")
@@ -52,7 +55,8 @@ class Process:
 
     def schedule_call(self, delay: float, callback: Callable[..., object], *arguments: object) -> None:
         """Call `callback` in this process after `delay` virtual seconds, unless it is killed first."""
-        self._event_loop.call_at(self._event_loop.now + delay, callback, *arguments, context=self.context)
+        event_loop = self._event_loop
+        event_loop.add_timer(event_loop.now + delay, _Handle(callback, arguments, self.context, self))
 
     def schedule_silent_call(self, delay: float, callback: Callable[[], None], silent_seconds: float) -> Any:
         """Like `call_later`, for a callback that affects no other process or task for `silent_seconds`.
@@ -61,7 +65,7 @@ class Process:
         such calls thus runs in one batch, while the process's objects are in the CPU cache. A process has
         at most one silent timer.
         """
-        now, handle = self._event_loop.now, _Handle(callback, (), self.context)
+        now, handle = self._event_loop.now, _Handle(callback, (), self.context, self)
         self.silent_timer = (now + delay / self.timer_rate, handle)
         deadline = now + min(silent_seconds, MAX_SILENT_SECONDS) / self.timer_rate
         if deadline < self._flush_time:
@@ -105,16 +109,11 @@ class Process:
             task.cancel()
 
 
-class _Handle:
-    __slots__ = ("arguments", "callback", "context", "process")
-
-    def __init__(
-        self, callback: Callable[..., object], arguments: tuple[Any, ...], context: contextvars.Context | None
-    ) -> None:
-        self.callback: Callable[..., object] | None = callback
-        self.arguments = arguments
-        self.context = contextvars.copy_context() if context is None else context
-        self.process = self.context[_current_process]
+class _Handle(msgspec.Struct, eq=False):
+    callback: Callable[..., object] | None
+    arguments: tuple[Any, ...]
+    context: contextvars.Context
+    process: Process  # Of `context`.
 
     def cancel(self) -> None:
         self.callback, self.arguments = None, ()
@@ -141,6 +140,8 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
     """
 
     speed = 1.0
+    # Every future calls this. `bool()` is False, and needs no Python frame.
+    get_debug = staticmethod(bool)
 
     def __init__(self) -> None:
         super().__init__()
@@ -151,6 +152,7 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
         self._timers: list[tuple[float, int, _Handle]] = []
         self._sequence = itertools.count()
         self.set_debug(False)
+        self.create_future = functools.partial(asyncio.Future, loop=self)  # type: ignore[method-assign]
 
     def time(self) -> float:
         return self.now
@@ -163,7 +165,8 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
         *args: *Arguments,
         context: contextvars.Context | None = None,
     ) -> Any:
-        handle = _Handle(callback, args, context)
+        context = contextvars.copy_context() if context is None else context
+        handle = _Handle(callback, args, context, context[_current_process])
         self.ready_handles.append(handle)
         return handle
 
@@ -174,7 +177,8 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
         *args: *Arguments,
         context: contextvars.Context | None = None,
     ) -> Any:
-        handle = _Handle(callback, args, context)
+        context = contextvars.copy_context() if context is None else context
+        handle = _Handle(callback, args, context, context[_current_process])
         heapq.heappush(self._timers, (when, next(self._sequence), handle))
         return handle
 
@@ -185,7 +189,8 @@ class VirtualEventLoop(asyncio.BaseEventLoop):
         *args: *Arguments,
         context: contextvars.Context | None = None,
     ) -> Any:
-        handle = _Handle(callback, args, context)
+        context = contextvars.copy_context() if context is None else context
+        handle = _Handle(callback, args, context, context[_current_process])
         when = self.now + delay / handle.process.timer_rate
         heapq.heappush(self._timers, (when, next(self._sequence), handle))
         return handle
