@@ -25,7 +25,9 @@ from vantra.cluster.config import create_mutual_context
 from vantra.cluster.local import LocalCluster
 from vantra.coordinator.node import Coordinator
 from vantra.detection.analysis import compile_detector
+from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import summarize_demand
+from vantra.detection.signal.responses import LagRange
 from vantra.planning.rounds.planner import compile_planner
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import CouplingFilter
@@ -92,6 +94,11 @@ async def decide_all_pairs(node, rng):
             state = replace(
                 stored.state, verdicts=verdicts, open_senders=(), version=stored.state.version + 1
             )
+            # A lag policy would reopen each pair with an uncleared test, and no agent runs to close it.
+            ledger = Ledger(topology, state)
+            for channel in ledger.channels:
+                channel.tests["cleared"] = ~LagRange(0)
+            state = ledger.store_evidence(state)
             assert await receivers.save_receiver(stored, state, summarize_demand(topology, state))
 
     await asyncio.gather(*(decide_receivers() for _ in range(32)))
