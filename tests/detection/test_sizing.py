@@ -1,9 +1,12 @@
 """Sizes and their errors, and what a verdict or an open pair states about its evidence."""
 
+import statistics
+
 import pytest
 
 from tests.detection.sweeps import ChangingSweep, build_coupling, build_scenario
 from tests.detection.test_clearance import Hold, build_channel
+from vantra.detection.requests import MAX_RELATIVE_ERROR
 from vantra.experiment.lag import Lag
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scoring import exceeds_rate
@@ -21,17 +24,38 @@ def test_size_is_within_two_errors_at_any_lag(lag):
     assert not exceeds_rate(outside_count, 60, 0.07)
 
 
-def test_slow_part_of_a_response_is_sized_with_longer_pushes():
+def map_two_part_responses(fast_gain, slow_gain, seed):
+    """Return the effects of three couplings whose slow parts have a time constant of 300 s."""
     pairs = ["ab", "cd", "ef"]
     parts = [
         build_coupling(x, gain, side="high", time_constant_seconds=seconds)
         for x in pairs
-        for gain, seconds in ((20, 0), (60, 300))
+        for gain, seconds in ((fast_gain, 0), (slow_gain, 300))
     ]
-    verdicts = IdealSweep(build_scenario("abcdef", parts), 0).run_rounds()
-    effects = sorted((verdicts[tuple(x)].effects[0] for x in pairs), key=lambda x: x.effect)
+    verdicts = IdealSweep(build_scenario("abcdef", parts), seed).run_rounds()
+    return [verdicts[tuple(x)].effects[0] for x in pairs]
+
+
+def test_slow_part_of_a_response_is_sized_with_longer_pushes():
+    effects = sorted(map_two_part_responses(20, 60, 0), key=lambda x: x.effect)
     assert effects[1].effect == pytest.approx(80, rel=0.25)
     assert effects[1].longest_push_seconds >= 150
+
+
+def test_slow_part_that_short_pushes_only_suggest_is_sized():
+    effects = [x for seed in range(10) for x in map_two_part_responses(4, 12, seed)]
+    assert not exceeds_rate(sum(abs(x.effect - 16) > 2 * x.effect_error for x in effects), 30, 0.07)
+    assert statistics.median(x.effect_error for x in effects) < 16 * MAX_RELATIVE_ERROR
+
+
+def test_slow_part_of_the_exploration_before_a_hold_does_not_bias_the_size():
+    effects = [x for seed in range(6) for x in map_two_part_responses(100, 300, seed)]
+    assert not exceeds_rate(sum(abs(x.effect - 400) > 2 * x.effect_error for x in effects), 18, 0.07)
+
+
+def test_response_without_a_slow_part_rarely_gets_longer_pushes():
+    effects = [x for seed in range(10) for x in map_two_part_responses(4, 0, seed)]
+    assert not exceeds_rate(sum(x.longest_push_seconds > 150 for x in effects), 30, 0.05)
 
 
 def test_verdicts_state_the_times_and_the_longest_pulses_of_their_pushes():

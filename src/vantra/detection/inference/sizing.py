@@ -28,7 +28,11 @@ PRIOR_MULTIPLE = 3.0
 # these, without a lag, to the second. It is halfway at a time constant of `SLOW_TRIALS`.
 NOISE_ERROR_FACTORS = (1.15, 1.5)
 SLOW_TRIALS = 20
-MIN_SLOW_PART_PROBABILITY = 0.1  # From which longer pushes are worth their cost.
+# A slow part is suspected from this probability. Short pushes cannot make even a large one probable, so also
+# if a push of `SLOW_TRIALS` is expected to raise the response by this fraction. A weak coupling exceeds that
+# with a probability of about 95% if its slow part is three times the fast one, and of 2% without one.
+MIN_SLOW_PART_PROBABILITY = 0.1
+MIN_EXPECTED_INCREASE = 0.004
 # A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
 MAX_CELL_SHARE = 0.6
 ZOOM_FACTOR = 2.5
@@ -118,13 +122,13 @@ class _Sizer:
             self.fits, [1.0] * len(self.fits), [self.sender], lags[None], self.probe_count
         )
         total = equations.sum_equations(self.weights)[0] / self.channel.model.noise.placebo_factor
-        tuner_deviations = TUNER_MEAN_FRACTION * deviations[:, 0].max(axis=1)
-        scales = np.column_stack([deviations.reshape(len(lags), -1), tuner_deviations]) / equations.scale
+        deviations = np.dstack([deviations, TUNER_MEAN_FRACTION * deviations.max(axis=2)])
+        scales = deviations.reshape(len(lags), -1) / equations.scale
         # In units of the prior deviations. Rounding can leave an eigenvalue below 0.
         values, vectors = np.linalg.eigh(total[..., :-1] * scales[:, None] * scales[..., None])
         values = 1 + np.maximum(values, 0.0)
         scores = ((total[..., -1] * scales)[:, None] @ vectors)[:, 0]
-        loadings = (vectors * scales[..., None])[:, :-1].reshape(*deviations.shape, -1).sum(axis=1)
+        loadings = (vectors * scales[..., None]).reshape(*deviations.shape, -1).sum(axis=1)[:, :-1]
         loadings *= equations.scale
         return _Shapes(
             lags,
@@ -234,18 +238,27 @@ def size_response(
     probabilities = softmax(np.append(posterior, slow.log_likelihoods + slow.log_priors))
     error_probabilities = np.append(OWN_LAG_ERROR_WEIGHT * probabilities[0], probabilities[1:])
     is_kept, slow_probabilities = probabilities > NEGLIGIBLE_PROBABILITY, probabilities[len(single.lags) :]
-    effects, variances = (np.concatenate(x)[is_kept].T for x in zip(single[3:], slow[3:], strict=True))
+    means, variances = (np.concatenate(x)[is_kept].T for x in zip(single[3:], slow[3:], strict=True))
     summaries = [
         _summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
-        for x in zip(effects, variances, strict=True)
+        for x in zip(means, variances, strict=True)
     ]
-    slowness = lag.time_constant / (lag.time_constant + SLOW_TRIALS * channel.trial_seconds)
+    effects, errors = np.transpose(summaries)
+    scores = np.abs(single.effects[best]) / np.sqrt(single.variances[best])
+    slow_seconds, push_seconds, probe = 0.0, SLOW_TRIALS * channel.trial_seconds, scores.argmax()
+    increases = np.maximum(slow.effects[:, probe] / single.effects[best, probe], 0.0) - 1
+    increase = slow_probabilities @ (increases * -np.expm1(-push_seconds / slow.lags[:, 1, 0]))
+    if slow_probabilities.sum() > MIN_SLOW_PART_PROBABILITY or increase > MIN_EXPECTED_INCREASE:
+        # Two errors reach the effect with a slow part, until longer pushes have measured or excluded it.
+        totals = np.average(slow.effects, axis=0, weights=slow_probabilities)
+        errors = np.maximum(errors, np.abs(totals - effects) / 2)
+        slow_seconds = float(slow.lags[slow_probabilities.argmax(), 1, 0])
+    slowness = lag.time_constant / (lag.time_constant + push_seconds)
     return SizedResponse(
         lag,
         float(single.log_likelihoods[best] - single.log_likelihoods[0]),
-        float(slow.lags[slow_probabilities.argmax(), 1, 0])
-        * bool(slow_probabilities.sum() > MIN_SLOW_PART_PROBABILITY),
-        np.array([median for median, _ in summaries]),
-        np.array([error for _, error in summaries]) * np.interp(slowness, (0, 1), NOISE_ERROR_FACTORS),
-        np.abs(single.effects[best]) / np.sqrt(single.variances[best]),
+        slow_seconds,
+        effects,
+        errors * np.interp(slowness, (0, 1), NOISE_ERROR_FACTORS),
+        scores,
     )

@@ -114,12 +114,14 @@ def _add_look_terms(
     for index, (sender, _, is_valid) in enumerate(looks.tolist()):
         lag, owner = model.own_lag, sender if is_valid else NO_INDEX
         if sender in model.neighbors:
-            known.append((index, lag := model.get_lag(sender), owner))
+            known.append((index, lag := model.get_lag(sender), owner, model.neighbors[sender].sizing_seconds))
         terms.add_term(edges[index], lag, deviations[index], owner, index)
-    for index, lag, owner in known:
+    for index, lag, owner, slow_seconds in known:
         if lag != model.own_lag:
             own_lag_columns[index] = terms.count
             terms.add_term(edges[index], model.own_lag, 0.0, owner, index)
+        if deviations[index] and slow_seconds > lag.time_constant:  # Or a slow part would be fitted as noise.
+            terms.add_term(edges[index], Lag(slow_seconds, lag.delay), deviations[index], owner, index)
         if deviations[index] > 20 and lag.time_constant:
             step = (lag.time_constant + model.trial_seconds) / 10
             for other in (

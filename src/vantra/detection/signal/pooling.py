@@ -180,7 +180,7 @@ def _index_inputs(inputs: IndexArray, lags: FloatArray, probe_count: int) -> tup
     rows, count = np.empty(len(inputs), np.int64), 0
     input_lags = np.empty((lags.shape[1], len(inputs), 2))
     for index in range(len(inputs)):
-        row, component = inputs[index, 1], inputs[index, 2] // probe_count % lags.shape[2]
+        row, component = inputs[index, 1], inputs[index, 2] // (probe_count + 1)
         for group in range(lags.shape[1]):
             for field in range(2):
                 input_lags[group, index, field] = lags[row, group, component, field]
@@ -194,7 +194,7 @@ class LookEquations:
     """Each segment's normal equations for the valid looks at the sorted `senders`, in units of `scale`.
 
     `lags` are by sender, group and component. A response is the sum of its group's components, and each has
-    one unknown per probe. The last unknown is the tuner's mean effect. `fractions` are the parts of an
+    one unknown per probe, and a last one for the tuner's mean effect. `fractions` are the parts of an
     effect that each fit shows.
     """
 
@@ -207,7 +207,7 @@ class LookEquations:
         probe_count: int,
     ) -> None:
         self.scale, rows = fits[0].model.scale, {sender: row for row, sender in enumerate(senders)}
-        size = lags.shape[2] * probe_count + 1
+        size = lags.shape[2] * (probe_count + 1)
         self._shape = (len(senders), lags.shape[1], size, size + 1)
         own_lag = fits[0].model.own_lag
         is_own_lag = (lags == (own_lag.time_constant, own_lag.delay)).all(axis=(2, 3))
@@ -255,18 +255,19 @@ def _list_inputs(
     fit: SegmentFit, rows: dict[int, int], component_count: int, probe_count: int
 ) -> tuple[IndexArray, FloatArray]:
     """Return the `inputs` of `_add_equations` for the senders in `rows`, and their pulses."""
-    edges, tuner_slot = defaultdict(list), component_count * probe_count
+    edges, offsets = defaultdict(list), range(0, component_count * (probe_count + 1), probe_count + 1)
     looks = fit.design.looks.tolist()
     for look, start, end, _ in fit.design.pulses.tolist():
         sender, probe, is_valid = looks[int(look)]
         if is_valid and sender in rows and probe < probe_count:
-            for slot in range(probe, tuner_slot, probe_count):
-                edges[sender, rows[sender], slot].append((start, end))
+            for offset in offsets:
+                edges[sender, rows[sender], offset + probe].append((start, end))
     senders = {sender for sender, _, _ in edges}
     explorers = fit.design.explorers.tolist() if edges else ()
     holds = {x[0]: [(-np.inf, x[1]), (x[2], np.inf)] for x in explorers if x[0] in senders}
     for sender in senders:
-        edges[sender, rows[sender], tuner_slot] = holds.get(sender, [(-np.inf, 0.0)])
+        for offset in offsets:
+            edges[sender, rows[sender], offset + probe_count] = holds.get(sender, [(-np.inf, 0.0)])
     keys = sorted(edges)
     pulses = [(index, start, end, 1.0) for index, key in enumerate(keys) for start, end in edges[key]]
     return np.array(keys, np.int64).reshape(-1, 3), np.array(pulses)
