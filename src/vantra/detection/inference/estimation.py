@@ -199,7 +199,10 @@ def _write_responses(
             neighbors[senders[row]] = neighbor
         if neighbor.size and not was_noisy and score > CERTAIN_SCORE:
             channel.model.noise.is_stale |= channel.model.noise.is_exposed or bool(neighbor.lag)
-    tests["is_variance"] = is_variance = has_spread & (tests["score"] < SUSPECT_SCORE)
+    # A larger spread can imitate a response of the mean, so failed trains alternate between the two.
+    is_refuted = tests["failure_count"] % 2 == 1
+    is_refuted &= ~np.array([context.pairs[sender].is_confirmed for sender in senders])[fit.rows]
+    tests["is_variance"] = is_variance = has_spread & (is_refuted | (tests["score"] < SUSPECT_SCORE))
     tests["effect"][is_variance] = fit.spreads.effects[is_variance]
     tests["error"][is_variance] = fit.spreads.errors[is_variance] * math.sqrt(2 * UNIT_VARIANCE)
     tests["score"][is_variance] = np.sqrt(fit.spreads.log_likelihoods[is_variance])

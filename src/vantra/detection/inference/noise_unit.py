@@ -18,6 +18,7 @@ from vantra.detection.signal.design import EXPLORATION_VARIANCE, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.noise import estimate_unit
 from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.spread import NEUTRAL_FRACTION, measure_spreads
 from vantra.experiment.lag import FloatArray
 
 MIN_DIFFERENCE_COUNT = 24
@@ -62,6 +63,19 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
     return np.asarray(
         (design.times > limits[:, :1]) & (design.times <= limits[:, 1:]) & (design.added_variances < 0.1)
     )
+
+
+def _mark_spread_changes(channel: ChannelState, fit: SegmentFit) -> NDArray[np.bool_]:
+    """Mark the changes during pulses that may raise the spread, until their tests are cleared.
+
+    They are judged against the scale. In the unit, they would raise the size from which they are a response.
+    """
+    indexes, is_found = channel.find_tests(fit.design.looks)
+    is_spread = is_found & channel.mark_uncleared(channel.planned_ranges)[indexes]
+    if is_spread.any():
+        is_spread &= measure_spreads(fit, channel.model.noise.scale)[:, 0] > 0
+    is_pushed = fit.design.own_lag_responses @ is_spread > NEUTRAL_FRACTION
+    return np.asarray(is_pushed[1:] | is_pushed[:-1])
 
 
 def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
@@ -211,7 +225,7 @@ def _collect_differences(
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
         activities = _compute_activity(channel, fit)[1:]
-        is_usable &= ~_mark_outlying_misfits(fit, activities)
+        is_usable &= ~_mark_outlying_misfits(fit, activities) & ~_mark_spread_changes(channel, fit)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
         indexes = np.arange(len(hidden)) + index_offset
