@@ -4,7 +4,7 @@ import statistics
 
 import pytest
 
-from tests.detection.sweeps import ChangingSweep, build_coupling, build_scenario
+from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
 from tests.detection.test_clearance import Hold, build_channel
 from vantra.detection.requests import MAX_RELATIVE_ERROR
 from vantra.experiment.lag import Lag
@@ -81,3 +81,11 @@ def test_open_pair_has_its_estimate_until_its_verdict():
     assert all(verdict.sender != "b" for verdict in sweep.states["a"].verdicts)
     sweep.run_rounds()
     assert not sweep.states["a"].estimates
+
+
+def test_baseline_excludes_the_subtracted_exploration_of_a_strong_neighbor():
+    couplings = [build_coupling(pair, gain) for pair, gain in (("ab", 3), ("cd", 30), ("ef", 3000))]
+    for seed in range(12):
+        verdicts = IdealSweep(build_scenario("abcdef", couplings, "xy"), seed).run_rounds()
+        baselines = [verdicts[sender, "f"].baseline for sender in "abcd"]
+        assert baselines == pytest.approx([MODEL.offset] * 4, abs=3)

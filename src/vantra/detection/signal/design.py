@@ -60,7 +60,8 @@ class Design(NamedTuple):
     scale: float
     times: FloatArray
     values: FloatArray  # The readings less `subtracted`.
-    subtracted: FloatArray  # The responses to `covariates`.
+    subtracted: FloatArray  # The responses to `covariates`, plus `level`.
+    level: float  # Of the readings without those responses; 0 without `covariates`.
     looks: Table
     pulses: FloatArray  # For `compute_responses`, with the looks as inputs.
     explorers: Table
@@ -261,9 +262,9 @@ def build_design(
     ]
     subtracted = sum(parts, np.zeros((len(times), 1)))[:, 0]
     values = values / scale - subtracted
-    if curves:  # The transients' errors are sized by their distance from the level.
-        subtracted += (level := compute_median(values))
-        values -= level
+    # The transients' errors are sized by their distance from the level.
+    level = compute_median(values) if curves else 0.0
+    values, subtracted = values - level, subtracted + level
     looks, stored = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
     terms, explorers = _Terms(), np.frombuffer(segment.explorers, EXPLORER_DTYPE)
     own_lag_columns = _add_look_terms(
@@ -298,6 +299,7 @@ def build_design(
         times,
         values,
         subtracted,
+        level,
         looks,
         pulses[: len(stored)],
         explorers,
