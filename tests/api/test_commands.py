@@ -45,6 +45,12 @@ def test_start_imports_no_heavy_library():
     assert {"numpy", "scipy", "numba", "aiohttp", "cryptography"} & set(modules) == set()
 
 
+def test_export_process_imports_no_numeric_library():
+    code = "import sys, vantra.api.export_process; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True).split()
+    assert {"numpy", "scipy", "numba"} & set(modules) == set()
+
+
 async def test_map_as_table_and_json(run_command):
     lines = (await run_command("map", "--limit", "2")).splitlines()
     assert " ".join(lines[1].split()).startswith("a setpoint=22 b temperature +2 °C (+10%) harmful")

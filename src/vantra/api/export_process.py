@@ -13,7 +13,7 @@ from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from vantra.api.export_formats import ROW_ENCODERS
 from vantra.coordinator.child_process import bind_to_parent
 from vantra.protocol.views import build_verdict_row
-from vantra.store.receivers import decode_inline_state
+from vantra.store.map_states import decode_inline_state
 
 logger = logging.getLogger(__name__)
 

@@ -14,6 +14,7 @@ from vantra.protocol.verdicts import ReceiverState
 from vantra.store.chunks import compress_value
 from vantra.store.codec import Codec
 from vantra.store.items import Bundle, build_bundle
+from vantra.store.map_states import STATE_CODEC
 
 # By receiver, the root of its bundle. Garbage collection reads these keys instead of the states.
 ROOT_PREFIX = "evidence-root/"
@@ -30,7 +31,6 @@ class EncodedState(msgspec.Struct, frozen=True, array_like=True):
 
 
 _RECORD_CODEC = Codec(_StateRecord)
-_STATE_CODEC = Codec(ReceiverState)
 
 
 def get_root_key(receiver_id: str) -> str:
@@ -39,7 +39,7 @@ def get_root_key(receiver_id: str) -> str:
 
 def encode_state(state: ReceiverState) -> EncodedState:
     if not state.evidence:
-        return EncodedState(compress_value(_STATE_CODEC.encode(state)), None)
+        return EncodedState(compress_value(STATE_CODEC.encode(state)), None)
     bundle = build_bundle(get_root_key(state.receiver), [state.evidence, *state.hold_evidence])
     durable = extract_durable_evidence(state)
     fields = asdict(replace(state, evidence=durable.budgets, hold_evidence=()))
@@ -59,8 +59,3 @@ def decode_state(encoded: EncodedState) -> ReceiverState:
     if record.hold_evidence:  # The digests of readings that a node of format 1 has saved in etcd.
         return recover_evidence(state, extract_durable_evidence(state))
     return state
-
-
-def decode_map_state(data: bytes) -> ReceiverState:
-    """Return the state in the uncompressed record `data`, without its evidence."""
-    return replace(_STATE_CODEC.decode(data), evidence=b"", hold_evidence=())

@@ -18,7 +18,6 @@ from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverStat
 from vantra.store.chunks import (
     CHUNK_BYTES,
     compress_value,
-    decode_inline,
     resolve_chunked,
     resolve_compressed,
     save_compressed,
@@ -34,10 +33,10 @@ from vantra.store.interface import (
     Store,
 )
 from vantra.store.items import Bundle, BundleName, BundleStore, BundleWrite
+from vantra.store.map_states import decode_map_state
 from vantra.store.pair_codes import compute_pair_codes
 from vantra.store.receiver_states import (
     EncodedState,
-    decode_map_state,
     decode_state,
     encode_state,
     get_root_key,
@@ -96,11 +95,6 @@ class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
 
 def decode_couplings(value: bytes) -> list[Verdict]:
     return _COUPLINGS_CODEC.decode(zlib.decompress(value))
-
-
-def decode_inline_state(manifest: bytes) -> ReceiverState:
-    """Return the state without its evidence."""
-    return decode_map_state(decode_inline(manifest))
 
 
 def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
