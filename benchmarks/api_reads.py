@@ -22,7 +22,7 @@ import uvloop
 
 from vantra.api.client import ApiClient
 from vantra.cluster.local import LocalCluster
-from vantra.detection.receiver import open_pairs
+from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import Verdict
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
@@ -53,7 +53,8 @@ async def save_map(store, topology):
         for loop in loops:
             verdicts = tuple(generate_verdict(rng, sender, loop) for sender in topology.list_senders(loop.id))
             state = msgspec.structs.replace(open_pairs(topology, loop.id, None, 0, ()), verdicts=verdicts)
-            assert await repository.save_receiver(StoredReceiver(loop.id, None, 0), state, None)
+            demand = summarize_demand(topology, state)  # A cancellation rewrites each receiver without one.
+            assert await repository.save_receiver(StoredReceiver(loop.id, None, 0), state, demand)
             count += len(verdicts)
         return count
 
