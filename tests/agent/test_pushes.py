@@ -439,6 +439,27 @@ async def test_lease_of_a_train_spans_all_cells_whatever_was_drawn(first_cell):
     assert harness.service.list_void_reasons() == [None]
 
 
+@pytest.mark.parametrize("first_cell", [0, 2])
+@use_virtual_time
+async def test_train_is_refused_for_any_draw_while_a_watchdog_may_write(first_cell):
+    class StalledStorage(MemoryMarkerStorage):
+        async def save_marker(self, marker):
+            if PULSE_START + 10 < get_time() < train_start - 12:
+                await sleep_until(train_start - 12)
+            super().save_marker(marker)
+
+    harness, train_start = await start_harness(storage=StalledStorage()), PULSE_START + 150
+    train = TrainDesign(train_start + SERVICE_OFFSET, 30.0, 4, 0)
+    first = Pulse(PULSE_START + SERVICE_OFFSET, PULSE_START + SERVICE_OFFSET + 30, 0)
+    second = Pulse(train.start + 30 * first_cell, train.start + 30 * (first_cell + 2), 0)
+    experiments = Experiment("1-0", LOOP.id, (first,)), Experiment("1-1", LOOP.id, (second,), train=train)
+    hold = Hold(LOOP.id, HOLD_START + SERVICE_OFFSET, HOLD_END + SERVICE_OFFSET)
+    harness.service.send_message(Assignment(1, hold, experiments, ()))
+    await sleep_until(HOLD_END + 100)
+    assert {x.experiment_id for x in harness.service.list_messages(AcquireLease)} == {"1-0"}
+    assert harness.service.list_void_reasons()[-1] is VoidReason.NOT_STARTED
+
+
 @use_virtual_time
 async def test_grant_from_a_node_whose_clock_is_ahead_lasts_at_most_lease_seconds():
     harness = await start_push()

@@ -189,6 +189,9 @@ class Sender:
         start = experiment.lease_start - context.clock.offset
         if held_at > start - tolerance or context.now > start + tolerance:
             return VoidReason.NOT_STARTED
+        # After the grant, this would void only the trains drawn to start early, and spend their level (P6).
+        if context.watchdog_active_until > start:
+            return VoidReason.NOT_STARTED
         if not targets:
             return VoidReason.LOCAL_LIMIT
         for target in targets:
