@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
+from vantra.detection.inference.confirmation import MAX_TRAIN_COUNT
 from vantra.fleet.model import Channel, Parameter, Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.simulation.contract_cases import CONTRACT_CASES, ContractCase, build_case_scenario, count_outcomes
@@ -168,6 +169,14 @@ def test_verdict_cites_every_train_of_its_attempt():
     verdict = sweep.run_rounds()["b", "a"]
     assert verdict.coupled
     assert trace.token == verdict.tokens[0] < verdict.token
+
+
+def test_attempt_whose_level_grows_is_not_ended_by_its_train_count():
+    settings = Settings(max_hold_seconds=180, false_alarm_rate=1e-10)
+    sweep = IdealSweep(build_scenario("ab", [build_coupling("ba", 30)], settings=settings), 0)
+    verdict = sweep.run_rounds()["b", "a"]
+    assert verdict.coupled
+    assert len(verdict.tokens) > MAX_TRAIN_COUNT
 
 
 def test_undecidable_pair_has_a_reason_and_the_bound_reached():

@@ -29,9 +29,9 @@ def record_test_inputs(token, state, observation, context):
     """Return the inputs of the test of the train with `token`, apart from its schedule, in one array."""
     with patch.object(cfar, "evaluate_edges", wraps=cfar.evaluate_edges) as evaluate_edges:
         analyze_hold(state, observation, context)
-    for _, steps, effect, level, rng in (call.args for call in evaluate_edges.call_args_list):
+    for _, steps, effect, level, rng, train_count in (call.args for call in evaluate_edges.call_args_list):
         if rng.bit_generator.seed_seq.entropy[0] == token:
-            return np.concatenate([*map(np.ravel, steps), [effect, level]])
+            return np.concatenate([*map(np.ravel, steps), [effect, level, train_count]])
     return None
 
 

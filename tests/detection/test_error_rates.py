@@ -221,16 +221,26 @@ def test_trains_too_short_to_decide_alone_decide_together(effect, min_rate, max_
 
     def run_attempt():
         level = 0.02
-        for schedule in draw_schedules(4, 20, rng):
+        for train_count, schedule in enumerate(draw_schedules(4, 20, rng), 1):
             readings = effect * np.pad(schedule, 1) + rng.normal(size=6)
             steps = Steps(responses @ responses.T, responses @ readings, readings - readings.mean())
-            result = evaluate_edges(schedule, steps, 2.0, level, rng)
+            result = evaluate_edges(schedule, steps, 2.0, level, rng, train_count)
             if result.is_detection or (level := result.next_level) < 0.001:
                 break
         return result.is_detection
 
     count = sum(run_attempt() for _ in range(400))
     assert count >= min_rate * 400 and not exceeds_rate(count, 400, max_rate)
+
+
+@pytest.mark.parametrize(("train_count", "is_detection"), [(1, False), (4, True)])
+def test_edges_must_exceed_the_standard_error_of_all_trains_of_an_attempt(train_count, is_detection):
+    schedule, responses = np.array([False, True, False, True]), np.triu(np.ones((5, 6)), 1)
+    responses -= responses.mean(axis=1, keepdims=True)
+    readings = 0.9 * np.pad(schedule, 1)
+    steps = Steps(responses @ responses.T, responses @ readings, readings - readings.mean())
+    result = evaluate_edges(schedule, steps, 0.9, 0.6, np.random.default_rng(0), train_count)
+    assert result.is_detection == is_detection == (min(result.rise, -result.fall) > result.threshold)
 
 
 @pytest.mark.parametrize(

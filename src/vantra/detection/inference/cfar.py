@@ -90,9 +90,16 @@ def _list_alternatives(
 
 
 def evaluate_edges(
-    schedule: NDArray[np.bool_], steps: Steps, effect: float, level: float, rng: np.random.Generator
+    schedule: NDArray[np.bool_],
+    steps: Steps,
+    effect: float,
+    level: float,
+    rng: np.random.Generator,
+    train_count: int = 1,
 ) -> EdgeResult:
     """Test for a rise with the sign of the expected `effect`, and an opposite fall.
+
+    `train_count` counts this train and the earlier ones whose evidence `level` carries.
 
     If `steps` and `effect` are independent of `schedule`, the probability of a detection plus the mean
     of `next_level` is at most `level`. So is the probability of a detection by any of the later trains.
@@ -107,10 +114,10 @@ def evaluate_edges(
     ranks = count - ordered.searchsorted(statistics - tolerance)
     log_likelihoods = _compute_log_likelihoods(schedules, steps, effect)
     power = _compute_probabilities(log_likelihoods) @ (ranks <= level * count)
-    # At a large level the quantile can be 0, but an edge must still exceed its standard error.
-    multiplier = (
-        max(math.sqrt(0.5), ordered[-1 - int(min(power, MAX_SPENT_SHARE) * level * count)]) + tolerance
-    )
+    # At a large level the quantile can be 0, but an edge must still exceed the standard error of the trains'
+    # mean edge. That of one train would reject most weak trains, however much evidence they have together.
+    quantile = ordered[-1 - int(min(power, MAX_SPENT_SHARE) * level * count)]
+    multiplier = max(math.sqrt(0.5 / train_count), quantile) + tolerance
     is_detection, next_level = statistics > multiplier, 0.0
     if not is_detection[0]:
         probability = _compute_probabilities(log_likelihoods[~is_detection])[0]

@@ -29,6 +29,8 @@ from vantra.protocol.verdicts import EvidenceTrace
 # An attempt fails when its level falls to this fraction of the initial one.
 MIN_LEVEL_FRACTION = 0.3
 MAX_TRAIN_COUNT = 8  # Or after this many trains, so that the next attempt has longer ones.
+# An attempt whose level has grown continues, as the next would start lower. This bounds its stored traces.
+MAX_GROWING_TRAIN_COUNT = 32
 # Parameters follow a train if they share this fraction of its variance.
 MIN_RELAYED_FRACTION = 0.4
 
@@ -172,6 +174,7 @@ def confirm_suspect(
         attempt.sign * abs(effect) / scale,
         attempt.level,
         rng,
+        len(attempt.traces) + 1,
     )
     response = steps @ np.diff(schedule.astype(float), prepend=0, append=0) * (not is_variance)
     attempt.traces.append(_build_trace(ledger, channel, push, fit, response, window))
@@ -183,10 +186,8 @@ def confirm_suspect(
         if len(attempt.traces) > 1:  # The last train's own p-value ignores the earlier trains.
             edges = edges._replace(p_value=attempt.initial_level)
         return edges, attempt.traces
-    if (
-        edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level
-        and len(attempt.traces) < MAX_TRAIN_COUNT
-    ):
+    max_count = MAX_GROWING_TRAIN_COUNT if edges.next_level > attempt.initial_level else MAX_TRAIN_COUNT
+    if edges.next_level > MIN_LEVEL_FRACTION * attempt.initial_level and len(attempt.traces) < max_count:
         attempt.level, pair.attempt = edges.next_level, attempt
     else:
         channel.tests["failure_count"][suspect.test] += 1
