@@ -104,16 +104,3 @@ def test_fast_cohort_goes_first_only_if_the_requests_do_not_fit_before_the_deadl
     topology = build_topology(60, 30, list_channels=list_channels, max_held_fraction=0.5)
     plan = plan_round(topology, remaining_seconds=3600.0 * remaining_hours)
     assert {x.loop for x in plan.holds} == set(topology.senders_by_resource[f"tier0-{int(is_fast_first)}"])
-
-
-def test_frequent_faults_narrow_pulses_but_leave_half_of_their_information():
-    topology = build_topology(2, 2, list_channels=lambda _: (Channel("c", lag_seconds=120.0),))
-    plain, faulty = (
-        max(
-            x.end - x.start
-            for y in plan_round(topology, void_fraction=fraction).experiments
-            for x in y.pulses
-        )
-        for fraction in (0.0, 0.9)
-    )
-    assert 0.5 <= (faulty / plain) ** 2 < 0.7

@@ -169,8 +169,8 @@ def test_plans_respect_limits_and_constraints(scenario, constraints, blocked_res
         request = replace(
             request, demands={x: summarize_demand(topology, s) for x, s in sweep.states.items()}
         )
-        for void_fraction in (0.0, 0.4, 1.0):
-            request = replace(request, void_fraction=void_fraction)
+        for void_fraction, hazard in ((0.0, 0.0), (0.2, 1e-3), (0.4, 0.0), (0.4, 3e-3), (1.0, 1.0)):
+            request = replace(request, void_fraction=void_fraction, hazard_per_second=hazard)
             if constrained_plan := RoundPlanner(topology).plan_round(request):
                 check_fleet_limits(topology, constrained_plan)
                 check_constraints(topology, constrained_plan, request)

@@ -105,6 +105,7 @@ class RoundDemand:
     def __init__(self, fleet: FleetArrays, request: RoundRequest) -> None:
         self._fleet = fleet
         self.void_fraction = request.void_fraction
+        self.hazard_per_cell = request.hazard_per_second * fleet.cell_seconds
         self._read_constraints(request)
         self._read_payloads(request)
         # By sender, from 0 to 1: how much the sweep's duration matters more than its held time.

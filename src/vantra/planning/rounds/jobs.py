@@ -17,19 +17,20 @@ from vantra.planning.rounds.pulses import choose_pulses
 MAX_SATURATED_BLOCK_CELLS = 16
 # Probes share an experiment up to this fraction of a hold. Longer jobs leave more of a hold unused.
 MAX_JOB_FRACTION = 0.28
+MIN_SHARED_JOB_CELLS = 24  # Or up to this length, if that is more.
 
-# A fault voids a whole experiment. While that is frequent, a job repeats a part of about this length.
+# A fault voids a whole experiment, so one of length L completes with probability exp(-hazard * L). If its
+# information grows with L ** n, it yields the most per second at hazard * L = n - 1. Within the lag, n is 2
+# to 3. The upper end is not safe: a few rounds cannot measure a completion probability below exp(-2).
+MAX_EXPOSURE = 1.25
+# In pulse widths: what each further experiment of a block spends on its gap, its level and its edges.
+PART_OVERHEAD = 2.5
+# With more of the experiments lost, rounds are shorter, and each lock's jobs divide a round among them.
 MAX_PLAIN_VOID_FRACTION = 0.25
-PART_CELLS = 12
-# Its pulses narrow in proportion to the fraction of the parts that complete, down to this floor.
-# Within the lag, a pulse's information grows with the square of its width, so the floor keeps half of it.
-# Narrower ones use up a pair's experiments and false-alarm budget before they decide it.
-MIN_WIDTH_RATIO = 0.5**0.5
-# Where its locks would be idle, a job grows to this many times its length, and to at least this length.
+FAULTY_ROUND_CELLS = 200  # A crashed loop leaves its locks idle for the rest of the round.
+# A job then grows to at most this many times its length, or to this length if that is more.
 REDUNDANCY = 3.0
 MIN_REDUNDANT_CELLS = 60
-# The jobs of a lock grow only until they last this long together.
-MAX_REDUNDANT_LOAD_CELLS = 150
 
 
 class Blocks(NamedTuple):
@@ -167,6 +168,30 @@ def _shorten_saturated_blocks(
     )
 
 
+def _divide_blocks(blocks: Blocks, limits: _Limits, hazard_per_cell: float) -> Blocks:
+    """Return the part of each block that yields the most information per cell at `hazard_per_cell`."""
+    is_train = blocks.train_cell_counts > 0
+    max_widths = MAX_EXPOSURE / hazard_per_cell / np.where(is_train, MIN_CELL_COUNT, 1)
+    max_widths = np.maximum(max_widths, limits.phase_cells)
+    widths = round_up(np.minimum(blocks.width_cells, max_widths))
+    # This many widths minimize the sum of the fractions that the overhead and the faults take.
+    width_counts = np.sqrt(PART_OVERHEAD / (hazard_per_cell * widths))
+    min_counts = np.where(is_train, MIN_CELL_COUNT // 2, 1)
+    counts = round_nearest(np.minimum(np.maximum(width_counts / 2, min_counts), blocks.pulse_counts))
+    return blocks._replace(width_cells=widths, pulse_counts=counts, train_cell_counts=2 * counts * is_train)
+
+
+def _share_faulty_round(fleet: FleetArrays, senders: IntArray, lengths: IntArray) -> FloatArray:
+    """Return the lengths at which the jobs of each lock fill a round, as far as `REDUNDANCY` allows.
+
+    On an idle lock, repeated parts replace lost ones. On a busy lock, each job gets few parts, because a
+    crash loses the rest of a sender's job and all readings of a receiver's hold.
+    """
+    shares = lengths / compute_lock_loads(fleet, senders, lengths)
+    max_lengths = np.maximum(REDUNDANCY * lengths, MIN_REDUNDANT_CELLS)
+    return np.asarray(np.minimum(shares * FAULTY_ROUND_CELLS, max_lengths))
+
+
 def _assign_jobs(keys: IntArray, blocks: Blocks, limits: _Limits, max_lengths: FloatArray) -> IntArray:
     """Return each block's job. Consecutive blocks with equal `keys` share one as far as they fit."""
     jobs, job, last_key, total_length, total_count = [], -1, None, 0, 0
@@ -189,19 +214,11 @@ def shape_jobs(
     blocks = _shape_blocks(demand, requests, request_blocks, probes, limits)
     blocks = undivided = _shorten_saturated_blocks(fleet, demand, senders, blocks)
     max_lengths = np.minimum(
-        np.maximum(MAX_JOB_FRACTION * limits.total_cells, 2 * PART_CELLS), limits.total_cells
+        np.maximum(MAX_JOB_FRACTION * limits.total_cells, MIN_SHARED_JOB_CELLS), limits.total_cells
     )
-    if is_faulty := demand.void_fraction > MAX_PLAIN_VOID_FRACTION:
-        width_ratio = max((1 - demand.void_fraction) / (1 - MAX_PLAIN_VOID_FRACTION), MIN_WIDTH_RATIO)
-        widths = round_up(width_ratio * blocks.width_cells)
-        counts = np.maximum(
-            PART_CELLS // (2 * widths), np.where(blocks.train_cell_counts > 0, MIN_CELL_COUNT // 2, 1)
-        )
-        part_limits = limits._replace(
-            width_cells=widths, pulse_counts=np.minimum(counts, limits.pulse_counts)
-        )
-        blocks = _shape_blocks(demand, requests, request_blocks, probes, part_limits)
-        max_lengths = np.minimum(max_lengths, width_ratio * PART_CELLS)
+    if hazard := demand.hazard_per_cell:
+        blocks = _divide_blocks(blocks, limits, hazard)
+        max_lengths = np.minimum(max_lengths, np.sqrt(PART_OVERHEAD / hazard))
     block_jobs = _assign_jobs(keys // PROBE_KEY_COUNT, blocks, limits, max_lengths)
     starts = np.flatnonzero(np.diff(block_jobs, prepend=-1))
     leads, widths, gaps = (
@@ -211,20 +228,18 @@ def shape_jobs(
         np.add.reduceat(blocks.pulse_counts, starts),
         leads + np.add.reduceat(blocks.lengths, starts),
     )
-    part_counts = np.ones_like(lengths)
-    if is_faulty:
-        needed, periods = np.add.reduceat(undivided.lengths, starts), lengths + widths
-        cells = needed * np.maximum(
-            MAX_REDUNDANT_LOAD_CELLS / compute_lock_loads(fleet, senders[starts], needed), 1.0
-        )
-        cells = np.minimum(cells, np.maximum(REDUNDANCY * needed, MIN_REDUNDANT_CELLS))
-        part_counts = np.minimum(
-            round_nearest(cells / periods), np.minimum.reduceat(limits.total_cells, starts) // periods
-        )
-        part_counts = np.minimum(part_counts, limits.pulse_counts[starts] // pulse_counts.clip(min=1)).clip(
-            min=1
-        )
-        lengths = np.where(part_counts > 1, part_counts * periods, lengths)
+    total_cells, periods = np.minimum.reduceat(limits.total_cells, starts), lengths + widths
+    needed_cells = np.add.reduceat(undivided.lengths, starts)
+    if demand.void_fraction > MAX_PLAIN_VOID_FRACTION:
+        part_counts = round_nearest(_share_faulty_round(fleet, senders[starts], needed_cells) / periods)
+    else:
+        part_counts = round_nearest((needed_cells + widths) / periods)
+    part_counts = np.minimum(part_counts, total_cells // periods)
+    part_counts = np.minimum(part_counts, limits.pulse_counts[starts] // pulse_counts.clip(min=1)).clip(min=1)
+    # The next lease is granted within this job's closing phase, which it contaminates if it is then voided.
+    # One more cell prevents that, and pays if the expected loss is larger.
+    has_guard_cell = (demand.void_fraction * lengths > 1) & (lengths < total_cells)
+    lengths = np.where(part_counts > 1, part_counts * periods, lengths + has_guard_cell)
     is_train = blocks.train_cell_counts[starts] > 0
     jobs = Jobs(
         senders[starts],

@@ -13,15 +13,13 @@ from vantra.planning.rounds.arrays import (
 )
 from vantra.planning.rounds.demand import MAX_ROUND_CELLS, Requests, RoundDemand
 from vantra.planning.rounds.fleet import CROWDED_MEMBER_COUNT, FleetArrays
-from vantra.planning.rounds.jobs import MAX_PLAIN_VOID_FRACTION, Jobs
+from vantra.planning.rounds.jobs import FAULTY_ROUND_CELLS, MAX_PLAIN_VOID_FRACTION, Jobs
 from vantra.planning.rounds.participants import Participants, list_participants
 from vantra.planning.rounds.schedule import HOLD_OVERHEAD, Problem
 from vantra.planning.rounds.urgency import compute_urgencies
 
 # Below this fraction of first-pass jobs, a round starts before all of its loops have rested.
 SPARSE_ROUND_FRACTION = 0.03
-# While faults are frequent: a crashed loop leaves its locks idle for the rest of the round.
-FAULTY_ROUND_CELLS = 200
 # Cost of losing a mixed channel's window to another push, relative to the window's own cost.
 FIRST_COLLISION_COST = 2.5
 COLLISION_COST = 6.0
