@@ -17,7 +17,7 @@ FULL_BATCH_SECONDS = 3.0
 class VirtualAnalysisProcess(AnalysisProcess):
     """`pool` computes a result while its hold is queued and its batch lasts, and the simulation runs on."""
 
-    min_loop_count = 100
+    min_loop_count = 50  # A smaller fleet runs in one process, and an analysis takes no virtual time.
     batch_size = BATCH_SIZE
     pipeline_depth = 1
 
