@@ -19,11 +19,13 @@ CHUNK_BYTES = 512 * 1024
 _INLINE_FORMAT = b"\x01"
 _CHUNKED_FORMAT = b"\x02"
 _MANIFEST = struct.Struct(">QI")  # Generation and chunk count.
-_COMPRESSION_LEVEL = 1
+_MAX_SMALL_VALUE_BYTES = 128 * 1024
 
 
 def compress_value(value: bytes) -> bytes:
-    return zlib.compress(value, _COMPRESSION_LEVEL)
+    """Small values are many, and fill etcd. For a large one, the time that it blocks its caller matters."""
+    is_small = len(value) <= _MAX_SMALL_VALUE_BYTES
+    return zlib.compress(value, zlib.Z_DEFAULT_COMPRESSION if is_small else zlib.Z_BEST_SPEED)
 
 
 async def save_chunked(
