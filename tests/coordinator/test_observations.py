@@ -1,6 +1,7 @@
 """An observation is analysed once, and only after every lease that can affect it has ended."""
 
 import asyncio
+import gc
 import math
 import random
 
@@ -180,3 +181,20 @@ async def test_loop_cannot_submit_the_observation_of_another_loop(cluster):
     await asyncio.sleep(1)
     assert await load_state(cluster) == initial_state
     assert not (await read_outcome(cluster)).held_seconds
+
+
+@run_on_cluster
+async def test_waiting_observation_is_not_kept_decoded(cluster):
+    receiver, initial_state = await start_receiver(cluster)
+    await cluster.save_round("a")
+    observation = build_observation(cluster.plan)
+    observation.readings["load"][0] = 0.125  # Unlike the observations of other tests.
+    readings = tuple(observation.readings["load"])
+    receiver.send_message(SubmitObservation(observation))
+    del observation
+    await asyncio.sleep(0.3)
+    assert ObservationProcessed(1) not in receiver.received  # The lease of "a" can still be granted.
+    observations = [x for x in gc.get_objects() if type(x) is Observation]
+    assert readings not in [tuple(x.readings.get("load", ())) for x in observations]
+    await cluster.sleep_until(cluster.plan.end + 60)
+    assert (await load_state(cluster)).version == initial_state.version + 1

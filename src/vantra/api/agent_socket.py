@@ -130,6 +130,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
                 session.handle_message(message)
                 if isinstance(message, Hello):
                     limits.remove_pending_connection(writer.close)
+                del message  # An agent may send nothing for minutes after its observation.
     finally:
         limits.remove_pending_connection(writer.close)
         metrics.agent_connection_count -= 1

@@ -11,6 +11,7 @@ import ssl
 from collections.abc import Callable
 from contextlib import suppress
 
+from vantra.api.tls_buffers import release_receive_buffer
 from vantra.coordinator.tasks import RequestTasks
 
 logger = logging.getLogger(__name__)
@@ -45,7 +46,8 @@ async def accept_connections(
 
     async def complete_handshake(connection: socket.socket) -> None:
         with suppress(OSError):  # The transport has closed the socket.
-            await event_loop.connect_accepted_socket(create_protocol, connection, ssl=context)
+            transport, _ = await event_loop.connect_accepted_socket(create_protocol, connection, ssl=context)
+            release_receive_buffer(transport)
 
     listener.setblocking(False)
     due_time = 0.0

@@ -1,4 +1,4 @@
-"""Returns the memory of old reference cycles to the operating system.
+"""Returns free heap pages, and the memory of old reference cycles, to the operating system.
 
 A cancelled task group leaves the leader's round in a cycle, which only a full collection frees. A worker
 that serves agents accumulates little, because closed connections are freed by their reference counts.
@@ -23,6 +23,13 @@ PLANNER_COLLECTION_SECONDS = 60.0
 # A collection blocks the worker for up to 0.6 s in a large fleet, so it keeps this distance from a round.
 ROUND_MARGIN_SECONDS = 2.0
 MAX_DELAY_SECONDS = 400.0
+# Each round's buffers are spread over other free pages of the heap, which stay resident until a trim.
+TRIM_INTERVAL_SECONDS = 30.0
+
+
+async def _trim_heap() -> None:
+    if malloc_trim := getattr(ctypes.CDLL(None), "malloc_trim", None):  # Only glibc has it.
+        await asyncio.to_thread(malloc_trim, 0)
 
 
 class MemoryReclaimer:
@@ -32,7 +39,17 @@ class MemoryReclaimer:
         self._is_serving = is_serving
 
     async def run(self) -> None:
-        trim_heap = getattr(ctypes.CDLL(None), "malloc_trim", None)  # Only glibc has it.
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._collect_periodically())
+            group.create_task(self._trim_periodically())
+
+    async def _trim_periodically(self) -> None:
+        while True:
+            await asyncio.sleep(TRIM_INTERVAL_SECONDS * random.uniform(0.5, 1.5))
+            if not (self._is_serving and self._is_round_near()):
+                await _trim_heap()
+
+    async def _collect_periodically(self) -> None:
         interval_seconds = SERVER_COLLECTION_SECONDS if self._is_serving else PLANNER_COLLECTION_SECONDS
         event_loop, metrics = asyncio.get_running_loop(), self._metrics
         while True:
@@ -43,8 +60,7 @@ class MemoryReclaimer:
             if self._is_serving:
                 await self._wait_for_gap()
             gc.collect()
-            if trim_heap:
-                await asyncio.to_thread(trim_heap, 0)
+            await _trim_heap()
 
     async def _wait_for_gap(self) -> None:
         """Wait until there is no round, or else until no round is in its holds, or else for the maximum.

@@ -11,6 +11,7 @@ from vantra.coordinator.analysis.child import build_inputs
 from vantra.coordinator.analysis.hold_context import HoldContextReader
 from vantra.coordinator.analysis.outcomes import HoldReport
 from vantra.coordinator.analysis.pacing import AnalysisPacer
+from vantra.coordinator.analysis.packed_observation import PackedObservation, pack_observation
 from vantra.coordinator.analysis.recorder import save_recordings
 from vantra.coordinator.analysis.trial_logs import EtcdLogStorage, ItemLogStorage, RoundTrialLogs
 from vantra.coordinator.analysis.validation import describe_unusable_readings, validate_observation
@@ -38,10 +39,12 @@ from vantra.store.leases import parse_round_id
 
 # Progress messages wait for up to this event-loop time, so that their store requests are merged.
 PROGRESS_INTERVAL_SECONDS = 0.5
+# Several times what the nodes analyse for one worker at once, so that each free node finds work for itself.
+MAX_UNPACKED_OBSERVATIONS = 16 * BATCH_SIZE
 
 
-def _discard_readings(observation: Observation, reason: VoidReason) -> Observation:
-    return Observation(observation.loop, observation.round_id, 0.0, 0.0, [], [], {}, reason)
+def _discard_readings(observation: Observation, reason: VoidReason) -> PackedObservation:
+    return pack_observation(Observation(observation.loop, observation.round_id, 0.0, 0.0, [], [], {}, reason))
 
 
 @dataclass(frozen=True, slots=True)
@@ -84,6 +87,7 @@ class ObservationRouter:
         self._writer = BatchWriter(store, timing.retry_seconds)
         self._rounds: dict[int, _RoundState] = {}
         self._recording_limit = asyncio.Semaphore(BATCH_SIZE)
+        self._analysis_limit = asyncio.Semaphore(MAX_UNPACKED_OBSERVATIONS)
         self._progress_timer = BatchTimer()
         feed.add_listener(lambda _: self._drop_finished_rounds())
 
@@ -108,47 +112,49 @@ class ObservationRouter:
             )
 
     async def process_observation(
-        self, loop_id: str, incarnation: str, observation: Observation
+        self, loop_id: str, incarnation: str, packed: PackedObservation
     ) -> ObservationProcessed:
         """Return once the result is saved, or the observation is known to be of no use."""
-        if observation.loop != loop_id:
-            raise InvalidMessageError(
-                f"observation.loop={observation.loop[:130]!r} is not the session's loop"
-            )
-        feed, round_id = self._feed, observation.round_id
+        header = packed.header
+        if header.loop != loop_id:
+            raise InvalidMessageError(f"observation.loop={header.loop[:130]!r} is not the session's loop")
+        feed, round_id = self._feed, header.round_id
         active_round = feed.rounds.get(round_id) or await feed.load_round(round_id)
         if active_round is None or loop_id not in active_round.index.holds:
             self._statistics.counters["observations_discarded"] += 1
             return ObservationProcessed(round_id)
         state = self._open_round(active_round)
-        observation = self._replace_invalid_observation(observation, active_round.index)
-        held_seconds = observation.end - observation.start
-        if held_seconds and observation.start < await self._read_sole_writer_time(loop_id, incarnation):
-            observation = _discard_readings(observation, VoidReason.AGENT_RESTARTED)
-        report = HoldReport(held_seconds, observation.abort_reason, {})
+        header, _ = packed = self._replace_invalid_observation(packed, active_round.index)
+        held_seconds = header.end - header.start
+        if held_seconds and header.start < await self._read_sole_writer_time(loop_id, incarnation):
+            header, _ = packed = _discard_readings(header, VoidReason.AGENT_RESTARTED)
+        report = HoldReport(held_seconds, header.abort_reason, {})
         reader, retry_seconds = state.reader, self._timing.retry_seconds
-        await retry_store_errors(lambda: reader.publish_hold(observation, self._writer), retry_seconds)
-        trial_logs = await retry_store_errors(lambda: state.trial_logs.read_logs(observation), retry_seconds)
+        await retry_store_errors(lambda: reader.publish_hold(header, self._writer), retry_seconds)
+        trial_logs = await retry_store_errors(lambda: state.trial_logs.read_logs(header), retry_seconds)
         if len(active_round.index.holds) >= LARGE_LOOP_COUNT:
             await state.pacer.wait_for_turn()
-        context = await retry_store_errors(lambda: reader.read_context(observation), retry_seconds)
+        context = await retry_store_errors(lambda: reader.read_context(header), retry_seconds)
         context = replace(context, trial_logs=trial_logs)
         if active_round.index.plan.is_diagnosis:
             guard = active_round.retained_guard
             async with self._recording_limit:
                 await retry_store_errors(
-                    lambda: save_recordings(self._store, observation, context, report, guard), retry_seconds
+                    lambda: save_recordings(self._store, packed.unpack(), context, report, guard),
+                    retry_seconds,
                 )
         else:
-            await self._analyzer.analyze_hold(build_inputs(observation, context), report)
+            async with self._analysis_limit:
+                await self._analyzer.analyze_hold(build_inputs(packed.unpack(), context), report)
         return ObservationProcessed(round_id)
 
     async def _read_sole_writer_time(self, loop_id: str, incarnation: str) -> float:
         read_time = partial(self._incarnations.read_sole_writer_time, loop_id, incarnation)
         return await retry_store_errors(read_time, self._timing.retry_seconds)
 
-    def _replace_invalid_observation(self, observation: Observation, index: RoundIndex) -> Observation:
+    def _replace_invalid_observation(self, packed: PackedObservation, index: RoundIndex) -> PackedObservation:
         """An invalid observation counts as a refused hold, so that the round does not wait for another."""
+        observation = packed.unpack()
         try:
             validate_observation(observation, index)
         except InvalidMessageError as error:
@@ -157,7 +163,7 @@ class ObservationRouter:
             return _discard_readings(observation, VoidReason.MISSING_PHASE)
         if description := describe_unusable_readings(observation):
             self._faults.record_fault(observation.loop, description)
-        return observation
+        return packed
 
     def _open_round(self, active_round: ActiveRound) -> _RoundState:
         index, plan, clock = active_round.index, active_round.index.plan, self._clock

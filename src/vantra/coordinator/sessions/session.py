@@ -15,6 +15,7 @@ from weakref import WeakValueDictionary
 from msgspec.structs import astuple, replace
 
 from vantra.coordinator.analysis.observations import ObservationRouter
+from vantra.coordinator.analysis.packed_observation import pack_observation
 from vantra.coordinator.diagnosis.recommendations import Recommendations
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import Election
@@ -254,9 +255,10 @@ class Session:
                     None,
                 )
             case messages.SubmitObservation(observation):
+                packed = pack_observation(observation)
                 self._start_request(
                     (messages.SubmitObservation, observation.round_id),
-                    lambda: services.observations.process_observation(loop_id, incarnation, observation),
+                    lambda: services.observations.process_observation(loop_id, incarnation, packed),
                     messages.ObservationProcessed(observation.round_id),
                 )
             case messages.ReportTrials(round_id, log) if round_id == OPERATION_ROUND_ID:
