@@ -87,6 +87,8 @@ def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, NEUTRAL)], False, id="interrupted_ramp_back"),
         pytest.param([(161, OTHER_WRITER), (165, 17.8), (168, NEUTRAL)], False, id="back_from_other_values"),
         pytest.param([(161, OTHER_WRITER), (165, 17), (168, NEUTRAL)], True, id="beyond_other_values"),
+        pytest.param([(161, OTHER_WRITER), (165, 17.55), (225, NEUTRAL)], True, id="stays_near_other_values"),
+        pytest.param([(161, OTHER_WRITER), (165, 19.9), (225, NEUTRAL)], True, id="stays_near_own_values"),
         pytest.param([(161, NEUTRAL), (165, 19), (168, NEUTRAL)], True, id="no_other_writer"),
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, 22), (220, NEUTRAL)], True, id="second_pulse"),
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, 21.9), (220, NEUTRAL)], True, id="smaller_pulse"),

@@ -119,7 +119,9 @@ class PlantSafetyChecker:
             targets = grant.experiment.compute_pulse_values(loop)
             writes = [w for w in self._history.writes if w.loop == loop.id and w.actuation.token == token]
             for start, end in self._promises.pulses[sender, token][len(targets) :]:
-                if self._promises.has_other_writer(loop.id, start, start) and all(
+                if not self._promises.has_other_writer(loop.id, start, start):
+                    continue
+                if not self._is_stalled(loop, start, end) and all(
                     write.actuation not in targets
                     and any(
                         _is_step_back(loop, origin, write.actuation)
@@ -129,6 +131,19 @@ class PlantSafetyChecker:
                     if start <= write.time < end
                 ):
                     yield start, end
+
+    def _is_stalled(self, loop: Loop, start: float, end: float) -> bool:
+        """Return whether a ramp from `start` to `end` takes too long, although its agent could write."""
+        max_seconds = loop.compute_ramp_seconds() + self._settings.trial_seconds
+        return not (
+            end - start <= max_seconds + self._history.clock_errors[loop.id]
+            or self._promises.has_fault([loop.id], (*_PROCESS_FAULTS, *WRITE_FAULTS), start, end)
+            # The end of this fault kills one of the two processes.
+            or any(
+                fault.target == loop.id and fault.kind == Kind.DUPLICATE_PROCESS and start <= fault.end <= end
+                for fault in self._history.faults
+            )
+        )
 
     def _check_dwell_times(self, loop: Loop) -> Iterator[Violation]:
         """The dwell time applies at neutral and at a push's target, not to a ramp that is reversed."""
