@@ -4,6 +4,7 @@ import asyncio
 import logging
 import os
 import signal
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -14,7 +15,7 @@ from verification.campaign import machines
 from verification.campaign.faults import NAMESPACE_FAULTS
 from verification.campaign.network import enter_private_namespaces
 from verification.campaign.runner import FAULTS, CampaignOptions, run_campaign
-from verification.campaign.upgrade import run_upgrade
+from verification.campaign.upgrade import find_package_path, run_upgrade
 from verification.client import RecordingClient
 from verification.history import compact_logs, load_history, write_run_record
 from verification.plant_clock import measure_plant_clock
@@ -209,6 +210,13 @@ def check_upgrade(
     """Upgrade an old cluster node by node during a sweep. Check its history, stored maps and backup."""
     if not (old_installation / "bin/python").exists():
         raise typer.BadParameter(f"old_installation is {str(old_installation)!r}: must contain bin/python")
+    if (path := find_package_path(old_installation / "bin/python")) == find_package_path(
+        Path(sys.executable)
+    ):
+        raise typer.BadParameter(
+            f"old_installation is {str(old_installation)!r}: it imports the new release from {str(path)!r}; "
+            "install the earlier release in it, and unset PYTHONPATH"
+        )
     _require_absence(output_directory)
     options = CampaignOptions((), speed, node_count, worker_count, Workload(read_rate))
     defects = asyncio.run(run_upgrade(scenario_directory, output_directory, old_installation, options))

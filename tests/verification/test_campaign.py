@@ -3,10 +3,16 @@
 import ast
 import shutil
 import subprocess
+import venv
 from itertools import pairwise
 from pathlib import Path
 
+import pytest
+import typer
+
+import vantra
 import verification
+from verification.__main__ import check_upgrade
 from verification.campaign.deployment import VANTRA
 from verification.campaign.machines import SCHEDULED_FAULTS, draw_faults
 from verification.campaign.runner import CampaignOptions, run_campaign
@@ -45,6 +51,13 @@ def test_upgraded_data_may_gain_fields_but_lose_nothing():
         "pair: verdict: p_value is 'absent', expected None",
         "pair: verdict: tokens is [1], expected [1, 2]",
     ]
+
+
+def test_upgrade_refuses_an_old_installation_that_imports_the_new_release(tmp_path, monkeypatch):
+    venv.create(tmp_path / "old", symlinks=True)
+    monkeypatch.setenv("PYTHONPATH", str(Path(vantra.__file__).parents[1]))
+    with pytest.raises(typer.BadParameter, match="imports the new release"):
+        check_upgrade(tmp_path, tmp_path / "old", tmp_path / "history")
 
 
 async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_promises(tmp_path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import subprocess
 from collections.abc import Iterator
 from functools import partial
 from pathlib import Path
@@ -24,6 +25,12 @@ UPGRADED_SWEEP_ID = 2
 VOLATILE_FIELDS = frozenset({"revision", "next_cursor", "age_seconds"})
 
 logger = logging.getLogger(__name__)
+
+
+def find_package_path(interpreter: Path) -> Path:
+    """Return the file from which `interpreter` imports the product, in this process's environment."""
+    code = "import importlib.util; print(importlib.util.find_spec('vantra').origin)"
+    return Path(subprocess.check_output([interpreter, "-c", code], text=True).strip()).resolve()
 
 
 async def run_upgrade(
