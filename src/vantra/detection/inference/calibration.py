@@ -8,8 +8,9 @@ import numpy as np
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import Segment
 from vantra.detection.inference.noise_unit import update_unit
+from vantra.detection.inference.raw_scale import RawScale, compute_min_scale, estimate_scale
 from vantra.detection.signal.design import compute_median
-from vantra.detection.signal.kalman import MEDIAN_DEVIATION, score_noise
+from vantra.detection.signal.kalman import score_noise
 from vantra.detection.signal.noise import add_white_noise, fit_spectrum
 from vantra.detection.signal.regression import SegmentFit
 
@@ -22,22 +23,24 @@ MIN_SCALE_FRACTION = 0.4
 
 def initialize_noise(channel: ChannelState, segment: Segment) -> None:
     """Set a rough scale from the raw readings, so that the first fit can tell responses from noise."""
-    noise, differences = channel.model.noise, np.diff(segment.get_readings()[1])
-    noise.scale = noise.unit = max(
-        compute_median(np.abs(differences)) / MEDIAN_DEVIATION / math.sqrt(2), _compute_min_scale(channel)
-    )
+    noise = channel.model.noise
+    noise.scale = noise.unit = estimate_scale(channel, np.diff(segment.get_readings()[1]))
 
 
-def _compute_min_scale(channel: ChannelState) -> float:
-    """A change of one quantum must not pass for a spike, nor a rounding error for a response."""
-    segment = channel.model.segments[-1]
-    return max(channel.model.sensor.quantum / 3, 1e-12 * abs(segment.baseline), 1e-15)
+def reset_inflated_noise(channel: ChannelState, raw_scale: RawScale) -> None:
+    """Restart the noise model if the readings between edges are far calmer than its scale."""
+    noise = channel.model.noise
+    if noise.scale > raw_scale.upper_bound:
+        noise.scale = noise.unit = raw_scale.estimate
+        noise.spectrum, noise.spectrum_count = [], 0
 
 
-def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
+def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: RawScale) -> None:
     """Estimate the channel's spectrum, scale and noise unit."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
-    update_unit(channel, fits)
+    update_unit(channel, fits, raw_scale.upper_bound)
+    if not channel.is_calibrated:  # The unit then includes disturbed changes.
+        noise.unit = min(noise.unit, raw_scale.upper_bound)
     holds = [fit.get_residuals() for fit in fits]
     counts = np.array([fit.degrees_of_freedom for fit in fits])
     spectrum = channel.build_spectrum()
@@ -60,7 +63,7 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
     # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
     ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
     sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
-    floor = max(_compute_min_scale(channel), MIN_RELATIVE_NOISE * max(sizes))
+    floor = max(compute_min_scale(channel), MIN_RELATIVE_NOISE * max(sizes))
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
     noise.spectrum = add_white_noise(spectrum, 1 - (scale / noise.scale) ** 2)[:-1].tolist()
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, ChannelModel, Segment
 from vantra.detection.inference import calibration, neighbors, noise_unit
+from vantra.detection.inference.raw_scale import measure_raw_scale
 from vantra.detection.signal.design import subtract_curves
 from vantra.detection.signal.lines import find_lines
 from vantra.detection.signal.noise import is_red
@@ -120,11 +121,13 @@ class _Fitter:
         noise = self.model.noise
         if not noise.scale:
             calibration.initialize_noise(self.channel, self.model.segments[-1])
+        raw_scale = measure_raw_scale(self.channel)
+        calibration.reset_inflated_noise(self.channel, raw_scale)
         neighbors.drop_unused_logs(self.channel)
         for _ in range(MAX_NOISE_PASS_COUNT):
             previous = noise.scale
             if fits := self.fit_segments(self.model.segments):
-                calibration.update_noise(self.channel, fits)
+                calibration.update_noise(self.channel, fits, raw_scale)
                 self._fits = {}
             if abs(math.log(noise.scale / previous)) < math.log(MAX_SCALE_RATIO):
                 break

@@ -100,7 +100,7 @@ def _compute_activity(channel: ChannelState, fit: SegmentFit) -> FloatArray:
     return np.asarray(activities)
 
 
-def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray) -> NDArray[np.bool_]:
+def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray, max_scale: float) -> NDArray[np.bool_]:
     """Mark the outlying changes that a response explains.
 
     They lie beside a far larger response or a mistimed subtracted step, or at both edges of one pulse. The
@@ -108,7 +108,8 @@ def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray) -> NDArray[n
     """
     differences, steps = np.diff([fit.residuals, fit.design.subtracted])
     changes = np.abs(differences)
-    is_outlying = changes > OUTLIER_SCORE * compute_median(changes) / MEDIAN_DEVIATION
+    deviation = min(compute_median(changes) / MEDIAN_DEVIATION, math.sqrt(2) * max_scale / fit.design.scale)
+    is_outlying = changes > OUTLIER_SCORE * deviation
     limits = np.maximum(3 * maximum_filter1d(np.abs(steps), 3), MAX_MISFIT_FRACTION * activities)
     is_explained = changes < limits
     edges = (fit.design.times.searchsorted(fit.design.pulses[:, 1:3]) - 1).clip(0, len(changes) - 1)
@@ -116,9 +117,15 @@ def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray) -> NDArray[n
     return np.asarray(is_outlying & is_explained)
 
 
-def _drop_misfits(changes: FloatArray) -> FloatArray:
-    """Return the columns of `changes` without those beside large responses, if those are clearly larger."""
-    differences, _, activities, _ = changes
+def _compute_edge_activity(fit: SegmentFit) -> FloatArray:
+    """Rank the readings by how recent the last edge is, for responses that the fit has taken for noise."""
+    times, edges = fit.design.times, np.sort(np.append(fit.design.pulses[:, 1:3], -math.inf))
+    return np.asarray(2 * MAX_EXACT_ACTIVITY + 1 / (times - edges[edges.searchsorted(times) - 1]))
+
+
+def _drop_misfits(changes: FloatArray, activities: FloatArray) -> FloatArray:
+    """Return the columns of `changes` without those of high `activities`, if those are clearly larger."""
+    differences = changes[0]
     order = np.argsort(activities, kind="stable")
     count = int((activities <= MAX_EXACT_ACTIVITY).sum())
     count = count if count >= MIN_DIFFERENCE_COUNT else max(len(order) // 4, MIN_DIFFERENCE_COUNT)
@@ -205,7 +212,7 @@ def _estimate_acyclic_fraction(differences: FloatArray, indexes: FloatArray) -> 
 
 
 def _collect_differences(
-    channel: ChannelState, fits: Sequence[SegmentFit]
+    channel: ChannelState, fits: Sequence[SegmentFit], max_scale: float
 ) -> tuple[FloatArray, list[FloatArray], bool]:
     """Return changes between undisturbed residuals, the readings behind them, and whether they suffice.
 
@@ -225,12 +232,13 @@ def _collect_differences(
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
         activities = _compute_activity(channel, fit)[1:]
-        is_usable &= ~_mark_outlying_misfits(fit, activities) & ~_mark_spread_changes(channel, fit)
+        is_usable &= ~_mark_outlying_misfits(fit, activities, max_scale) & ~_mark_spread_changes(channel, fit)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
         indexes = np.arange(len(hidden)) + index_offset
         index_offset += len(residuals)
-        changes.append(np.array([np.diff(residuals), hidden, activities, indexes])[:, is_usable])
+        rows = np.diff(residuals), hidden, indexes, activities, _compute_edge_activity(fit)[1:]
+        changes.append(np.array(rows)[:, is_usable])
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:
             values = design.values + design.subtracted
@@ -250,7 +258,10 @@ def _collect_differences(
         )
         further = (x[:, rows[index + 1] & ~rows[index]] for x, rows in zip(changes, marks, strict=True))
         selected += [x for x in further if x.size and _is_consistent(x[0], limits, not index)]
-    differences, hidden, _, indexes = _drop_misfits(np.concatenate(_drop_dominant_hold(selected), axis=1))
+    kept = np.concatenate(_drop_dominant_hold(selected), axis=1)
+    for activity_row in (3, 4):
+        kept = _drop_misfits(kept, kept[activity_row])
+    differences, hidden, indexes = kept[:3]
     channel.model.noise.is_exposed = bool(2 * counts[0] < len(differences))
     variance = float(differences @ differences) / len(differences) / 2
     fraction = 1 - min(max(float(hidden.mean()) / (variance or 1.0), 0.0), MAX_HIDDEN_FRACTION)
@@ -297,10 +308,10 @@ def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
         noise.reference_unit = min(noise.reference_unit or math.inf, noise.unit)
 
 
-def update_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
-    """Estimate the noise unit, and the dither of a quantized sensor."""
+def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], max_scale: float) -> None:
+    """Estimate the noise unit, and the dither of a quantized sensor. `max_scale` bounds the noise's scale."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
-    differences, series, is_calibrated = _collect_differences(channel, fits)
+    differences, series, is_calibrated = _collect_differences(channel, fits, max_scale)
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
     if is_calibrated:
         _limit_unit(channel, fits)
