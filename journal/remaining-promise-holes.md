@@ -59,3 +59,18 @@ So the agent waits a trial, does nothing if the tuner has written, and with a re
 Schedules with one sender and only faults of its actuator and process found two more: a restart past the cap waited for a hung
 ramp, and no rest followed the end of another process's push. All of these are fixed. The hold cap of 309407 needed no change of the
 check, because the late write of neutral is now replaced.
+
+## The four failures from seed 900000
+
+| seed | cause | fix |
+| --- | --- | --- |
+| 909279 | A replacement gave its watchdog a new deadline, so that two ramps could not add up. With a dwell time, each restart extended the cap, without bound for a process that keeps crashing. | The deadline moves only once the restore is due. |
+| 902992 | A replacement's marker kept the old hold after its tuner had resumed, so the watchdog wrote neutral. | The marker drops the hold then. |
+| 902390 | A late write of neutral landed during a pause, and the next hold continued it. | A hold is refused while a late write may be in force. |
+| 904117 | The check took a watchdog's ramp from another writer's values toward neutral for a push. | The check accepts a step toward neutral from the values in force. |
+
+For 904117, dropping the token from such steps was rejected: another writer's value may lie on the push's own path, where the agent cannot tell them apart.
+
+Afterwards 7,000 schedules with two loops and 16 to 70 faults, nearly all of tuners, broke no safety check. Two left a pair undecided. Both senders had
+a reduced amplitude and a daily limit, and the planner took their `local_limit` refusals for a push below one step. In one, the agent had counted 52 pushes
+after failed writes. Such a refusal now only causes the usual backoff.

@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import build_fleet, build_loop
 from vantra.fleet.topology import Topology
@@ -33,3 +34,15 @@ def test_only_lasting_failures_cause_a_backoff_and_it_is_bounded(failures, expec
     assert [condition.reason for condition in constraints.conditions.get("a", ())] == expected
     assert constraints.loops["a"].is_available == (not expected)
     assert rules.compute_constraints(topology, status, 100.0 + MAX_BACKOFF_SECONDS).loops["a"].is_available
+
+
+@pytest.mark.parametrize(("max_pushes_per_day", "is_final"), [(None, True), (48, False)])
+def test_refusal_of_a_reduced_push_is_final_unless_a_daily_limit_explains_it(max_pushes_per_day, is_final):
+    loop = replace(build_loop("a"), max_pushes_per_day=max_pushes_per_day)
+    topology, ledger = Topology(build_fleet([loop])), SweepLedger(1)
+    for round_id in range(5):
+        usage = LoopUsage(100.0, 0.0, send_failure=VoidReason.LOCAL_LIMIT)
+        ledger.add_round(RoundUsage(round_id, 1, 100.0, loops={"a": usage}))
+    status = FleetStatus({"a": 0.0}, amplitudes={"a": 0.5})
+    constraints = SweepRules(SweepPolicy(), ledger).compute_constraints(topology, status, 101.0)
+    assert any(condition.is_final for condition in constraints.conditions["a"]) == is_final

@@ -57,9 +57,11 @@ def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool, trial
     return failures.last_time + min(seconds, max_seconds)
 
 
-def is_push_infeasible(account: SweepAccount) -> bool:
+def is_push_infeasible(account: SweepAccount, has_daily_limit: bool) -> bool:
     """Return whether the actuator holds but refuses or ignores the push, also after a backoff."""
     failures = account.send_failures
+    if has_daily_limit and failures.last_reason is VoidReason.LOCAL_LIMIT:
+        return False  # After failed writes, the agent may count more pushes than the planner, for a day.
     return (
         not account.hold_failures.count
         and failures.last_reason in (VoidReason.LOCAL_LIMIT, VoidReason.ACTUATOR_ERROR)

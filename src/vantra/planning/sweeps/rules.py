@@ -164,7 +164,7 @@ class SweepRules:
         amplitude = status.amplitudes.get(loop.id, 1.0)
         if amplitude < MIN_AMPLITUDE:
             detail = f"its push violates a guardrail even at an amplitude of {MIN_AMPLITUDE}"
-        elif amplitude < 1 and is_push_infeasible(account):
+        elif amplitude < 1 and is_push_infeasible(account, loop.max_pushes_per_day is not None):
             detail = f"a guardrail limits its amplitude to {amplitude:g}, which its actuator does not apply"
         else:
             return []
