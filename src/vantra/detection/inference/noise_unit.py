@@ -238,7 +238,7 @@ def _collect_differences(
         indexes = np.arange(len(hidden)) + index_offset
         index_offset += len(residuals)
         rows = np.diff(residuals), hidden, indexes, activities, _compute_edge_activity(fit)[1:]
-        changes.append(np.array(rows)[:, is_usable])
+        changes.append(np.array(rows, float)[:, is_usable])
         marks.append((is_quiet[:, 1:] & is_quiet[:, :-1])[:, is_usable])
         if channel.model.sensor.quantum:
             values = design.values + design.subtracted
