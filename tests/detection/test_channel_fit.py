@@ -176,24 +176,33 @@ def test_quantized_sensor_that_seems_stuck_keeps_its_noise_unit(quantum, transie
     assert channel.model.noise.unit == pytest.approx(np.hypot(1, quantum / 12**0.5), rel=0.1)
 
 
+def estimate_own_lag_effects(values):
+    """Return the effects and errors of 12 senders, which push for 5 trials from `4 + 8 * sender`."""
+    channel, senders = build_channel(), list(range(12))
+    channel.model.noise.scale = channel.model.noise.unit = 1.0
+    segment = replace(
+        build_segment(None, 0, [], noise=values),
+        looks=np.array([(x, 0, True) for x in senders], LOOK_DTYPE).tobytes(),
+        pulses=np.array([(x, 60 + 120 * x, 135 + 120 * x) for x in senders], PULSE_DTYPE).tobytes(),
+    )
+    model = channel.build_signal_model()
+    fit, _ = fit_competing_responses(SegmentFit(segment, channel.build_design(segment, model), model))
+    equations = LookEquations([fit], [1.0], senders, np.zeros((12, 1, 1, 2)), 1)
+    estimates = equations.estimate_effects(equations.sum_equations(np.ones((1, 12))), np.ones((12, 1, 1)))
+    return estimates.effects.ravel(), estimates.errors.ravel()
+
+
 def test_level_shifts_do_not_bias_effects_at_the_own_lag():
-    """The shifts of 4 noise units lie in three of the pulses. No sender has a response."""
-    senders, scores = list(range(12)), []
-    looks = np.array([(x, 0, True) for x in senders], LOOK_DTYPE).tobytes()
-    pulses = np.array([(x, 60 + 120 * x, 135 + 120 * x) for x in senders], PULSE_DTYPE).tobytes()
-    for seed in range(20):
-        rng, channel = np.random.default_rng(seed), build_channel()
-        noise = rng.normal(size=100) + np.repeat([0, 4, 0, 4], [22, 24, 24, 30])
-        segment = replace(build_segment(rng, 0, [], noise=noise), looks=looks, pulses=pulses)
-        channel.model.noise.scale = channel.model.noise.unit = 1.0
-        model = channel.build_signal_model()
-        fit, _ = fit_competing_responses(SegmentFit(segment, channel.build_design(segment, model), model))
-        equations = LookEquations([fit], [1.0], senders, np.zeros((12, 1, 1, 2)), 1)
-        effects, errors, _ = equations.estimate_effects(
-            equations.sum_equations(np.ones((1, 12))), np.ones((12, 1, 1))
-        )
-        scores += (effects / errors).ravel().tolist()
+    levels = np.repeat([0, 4, 0, 4], [22, 24, 24, 30])
+    noises = (np.random.default_rng(seed).normal(size=100) for seed in range(20))
+    scores = [np.divide(*estimate_own_lag_effects(levels + noise)) for noise in noises]
     assert np.sqrt(np.mean(np.square(scores))) < 1.0
+
+
+def test_weak_level_shift_at_a_pulse_edge_counts_toward_only_that_sender():
+    effects, _ = estimate_own_lag_effects(np.repeat([0.0, 3.0], [44, 56]))
+    assert effects[5] > 1
+    assert np.delete(effects, 5) == pytest.approx(0, abs=0.3)
 
 
 def test_a_few_trials_that_match_a_disturbance_give_no_curve():

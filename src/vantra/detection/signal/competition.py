@@ -10,8 +10,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.signal import kalman
-from vantra.detection.signal.design import NO_INDEX, Design
-from vantra.detection.signal.pooling import ANY_SENDER
+from vantra.detection.signal.design import Design
+from vantra.detection.signal.pooling import ANY_LOOK
 from vantra.detection.signal.regression import SegmentFit, list_penalties
 from vantra.detection.signal.responses import (
     MAX_EXCESS_TIME_CONSTANT_TRIALS,
@@ -44,7 +44,7 @@ def _insert_columns(
     design: Design,
     columns: FloatArray,
     deviations: FloatArray,
-    owners: NDArray[np.int64] | int,
+    owners: NDArray[np.int64],
     sources: NDArray[np.int64] | int,
 ) -> Design:
     indexes = np.full(len(deviations), len(design.looks))
@@ -119,10 +119,10 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
 def _refit_weak_shifts(fit: SegmentFit) -> SegmentFit:
     """Return the fit in which each weak, isolated level shift may be a part of a slow response.
 
-    It is still removed under the own lag, whose response the fit has offered in its place.
+    Under the own lag, it is removed for all senders but that of the nearest pulse edge, which it may be.
     """
     indexes = fit.extras[kalman.SHIFTS].nonzero()[0]
-    if not 0 < len(indexes) <= MAX_ISOLATED_COUNT:
+    if not 0 < len(indexes) <= MAX_ISOLATED_COUNT or not len(fit.design.pulses):
         return fit
     variances = fit.extras[kalman.SHIFTS, indexes]
     steps = 1.0 * (np.arange(len(fit.trials))[:, None] >= indexes)
@@ -130,7 +130,11 @@ def _refit_weak_shifts(fit: SegmentFit) -> SegmentFit:
     fractions = variances * np.multiply(*fit.project_series(steps)).sum(axis=0)[:-1]
     if not (is_weak := fractions < MIN_SHIFT_SCORE**2 * (1 - fractions)).any():
         return fit
-    design = _insert_columns(fit.design, steps[:, is_weak], np.sqrt(variances[is_weak]), ANY_SENDER, NO_INDEX)
+    design, lag = fit.design, fit.model.own_lag
+    times = design.times[indexes[is_weak]] - fit.model.trial_seconds / 2 - lag.total_seconds
+    pulses = np.abs(times[:, None, None] - design.pulses[:, 1:3]).min(axis=2).argmin(axis=1)
+    owners = design.owners[design.pulses[pulses, 0].astype(int)]
+    design = _insert_columns(design, steps[:, is_weak], np.sqrt(variances[is_weak]), owners, ANY_LOOK)
     return SegmentFit(fit.segment, design, fit.model)
 
 

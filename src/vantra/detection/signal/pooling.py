@@ -19,8 +19,8 @@ from vantra.experiment.lag import FloatArray
 
 # Prior deviation of a tuner's mean effect, relative to that of its probes.
 TUNER_MEAN_FRACTION = 0.5
-# The owner of a column that may be any sender's response, at another lag than the own one.
-ANY_SENDER = -2
+# The source of a column that may also be any other sender's response, at another lag than the own one.
+ANY_LOOK = -2
 IndexArray = NDArray[np.int64]
 
 
@@ -43,6 +43,7 @@ def _add_equations(
     covariance: FloatArray,
     coefficients: FloatArray,
     owners: IndexArray,
+    sources: IndexArray,
     is_own_lag: NDArray[np.bool_],
 ) -> None:
     """Add one segment to each sender's normal `equations`, with all other terms integrated out.
@@ -58,7 +59,10 @@ def _add_equations(
             end += 1
         # The design has columns for this sender too. Sweeping them out again restores what they absorbed.
         own = np.flatnonzero(owners == sender)
-        certain_count, own = len(own), np.append(own, np.flatnonzero(owners == ANY_SENDER))
+        certain_count, own = (
+            len(own),
+            np.append(own, np.flatnonzero((sources == ANY_LOOK) & (owners != sender))),
+        )
         offset, width = first * lag_count, (end - first) * lag_count
         restored = np.empty((len(own), width + 1 + len(own)))
         for index in range(len(own)):
@@ -234,6 +238,7 @@ class LookEquations:
                 fit.covariance,
                 fit.coefficients,
                 fit.design.owners,
+                fit.design.sources,
                 is_own_lag[present],
             )
 
