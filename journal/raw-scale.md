@@ -32,3 +32,27 @@ before and after. A fleet of 400 loops (`--exact-effects --seed 7301`) cost 1,84
 
 A further bound from second differences, in which a response under the own lag cancels, left the same 9 misses. Where it would matter, the neighbours'
 responses also hide the own lag.
+
+## Two more faults of small fleets
+
+400 further fleets of 2 to 6 loops varied the noise, shapes, trial period, cap and `min_effect` (1 to 50), with 2,863 couplings of at least 4 times `min_effect`.
+
+- **Equal responses to consecutive pulses** were fitted as a level shift with a spike in each gap, because the selection is greedy. With default settings that cleared
+  a coupling of 20 noise units. A fit with a shift and another disturbance is now repeated with the responses first, and the lower penalty wins.
+- **A false own delay.** On a channel that its loop does not move, the response to a neighbour's later pulse passed for a delayed own response. Every look was then
+  fitted under that delay, and one effect of 500 was sized at 33,773. A delay now counts only if it survives the neighbours' overlapping pulses as regressors.
+
+| | before | after both |
+| --- | --- | --- |
+| False own delays, from the second change | 55 | 13 |
+| Missed couplings | 19 | 12 |
+| Sizes off by 30% and three errors | 6 | 3 |
+| Held loop-hours | 4,705 | 4,648 |
+
+The two changes were not run separately. On eight kinds of `benchmarks/false_alarms.py` (`--pairs 24000 --first-seed 32000`), misses went from 4.3% to 3.7%,
+the cost from 7.0 to 7.1 hours a loop, and CPU time from 735 to 720 s.
+
+## Left
+
+Eleven of those 12 couplings were cleared, all with `min_effect` 50 on lagged channels whose every neighbour is coupled at 200 to 5,000 noise units. Such a channel
+never settles between pulses of one trial, so no change is free of a response.

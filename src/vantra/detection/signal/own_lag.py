@@ -4,6 +4,7 @@ An own pulse proves that a transient is the loop's. The decay at the start of a 
 provisional lag, because a burst of noise looks the same.
 """
 
+import copy
 import math
 from typing import NamedTuple
 
@@ -84,6 +85,16 @@ class _Transients:
                 series.T @ series, penalties, penalties < 0, freedoms, int(freedoms / 3)
             )
             self.fixed = np.vstack([columns[:, is_selected].T, self.fixed[-3:]])
+
+    def include_neighbors(self, pulses: FloatArray, lag: Lag) -> None:
+        """Include the undelayed responses to the neighbors' `pulses` that meet an own one under `lag`."""
+        starts, ends = self.pulses[1:, 1:3].T[..., None] + lag.delay
+        is_overlapping = ((pulses[:, 0] < ends) & (pulses[:, 1] > starts)).any(axis=0)
+        if is_overlapping.any():
+            lags = np.array([(lag.time_constant, 0.0)])
+            self.fixed = np.vstack(
+                [self._compute_columns(list_unit_pulses(pulses[is_overlapping]), lags).T, self.fixed]
+            )
 
     def weigh_readings(self, fit: _Fit) -> None:
         """Give less weight to stretches whose residuals are several times those of the calmest quarter."""
@@ -186,6 +197,16 @@ def _fit_beside_neighbors(transients: _Transients, pulses: FloatArray, trial_sec
     return transients.fit_grid(*np.array([[fit.lag.time_constant], [fit.lag.delay]]))
 
 
+def _is_imitated(transients: _Transients, fit: _Fit, neighbor_pulses: FloatArray) -> bool:
+    """Return whether the delayed own response of `fit` may be the response to the neighbors' later pulses."""
+    other = copy.copy(transients)
+    other.include_neighbors(neighbor_pulses, fit.lag)
+    if len(other.fixed) == len(transients.fixed):
+        return False
+    refit = other.fit_grid(np.array([fit.lag.time_constant]), np.array([fit.lag.delay]))
+    return not refit.quality >= MIN_QUALITY
+
+
 def _pool_lags(one: OwnLag, two: OwnLag, trial_seconds: float) -> OwnLag | None:
     """Return the weighted mean of two independent estimates, if they agree."""
     if not (one.lag and two.lag) or min(one.lag.time_constant, two.lag.time_constant) < trial_seconds:
@@ -228,6 +249,8 @@ def learn_own_lag(
         fit.quality < 3 / FINAL_ERROR and (len(pulses) or _has_misfit(fit))
     ):
         fit = _fit_beside_neighbors(transients, neighbor_pulses, trial_seconds)
+    if fit.lag.delay > trial_seconds / 2 and _is_imitated(transients, fit, neighbor_pulses):
+        fit = fit._replace(quality=0.0)
     if not fit.quality >= MIN_QUALITY:
         if known.is_verified or not len(pulses) or fit.residuals.std() * size > 2 * noise_unit:
             return known

@@ -12,7 +12,7 @@ from scipy.linalg import lapack
 
 from vantra.detection.evidence import Segment
 from vantra.detection.signal import kalman
-from vantra.detection.signal.design import LINE_COUNT, Design, SignalModel
+from vantra.detection.signal.design import FREE_DEVIATION, LINE_COUNT, Design, SignalModel
 from vantra.detection.signal.lines import MAX_SPAN_TRIALS
 from vantra.detection.signal.noise import Residuals
 from vantra.experiment.lag import FloatArray
@@ -34,6 +34,25 @@ def list_penalties(model: SignalModel, reading_count: int, column_count: int) ->
         -math.log(MIN_RESPONSE_RATE),
     )
     return penalties
+
+
+def _select_cheapest_terms(
+    rows: FloatArray, columns: FloatArray, values: FloatArray, precisions: FloatArray, penalties: FloatArray
+) -> FloatArray:
+    """Return the result of `kalman.select_terms`, or that with the responses first if its penalty is lower.
+
+    A greedy search can take equal responses to consecutive pulses for a level shift with a spike in each gap.
+    """
+    count, first = len(values), kalman.select_terms(rows, columns, values, precisions, penalties)
+    if not first[count : 2 * count].any() or np.count_nonzero(first[: 2 * count]) < 2:
+        return first
+    response_penalties = np.append(np.full(2 * count, np.inf), penalties[2 * count :])
+    is_response = kalman.select_terms(rows, columns, values, precisions, response_penalties)[2 * count :] != 0
+    if first[2 * count :][is_response].all():
+        return first
+    forced_precisions = np.maximum(precisions, is_response / FREE_DEVIATION**2)
+    second = kalman.select_terms(rows, columns, values, forced_precisions, penalties)
+    return second if penalties @ (second != 0) < penalties @ (first != 0) else first
 
 
 class SegmentFit:
@@ -62,7 +81,7 @@ class SegmentFit:
         penalties = list_penalties(model, count, len(design.deviations))
         precisions = (design.deviations > 0) / (design.deviations**2 + 1e-12)
         columns, values = self.whitened[:, :-1].copy(), self.whitened[:, -1].copy()
-        squares = kalman.select_terms(self.rows, columns, values, precisions, penalties) ** 2
+        squares = _select_cheapest_terms(self.rows, columns, values, precisions, penalties) ** 2
         self.disturbance_count = np.count_nonzero(squares[: 2 * count])
         if self.disturbance_count:
             extras[:2] += squares[: 2 * count].reshape(2, count)
