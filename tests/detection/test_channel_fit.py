@@ -20,6 +20,7 @@ from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.sensor import update_resolution
 from vantra.experiment import demand
 from vantra.experiment.lag import Lag
+from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
 from vantra.simulation.ideal_sweep import IdealSweep
 
@@ -280,6 +281,20 @@ def test_coupled_neighbor_holds_for_screening_only_if_it_reports_nothing(is_repo
     ledger.pairs[0].is_silent = not is_reporting
     rows = np.frombuffer(demand.decode_payload(build_payload(ledger)).neighbors, demand.NEIGHBOR_DTYPE)
     assert rows[["is_noisy", "is_covariate"]][rows["sender"] == 0].tolist() == [(not is_reporting, True)]
+
+
+@pytest.mark.parametrize(("held_fraction", "expected_count"), [(1.0, 9), (0.5, 1)])
+def test_silent_neighbors_above_the_held_limit_do_not_displace_a_coupled_one(held_fraction, expected_count):
+    scenario = build_scenario("abcdefghij", [], settings=Settings(max_held_fraction=held_fraction))
+    topology = Topology(scenario.fleet)
+    ledger = Ledger(topology, open_pairs(topology, "a", None, 1))
+    for pair in ledger.pairs:
+        pair.is_silent = True
+    model = ledger.channels[0].model
+    model.noise.is_unexplained, model.neighbors[0] = True, Neighbor(size=3.0)
+    rows = np.frombuffer(demand.decode_payload(build_payload(ledger)).neighbors, demand.NEIGHBOR_DTYPE)
+    assert rows["is_noisy"][0]
+    assert rows["is_noisy"].sum() == expected_count
 
 
 def test_uncalibrated_channel_does_not_wait_for_an_unmeasured_sender_alone():

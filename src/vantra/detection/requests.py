@@ -175,6 +175,9 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
                 rows["is_surveyed"][sender] = True
                 rows["is_noisy"][sender] = pair.is_silent and (is_uncalibrated or model.noise.is_unexplained)
                 rows["is_covariate"][sender] = model.noise.is_unexplained
+        # The planner holds none of them if they exceed the limit together with the receiver and a sender.
+        if ledger.settings.max_held_fraction < 1:
+            rows["is_noisy"] &= rows["is_noisy"].sum() + 2 <= demand.compute_held_limit(ledger.topology)
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
             must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
