@@ -304,3 +304,14 @@ def test_uncalibrated_channel_does_not_wait_for_an_unmeasured_sender_alone():
     tests["error"][tests["sender"] == 1] = 0.1  # Sender 0 may be excluded.
     requests = np.frombuffer(demand.decode_payload(build_payload(ledger)).requests, demand.REQUEST_DTYPE)
     assert set(requests["sender"].tolist()) == {0, 1}
+
+
+@pytest.mark.parametrize(("explored_count", "is_unexplained"), [(10, True), (90, False)])
+def test_neighbor_that_holds_does_not_explain_the_noise_of_a_hidden_one(explored_count, is_unexplained):
+    channel, rng = add_segments(build_channel(), build_segments(3, [])), np.random.default_rng(0)
+    channel.model.neighbors[0] = Neighbor(size=60.0, must_hold=True, loss=3.0, explored_count=200)
+    segment = build_segment(rng, 4, [], noise=5 * rng.normal(size=100))
+    held_until = TRIAL_SECONDS * (100 - explored_count)
+    explorers = [(0, -1.0, held_until, True, False), (1, 0.0, 0.0, False, False)]
+    segment.explorers = np.array(explorers, EXPLORER_DTYPE).tobytes()
+    assert add_segments(channel, [segment]).model.noise.is_unexplained == is_unexplained

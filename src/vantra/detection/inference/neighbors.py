@@ -262,6 +262,9 @@ def update_holds(channel: ChannelState, fit: SegmentFit) -> None:
             MIN_MISFIT_READING_COUNT / (neighbor.explored_count + 1), 1.0
         )
         neighbor.must_hold = neighbor.loss > limit
+    if cause is not None and neighbors[cause].must_hold:
+        # If its hold covered most readings and the noise remained, its misfit hides another neighbor.
+        is_explained &= 2 * variances[cause][1] > len(fit.trials)
     # The next hold examines every neighbor's trials. If they explain nothing, the noise has changed.
     noise.is_unexplained |= (
         not is_explained and loss > MAX_EXPOSURE_LOSS**2 and not explorers["has_log"].all()
