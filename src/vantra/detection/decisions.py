@@ -30,6 +30,8 @@ from vantra.protocol.verdicts import (
 
 MAX_EXPERIMENT_COUNT = 150
 MAX_EMPTY_COUNT = 10
+# A coarse sensor hides an effect of over half a quantum only at some levels, until its level drifts.
+MAX_COARSE_EMPTY_COUNT = 30
 MAX_FAILURE_COUNT = 8
 # Whole holds that one test may take on a channel whose lag is only bounded by default.
 MAX_UNKNOWN_LAG_HOLD_COUNT = 8
@@ -290,8 +292,11 @@ class Decisions:
         is_exhausted = np.array(
             [pair.experiment_count >= MAX_EXPERIMENT_COUNT for pair in ledger.pairs], bool
         )
+        may_drift = any(
+            x.model.sensor.is_coarse and 2 * x.min_effect > x.model.sensor.quantum for x in ledger.channels
+        )
         for sender, pair in enumerate(ledger.pairs):
-            if pair.empty_count >= MAX_EMPTY_COUNT:
+            if pair.empty_count >= (MAX_COARSE_EMPTY_COUNT if may_drift else MAX_EMPTY_COUNT):
                 self.abandon_pair(sender, empty_reason)
         for channel in ledger.channels:
             tests, is_uncleared = channel.tests, channel.mark_uncleared(channel.required_ranges)

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.budget import compute_next_level
 from vantra.detection.inference.neighbors import is_survey_due
@@ -85,11 +85,15 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
         for sender, neighbor in channel.model.neighbors.items():
             pair, tests = ledger.pairs[sender], channel.tests
             is_due = pair.is_confirmed and ledger.is_open[sender] and pair.sizing_count < MAX_SIZING_COUNT
-            if is_due and neighbor.sizing_seconds and len(tests):
-                row = int((tests["score"] * (tests["sender"] == sender)).argmax())
-                owner, _, effect, error, score = tests[row].item()[:5]
-                if owner == sender and score > 2 * VISIBLE_SCORE and error > MAX_RELATIVE_ERROR * abs(effect):
-                    unsized[sender] = Suspect(index, row)
+            if not (is_due and neighbor.sizing_seconds):
+                continue
+            rows = ((tests["sender"] == sender) & (tests["score"] > CERTAIN_SCORE)).nonzero()[0]
+            errors = tests["error"][rows] / np.abs(tests["effect"][rows])
+            if len(rows):
+                # The clearest probe shows the lag of all, but each has its own rounding error.
+                best = (errors if channel.model.sensor.is_coarse else tests["score"][rows]).argmax()
+                if errors[best] > MAX_RELATIVE_ERROR:
+                    unsized[sender] = Suspect(index, int(rows[best]))
     return unsized
 
 
