@@ -26,11 +26,12 @@ OWN_LAG_ERROR_WEIGHT = 0.05
 PRIOR_MULTIPLE = 3.0
 # The noise model is uncertain too, most of all at long periods. Errors grow by a factor from the first of
 # these, without a lag, to the second. It is halfway at a time constant of `SLOW_TRIALS`.
-NOISE_ERROR_FACTORS = (1.15, 1.5)
+NOISE_ERROR_FACTORS = (1.15, 1.7)
 SLOW_TRIALS = 20
 # A slow part is suspected from this probability. Short pushes cannot make even a large one probable, so also
-# if a push of `SLOW_TRIALS` is expected to raise the response by this fraction. A weak coupling exceeds that
-# with a probability of about 95% if its slow part is three times the fast one, and of 2% without one.
+# if a push of `SLOW_TRIALS` is expected to add this fraction of the effect, or of twice `min_effect` if that
+# is larger. At that size, about 95% of the slow parts of three times the fast one exceed it, and 2% of absent
+# ones. Each false suspicion costs about one held loop-hour.
 MIN_SLOW_PART_PROBABILITY = 0.1
 MIN_EXPECTED_INCREASE = 0.004
 # A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
@@ -246,13 +247,18 @@ def size_response(
     effects, errors = np.transpose(summaries)
     scores = np.abs(single.effects[best]) / np.sqrt(single.variances[best])
     slow_seconds, push_seconds, probe = 0.0, SLOW_TRIALS * channel.trial_seconds, scores.argmax()
-    increases = np.maximum(slow.effects[:, probe] / single.effects[best, probe], 0.0) - 1
+    effect = single.effects[best, probe]
+    increases = np.maximum(slow.effects[:, probe] * np.sign(effect), 0.0) - abs(effect)
+    increases /= max(abs(effect), 2 * channel.min_effect)
     increase = slow_probabilities @ (increases * -np.expm1(-push_seconds / slow.lags[:, 1, 0]))
     if slow_probabilities.sum() > MIN_SLOW_PART_PROBABILITY or increase > MIN_EXPECTED_INCREASE:
         # Two errors reach the effect with a slow part, until longer pushes have measured or excluded it.
         totals = np.average(slow.effects, axis=0, weights=slow_probabilities)
         errors = np.maximum(errors, np.abs(totals - effects) / 2)
         slow_seconds = float(slow.lags[slow_probabilities.argmax(), 1, 0])
+    # Averaging leaves this part of a rounding error: the first harmonic of its sawtooth, damped by the noise.
+    sensor = channel.model.sensor
+    errors = np.hypot(errors, sensor.quantum / math.pi * math.exp(-2 * (math.pi * sensor.dither) ** 2))
     slowness = lag.time_constant / (lag.time_constant + push_seconds)
     return SizedResponse(
         lag,
