@@ -89,3 +89,11 @@ def test_baseline_excludes_the_subtracted_exploration_of_a_strong_neighbor():
         verdicts = IdealSweep(build_scenario("abcdef", couplings, "xy"), seed).run_rounds()
         baselines = [verdicts[sender, "f"].baseline for sender in "abcd"]
         assert baselines == pytest.approx([MODEL.offset] * 4, abs=3)
+
+
+def test_suspect_has_the_size_that_its_train_will_show_and_an_error_that_covers_its_slow_part():
+    hold, channel = Hold(8), build_channel()
+    response = 10 * hold.compute_response() + 30 * hold.compute_response(Lag(300.0))
+    hold.is_cleared(channel, response + hold.draw_noise(0), has_train=True)
+    effect, error = channel.tests[["effect", "error"]][0].item()
+    assert effect < 20 and effect + 2 * error > 35

@@ -223,14 +223,19 @@ def _write_visible_response(
     gains, own_lag = fit.log_likelihoods[row], channel.own_lag
     member, is_sender = int(select_member(gains)), fit.rows == row
     is_strong = channel.is_lagged and tests["score"][is_selected].max() > 2 * CERTAIN_SCORE
-    is_reported = context.pairs[sender].is_confirmed or sender in context.train_senders
+    is_confirmed = context.pairs[sender].is_confirmed
+    is_reported = is_confirmed or sender in context.train_senders
     if member or is_strong or is_reported or channel.model.sensor.is_coarse:
         sizes = np.zeros(max(len(channel.list_probe_factors(sender)), 1 + int(probes[is_sender].max())))
         is_finite = is_sender & np.isfinite(fit.errors[:, member])
         sizes[probes[is_finite]] = np.abs(fit.effects[is_finite, member])
         start = Lag(*fit.family.lags[member].tolist())
         score = float((np.abs(fit.effects) / fit.errors)[is_sender, member].max())
-        response = size_response(channel, fit.fits, fit.weights[:, row], sender, start, sizes, score)
+        response = size_response(
+            channel, fit.fits, fit.weights[:, row], sender, start, sizes, score, is_confirmed
+        )
+        # Drift imitates a slow part, and the spectrum may be from too few readings to have shown it.
+        channel.model.noise.is_stale |= is_confirmed and bool(response.slow_seconds)
         if response.lag != own_lag and (member or response.lag_gain > LAG_PENALTY):
             neighbor.lag = response.lag
         is_slow = response.lag.time_constant > 2 * own_lag.total_seconds + channel.trial_seconds

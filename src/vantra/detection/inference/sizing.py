@@ -219,8 +219,12 @@ def size_response(
     start: Lag,
     sizes: FloatArray,
     score: float,
+    is_confirmed: bool,
 ) -> SizedResponse:
-    """`weights` are by fit. `sizes` are the effects by probe under `start`, and `score` is their largest."""
+    """`weights` are by fit. `sizes` are the effects by probe under `start`, and `score` is their largest.
+
+    Until the pair `is_confirmed`, a slow part only widens the errors, because a train expects a single lag.
+    """
     is_used = [sender in fit.design.looks["sender"] for fit in fits]
     fits = [fit for fit, x in zip(fits, is_used, strict=True) if x]
     weights = weights[is_used] * min(MAX_SCORE / score, 1.0) ** 2
@@ -237,8 +241,11 @@ def size_response(
     log_prior = math.log(SLOW_PART_ODDS) + total - single.log_likelihoods[best]
     slow = sizer.fit_slow_parts(lag, np.abs(single.effects[best]), log_prior, total)
     probabilities = softmax(np.append(posterior, slow.log_likelihoods + slow.log_priors))
+    slow_probabilities = probabilities[len(single.lags) :]
+    if not is_confirmed:
+        probabilities = np.append(softmax(posterior), np.zeros(len(slow.lags)))
     error_probabilities = np.append(OWN_LAG_ERROR_WEIGHT * probabilities[0], probabilities[1:])
-    is_kept, slow_probabilities = probabilities > NEGLIGIBLE_PROBABILITY, probabilities[len(single.lags) :]
+    is_kept = probabilities > NEGLIGIBLE_PROBABILITY
     means, variances = (np.concatenate(x)[is_kept].T for x in zip(single[3:], slow[3:], strict=True))
     summaries = [
         _summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
