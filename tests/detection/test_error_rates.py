@@ -301,3 +301,16 @@ def test_hold_cap_too_short_for_a_sufficient_pulse_still_decides_every_pair():
     kind = SignalKind(model, declared_lag_seconds=112.5, max_hold_seconds=630)
     scenario = build_uniform_scenario(kind, Settings(), 14, 0.2, 2, 0)
     assert len(IdealSweep(scenario, 0).run_rounds()) == 14 * 13
+
+
+def test_pulses_that_need_many_holds_fill_them():
+    """The widest pulse has the most gain per second, but only one fits between its references."""
+    model = ChannelModel(1, 100, 1000, time_constant_seconds=90, ar_sigma=2, ar_seconds=200)
+    sweep = IdealSweep(build_uniform_scenario(SignalKind(model), Settings(), 14, 0.2, 2, 0), 0)
+    sweep.run_rounds(10)
+    pushed_seconds = 0.0
+    for _ in range(10):
+        plan = sweep.plan_round()
+        pushed_seconds += sum(pulse.end - pulse.start for x in plan.experiments for pulse in x.pulses)
+        sweep.analyze_holds(sweep.execute_round(plan))
+    assert pushed_seconds > 0.4 * 10 * Settings().max_hold_seconds

@@ -16,8 +16,9 @@ OVERHEAD_FACTOR = 1.2
 IDLE_FACTOR = 1.7
 # Pulses serve at least this fraction of some request if they can, or a hard one would be deferred forever.
 MIN_SERVED_FRACTION = 0.9
-# If the cheapest pulses serve less than this of every request, they only defer to pulses that do not fit.
-NEGLIGIBLE_FRACTION = 0.05
+# If the cheapest pulses serve less than this of every request, several holds are needed at any width. The
+# width with the most gain per hold then needs the fewest.
+MULTIPLE_HOLD_FRACTION = 0.5
 
 
 @compile_kernel
@@ -43,10 +44,11 @@ def _choose_pulses(
             width, count = max(widths[index], min_width), 1
             if width > max(max_width, min_width):
                 break
-            if best_fraction < NEGLIGIBLE_FRACTION and width <= max_cells:
-                rate = 0.0
+            if best_fraction < MULTIPLE_HOLD_FRACTION and width <= max_cells:
+                # The senders' pulses follow each other, and the references take one more width.
+                rate, pulses_per_hold = 0.0, max((max_cells - width) // (width + min_width), 1.0)
                 for request in range(offsets[group], offsets[group + 1]):
-                    rate += gains[rows[request], 0, index] / needs[request, 0] / width
+                    rate += pulses_per_hold * gains[rows[request], 0, index] / needs[request, 0]
                 if rate > best_rate:
                     best_rate, efficient_width = rate, width
             while count <= max_count and (2 * count - 1) * width <= max_cells:
@@ -69,8 +71,9 @@ def _choose_pulses(
                     best_cost, result[group, 0], result[group, 1] = cost, width, count
                     best_fraction = max_fraction
                 count += 1 + count // 3
-        if best_fraction < NEGLIGIBLE_FRACTION and 0 < result[group, 0] < efficient_width:
-            result[group, 0], result[group, 1] = efficient_width, 1
+        if best_fraction < MULTIPLE_HOLD_FRACTION and result[group, 0] and efficient_width:
+            result[group, 0] = efficient_width
+            result[group, 1] = min((max_cells // efficient_width + 1) // 2, max_count)
     return result
 
 
