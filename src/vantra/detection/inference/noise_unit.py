@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d
 
-from vantra.detection.channel import ChannelState
+from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.inference.neighbors import list_curves
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, compute_median
@@ -73,7 +73,8 @@ def _mark_spread_changes(channel: ChannelState, fit: SegmentFit) -> NDArray[np.b
     indexes, is_found = channel.find_tests(fit.design.looks)
     is_spread = is_found & channel.mark_uncleared(channel.planned_ranges)[indexes]
     if is_spread.any():
-        is_spread &= measure_spreads(fit, channel.model.noise.scale)[:, 0] > 0
+        # A single spike of heavy-tailed noise rarely gains this much.
+        is_spread &= measure_spreads(fit, channel.model.noise.scale)[:, 0] > VISIBLE_SCORE**2 / 2
     is_pushed = fit.design.own_lag_responses @ is_spread > NEUTRAL_FRACTION
     return np.asarray(is_pushed[1:] | is_pushed[:-1])
 
