@@ -32,6 +32,7 @@ MAX_EXPERIMENT_COUNT = 150
 MAX_EMPTY_COUNT = 10
 # A coarse sensor hides an effect of over half a quantum only at some levels, until its level drifts.
 MAX_COARSE_EMPTY_COUNT = 30
+MIN_DRIFTING_DITHER = 0.05  # In quanta. With less noise, the readings have shown no drift to wait for.
 MAX_FAILURE_COUNT = 8
 # Whole holds that one test may take on a channel whose lag is only bounded by default.
 MAX_UNKNOWN_LAG_HOLD_COUNT = 8
@@ -293,7 +294,10 @@ class Decisions:
             [pair.experiment_count >= MAX_EXPERIMENT_COUNT for pair in ledger.pairs], bool
         )
         may_drift = any(
-            x.model.sensor.is_coarse and 2 * x.min_effect > x.model.sensor.quantum for x in ledger.channels
+            x.model.sensor.is_coarse
+            and x.model.sensor.dither >= MIN_DRIFTING_DITHER
+            and 2 * x.min_effect > x.model.sensor.quantum
+            for x in ledger.channels
         )
         for sender, pair in enumerate(ledger.pairs):
             if pair.empty_count >= (MAX_COARSE_EMPTY_COUNT if may_drift else MAX_EMPTY_COUNT):
