@@ -10,10 +10,11 @@ import numpy as np
 from numpy.typing import NDArray
 
 from vantra.detection.signal import kalman
-from vantra.detection.signal.design import Design
+from vantra.detection.signal.design import Design, SignalModel
 from vantra.detection.signal.pooling import ANY_LOOK
 from vantra.detection.signal.regression import SegmentFit, list_penalties
 from vantra.detection.signal.responses import (
+    MAX_EXCESS_DELAY_TRIALS,
     MAX_EXCESS_TIME_CONSTANT_TRIALS,
     MAX_LONG_DELAY_TRIALS,
     compute_responses,
@@ -57,6 +58,12 @@ def _insert_columns(
     )
 
 
+def _compute_max_delay(model: SignalModel, sender: int) -> float:
+    if sender in model.neighbors and model.neighbors[sender].is_confirmed:
+        return model.get_lag(sender).delay + MAX_EXCESS_DELAY_TRIALS * model.trial_seconds
+    return np.inf
+
+
 def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     """Return the design with the responses that replace disturbances, and their looks and lags."""
     design, model = fit.design, fit.model
@@ -79,6 +86,9 @@ def _select_responses(fit: SegmentFit) -> tuple[Design, list[tuple[int, Lag]]]:
     # A candidate changes at a disturbance, and is longer than a spike, from which no reading would tell it.
     changes = np.abs(np.diff(candidates, axis=0, prepend=candidates[:1]))
     is_near = changes[is_disturbed].max(axis=0) > changes.max(axis=0) / 2
+    # A train has shown the delay of a confirmed response, so a much later edge has another cause.
+    max_delays = [_compute_max_delay(model, sender) for sender in design.looks["sender"][looks].tolist()]
+    is_near &= (lags[:, 1] <= np.array(max_delays)[:, None]).ravel()
     indexes = (is_near & (candidates.sum(axis=0) > MAX_SPIKE_READINGS * candidates.max(axis=0))).nonzero()[0]
     if not len(indexes):
         return design, []
