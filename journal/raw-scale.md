@@ -41,6 +41,7 @@ responses also hide the own lag.
   a coupling of 20 noise units. A fit with a shift and another disturbance is now repeated with the responses first, and the lower penalty wins.
 - **A false own delay.** On a channel that its loop does not move, the response to a neighbour's later pulse passed for a delayed own response. Every look was then
   fitted under that delay, and one effect of 500 was sized at 33,773. A delay now counts only if it survives the neighbours' overlapping pulses as regressors.
+  A rise whose fall is not read was added to those later, when a neighbour's exploration at the end of a hold passed for a delay of 217 s. The table predates that.
 
 | | before | after both |
 | --- | --- | --- |

@@ -50,3 +50,11 @@ def test_delayed_own_response_that_no_neighbor_explains_is_verified():
     lags = [learn_lag([(113, 128), (143, 158)], 0, seed) for seed in range(20)]
     delays = [own.lag.delay for own in lags if own.is_verified]
     assert delays == pytest.approx([45] * len(lags), abs=TRIAL_SECONDS / 2 + 1)
+
+
+def test_exploration_at_the_end_of_a_hold_is_no_delayed_own_response():
+    times, own_pulses = TRIAL_SECONDS * np.arange(1, 43), np.array([(180.0, 255), (285, 345), (405, 465)])
+    values = np.random.default_rng(0).normal(size=len(times))
+    values[-2:] += 50_000, 56_000
+    own = learn_own_lag(OwnLag(), times, values, own_pulses, np.empty((0, 2)), TRIAL_SECONDS, 1.0, 0.0)
+    assert not own.is_verified

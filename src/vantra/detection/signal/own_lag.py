@@ -86,15 +86,19 @@ class _Transients:
             )
             self.fixed = np.vstack([columns[:, is_selected].T, self.fixed[-3:]])
 
-    def include_neighbors(self, pulses: FloatArray, lag: Lag) -> None:
-        """Include the undelayed responses to the neighbors' `pulses` that meet an own one under `lag`."""
-        starts, ends = self.pulses[1:, 1:3].T[..., None] + lag.delay
-        is_overlapping = ((pulses[:, 0] < ends) & (pulses[:, 1] > starts)).any(axis=0)
-        if is_overlapping.any():
-            lags = np.array([(lag.time_constant, 0.0)])
-            self.fixed = np.vstack(
-                [self._compute_columns(list_unit_pulses(pulses[is_overlapping]), lags).T, self.fixed]
-            )
+    def include_imitations(self, neighbor_pulses: FloatArray, lag: Lag) -> None:
+        """Include what could pass for an own response under `lag`.
+
+        That is the undelayed response to a neighbor's pulse at that time, and a rise whose fall is not read.
+        """
+        edges = self.pulses[1:, 1:3] + lag.delay
+        is_overlapping = (neighbor_pulses[:, 0] < edges[:, 1:]) & (neighbor_pulses[:, 1] > edges[:, :1])
+        pulses = np.vstack(
+            [neighbor_pulses[is_overlapping.any(axis=0)], edges[edges[:, 1] >= self.times[-1]]]
+        )
+        if len(pulses):
+            columns = self._compute_columns(list_unit_pulses(pulses), np.array([(lag.time_constant, 0.0)]))
+            self.fixed = np.vstack([columns.T, self.fixed])
 
     def weigh_readings(self, fit: _Fit) -> None:
         """Give less weight to stretches whose residuals are several times those of the calmest quarter."""
@@ -198,9 +202,9 @@ def _fit_beside_neighbors(transients: _Transients, pulses: FloatArray, trial_sec
 
 
 def _is_imitated(transients: _Transients, fit: _Fit, neighbor_pulses: FloatArray) -> bool:
-    """Return whether the delayed own response of `fit` may be the response to the neighbors' later pulses."""
+    """Return whether the delayed own response of `fit` may have another cause."""
     other = copy.copy(transients)
-    other.include_neighbors(neighbor_pulses, fit.lag)
+    other.include_imitations(neighbor_pulses, fit.lag)
     if len(other.fixed) == len(transients.fixed):
         return False
     refit = other.fit_grid(np.array([fit.lag.time_constant]), np.array([fit.lag.delay]))
