@@ -59,6 +59,26 @@ Peak bytes a loop in etcd's current keys, from `benchmarks/store_size.py` at d5b
 15.7 and 18.8 KB on varied seed 12. Varied seed 205 reached 18.1 KB in one sweep at cce294e. Half to three quarters of it is the receivers' records, which grow with
 the number of senders, so a fleet with about twice as many senders per loop would pass 25 KB.
 
+## Pages in use
+
+At 40,000 loops, etcd's pages in use peaked at 47 KB a loop. We watched every write of 2,000 loops (seed 811) for 13 rounds. The current keys grew from 5.3 to 9.9 KB a loop:
+7.6 were receivers' records, 1.2 demands and 0.3 status codes. Two thirds of a late record are verdicts, and a fifth is the durable part of its channels.
+Every save rewrites the record and the demand, which are four fifths of the history. Leases and locks add under 1 KB a loop and round.
+
+The pages in use were about 1.45 times the current and the retained bytes together. At 440 saves a second, that gives 29 to 33 KB just after a compaction to 90 to 120 s,
+and 47 KB when the next one comes 100 s later, as in the large run. With a retention of 5 minutes and rounds of about a minute, the 2,000 loops reached 83 KB.
+
+| option | bytes of a record after about 5, 8 and 13 rounds | decision |
+| --- | --- | --- |
+| zlib level 1 | 4,530; 6,176; 7,418 | |
+| Level 6 for values of up to 128 KB | 3,780; 5,215; 6,352 | Chosen in cfeff7e. It costs 0.3 ms a save, and every release reads it. |
+| Level 9 | 3,691; 5,097; 6,203 | It costs 1.6 to 2.7 ms. |
+| Level 6, and tests stored by column | 3,584; 5,037 | Too little for another layout. |
+| Compressed gains in the demand | 0.6 KB less in each demand | The planner of e847266 could not read them during an upgrade. |
+
+That should lower the peak to about 42 KB (calculated), so **the target of 25 KB is still missed**. The documented retention of 90 s alone keeps a whole round's saves at that speed.
+Meeting it needs verdicts outside the rewritten record, which is a new stored format, and more frequent compactions, which [delay saves](overload.md#changes).
+
 ## Throughput
 
 `benchmarks/analysis_throughput.py`: 2,000 loops (seed 5) at speed 40, three nodes of two workers and the load on one virtual machine of 8 AMD EPYC cores.

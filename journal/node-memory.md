@@ -31,3 +31,29 @@ temporary arrays stayed allocated. Start-up now plans a whole round of two loops
 A receiver keeps its readings: 5 to 8 KB a hold, and 39 KB after nine rounds. Inside its state, they would be
 rewritten with every save, 1.5 GB in such a round. Each hold now has its own key, is written once, and compresses to 55%.
 Compressing the demand's tables saves another 3 KB in each early save.
+
+## Growth over a sweep
+
+In the [long run](overload.md#the-long-run), a node's workers grew from 1.7 GB to between 3.5 and 5.6. We expected a leak of finished rounds, and found none.
+On three nodes with 2,000 loops, a worker had one round in memory and no garbage in cycles. Yet it grew from 190 to 265 MB in 13 rounds, while its allocated
+heap stayed near 100 MB. The allocators keep the pages of each peak:
+
+| cause | evidence | change in 0f6b5cc |
+| --- | --- | --- |
+| Nearly all observations of a round wait at once, as lists of Python floats. | 1.35 million objects for one worker's 2,000 loops, and 130 MB more after round 1 | They wait encoded, and at most 256 are decoded. |
+| uvloop allocates 256 KB for each TLS connection. In a new heap those pages are untouched, but after a reconnection many are already resident. | 2,000 connections allocate 510 MB. After 6,000 reconnections and a trim, the worker had 507 MB instead of 247. | The buffer's pages are released after the handshake. |
+| The heap was trimmed once an hour. | A trim freed 36 MB of that worker. | It is trimmed about every 30 s, outside the holds of rounds. |
+
+A cluster on the loopback address has no TLS, so it hides the second cause. A fixed `M_MMAP_THRESHOLD` would keep most buffers out of the heap, but uvloop also
+allocates 256 KB for each read, which would then cost system calls. It was not tried.
+
+One worker, with TLS forced on and a separate planner, served 2,000 loops (seed 811) at speed 40. In rounds 2 and 3, half of its connections were aborted twice.
+The versions ran side by side, three times, and the changes were measured together.
+
+| peak anonymous memory, MB | before | after |
+| --- | --- | --- |
+| Round 1 | 380, 383, 397 | 297, 299, 297 |
+| Round 3, after 4,000 reconnections | 521, 509, 510 | 398, 401, 388 |
+
+With its agents connected and no round yet, the worker had about 245 MB, so the growth fell by 44%. Four workers save 0.5 GB. If the share holds for the
+long run's 1.8 GB on a node that does not plan, they save 0.8 GB. Neither brings 10.2 GB to 8, and **40,000 loops were not measured again**.

@@ -114,8 +114,13 @@ Half of the 23,252 voids were late pushes. From round 17 on we recorded the time
 That is a correlation, and rounds 6 to 15, of which seven exceeded 2% without a fault, have no such record. Round 14 had mostly late grants.
 Three small late rounds voided half of their experiments. The run should be repeated on dedicated load machines.
 
+Its agents kept their markers in memory, so the [slow marker saves](stop-latency.md#that-queue-made-pushes-late-on-a-slow-disk) are not the cause. We considered
+accepting a late rise, which only shortens a pulse, and did not build it. A stall is as likely to hit a fall, which prolongs the push, and one late edge voids the experiment.
+In real time, the tolerance of half a trial is 7.5 s instead of 0.19.
+
 etcd's pages in use peaked at 47 KB a loop, and were at most 32 just after compactions. `benchmarks/store_size.py` counts only current keys and values, so it
-shows neither history nor partly filled pages. Workers grew from 1.7 GB a node to between 3.5 and 5.6; we did not find out what they keep.
+shows neither history nor partly filled pages. [evidence-store.md](evidence-store.md#pages-in-use) has the breakdown.
+Workers grew from 1.7 GB a node to between 3.5 and 5.6, for [reasons found later](node-memory.md#growth-over-a-sweep).
 
 ## Capacity in real time
 

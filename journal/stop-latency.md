@@ -37,8 +37,8 @@ One run each, with that logging, on a shared machine of 32 AMD EPYC cores with l
 | The same, and a stop overrides the restore's dwell time | | 39 ms | none |
 
 Four threads that are already running still slow the event loop, which explains why a cheaper start gained nothing. With only one, a hung write would block every
-agent, and a slow disk could not combine flushes. So `agent/write_queue.py` starts a write when the previous one has finished or has taken 10 ms, with at most eight in progress.
-Markers that have or remove a push go first, because edges and ramp steps wait for them, and a watchdog enforces their deadlines. The gain of that priority was not measured alone.
+agent, and a slow disk could not combine flushes. So the queue of 1486412 started a write when the previous one had finished or had taken 10 ms, with at most eight in progress.
+Markers that have or remove a push went first, because edges and ramp steps wait for them, and a watchdog enforces their deadlines. The gain of that priority was not measured alone.
 
 Each save is as durable as before, and the same writes [wait for it](agent-proof-of-neutral.md). An agent that releases its lock cancels its queued save, which could otherwise replace its successor's marker.
 
@@ -59,4 +59,34 @@ The campaign stops the fleet at a round's first push. For a harder case we delay
 The unchanged campaign passed every check in two further runs. It has not been repeated on separate machines.
 
 **Cost.** In such a burst, a save takes 0.25 to 0.42 s at the median, instead of 0.08 to 0.23 s. An agent that crashes in that time learns of the stop from a node again.
-A process keeps eight idle threads for each file system that has markers.
+
+## That queue made pushes late on a slow disk
+
+The [run at d7f2197](final-fault-runs.md#separate-machines-at-commit-d7f2197-no-result) voided 36% of its experiments as `late_push` or `late_grant`.
+Each pulse waits for a marker with its deadline, and the edges of all pushes are due at the same instants. Once a save took over 10 ms, the queue
+started one every 10 ms, so the last saves of a burst missed their edges. A trial lasts 150 ms at that speed.
+
+Since b16b294, the markers of pushes have their own threads, up to 64, and start at once. The others are still paced, and in a stop they are nine in ten.
+A writer thread starts its successor, so the event loop never waits for `Thread.start`, and a lone agent has four threads instead of eight.
+We did not try to drop the flush of the directory, or the save of each pulse: both would change what survives a crash.
+
+A preloaded library replaced `fsync` in the tuner processes by a sleep, with all files on tmpfs. That models a disk that combines concurrent flushes.
+The fleet above (seed 823) ran at speed 100 with `vantra load start --durable-markers --hosts-per-plant 4`, beside one node, on 5 otherwise idle AMD EPYC cores.
+Each cell has three runs of three rounds, with about 1,130 experiments a run.
+
+| `late_push` | `fsync` of 10 ms | of 25 ms |
+| --- | --- | --- |
+| A thread for each save, as before 1486412 | 0, 0, 0 | 21, 0, 0 |
+| The queue of 1486412 | 2, 52, 8 | 36, 52, 45 |
+| b16b294 | 2, 2, 1 | 0, 0, 3 |
+
+So the regression was real, but it explains at most 5% of the experiments here, nearly all in the first round. It caused no `late_grant`, since no request waits for a marker.
+Most of the 36% therefore had another cause, probably slow nodes or a slower disk. That run was not repeated.
+
+**Stops.** The campaign with three delayed stops passed "emergency stops" in all 20 runs: 6 on the real disk, and 14 with an `fsync` of 25 ms in the tuners and nodes.
+Three of each kind ran at e1d12f9, and the others with the change. Three of the 14 failed another check:
+
+| check | runs | finding |
+| --- | --- | --- |
+| guardrails | 2 of 11 with the change | One was traced. The reporter's node had a stop 0.6 real seconds before the sender's node, and its alarm had not arrived by then either. The limit is 0.15 s. Why that node's writes were late is unknown. |
+| P1 pushes are leased | 1 of 3 at e1d12f9 | One violation. Its history was not kept, so **its cause is unknown**. |
