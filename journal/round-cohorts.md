@@ -81,7 +81,7 @@ These are whole simulations of 6 to 8 of the seeds 1 to 8.
 | 1.0 | 2% |
 | 1.4 of them, down to 0.15 of their width | 11% |
 
-They now narrow from 0.75, where experiments are also divided. Shorter or longer rounds, and more or no redundancy, changed
+They then narrowed from 0.75, where experiments were also divided; a [measured hazard](sweep-tail.md#sizing-experiments-by-the-hazard) has replaced that. Shorter or longer rounds, and more or no redundancy, changed
 nothing. [sweep-tail.md](sweep-tail.md) had only tried to narrow them less.
 
 That was tuned on one kind of fleet, and it broke `test_constant_faults`. With two loops nearly every experiment is voided, so
@@ -114,6 +114,20 @@ pulses stayed at their floor, and the pair was given up before they decided it. 
 
 [round-cohorts.diff](round-cohorts.diff) applies to 0b25831, and has most of these variants as switches in the variable `X`.
 
+## Requests that need several holds
+
+`choose_pulses` gives almost no credit for serving a small fraction of a request, so a fallback picks the width there. We tried
+to remove it by limiting each request's need to what one job can serve ([round-pulses.diff](round-pulses.diff), for e1d12f9).
+
+| held loop-hours, `IdealSweep` | gain per cell below 5% | **gain per hold below 50%** | limited needs, no fallback |
+| --- | --- | --- | --- |
+| Combination 3115, mean of 4 fleets | 1,749 | 1,210 | 1,777 |
+| Combinations 4062; 4066 | 373; 372 | 359; 323 | 332; 303 |
+| Varied 718; 702 | 2,782; 1,199 | 2,806; 1,169 | 2,992; not run |
+
+Also charging a pulse for the part of a hold that it leaves unused gave 1,927 on three fleets of 3115. The likely reason is that
+the cost function charges for gaps, which other senders fill on a saturated lock. The fallback therefore stays.
+
 ## Left
 
 - On densely coupled fleets a quarter of the held time is trains and their required neighbours, which P6 needs.
@@ -122,4 +136,6 @@ pulses stayed at their floor, and the pair was given up before they decided it. 
 - A job gains value from every neighbour that it shares, so one channel with 18 to 41 falsely noisy neighbours took most of the
   rounds of seeds 204 and 226. The detector now limits those; the planner has no bound of its own.
 - A fleet whose bound exceeds a week stays unfinished: seed 305 (218 h) left 40% of its pairs and 69% of its couplings.
+- Varied seed 210 with 60 loops, of which 15 may hold, leaves 206 of 3,540 pairs open after a week, 92 of them coupled. It clears
+  no coupling. Its fair bound needs 94 hours of one lock.
 - Annealing does not displace a job that only collides.

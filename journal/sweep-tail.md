@@ -59,9 +59,57 @@ that we inspected had only 13 and 15 counted experiments and most of their attem
 | Add four times the void fraction to the lateness, so that trains stop waiting sooner | 168 (1); 168 (2); 98 | 6,552 |
 | Both | 168 (4); 168 (2); 117 | 6,553 |
 
-[sweep-tail.diff](sweep-tail.diff) has both changes. The lateness costs 3% and finishes no further sweep. Earlier division costs
+[sweep-tail.diff](sweep-tail.diff) has both changes, for cb7086f. The lateness costs 3% and finishes no further sweep. Earlier division costs
 nothing and is the one to try again, but three runs do not separate it from chance, so it is not adopted. The unchanged seed 3
 had one open pair from hour 104 on. At d7f2197 the new seeds 701 to 703 take 168 (4), 168 (1) and 87 hours.
 
-No option changes the cause: a fault voids a whole train. Testing the cells that completed before the fault would, if P6 can
-be shown to hold for a truncated draw. That was not built.
+## Sizing experiments by the hazard
+
+At e1d12f9, four of the seeds 1 to 5 reached the deadline. We had blamed long trains alone. A log of every round and every
+tested train showed six causes.
+
+| cause | evidence | change |
+| --- | --- | --- |
+| Pulses narrowed only to 0.71 of their width, and trains stayed whole below 25% of voids. | One pair's pulses of 630 to 900 s never completed in 37 hours. | `ComponentEffort` estimates the hazard h from the experiments that started. An experiment lasts at most 1.25 / h, and a block is divided into parts of sqrt(2.5 / (h × width)) widths. |
+| A lease is granted 0.7 trials early. If it is later voided, it contaminates the closing phase of the experiment before it. | 23 of 26 contaminated experiments on 16 loops | One more cell after a job, where the expected loss exceeds that. |
+| After a pause, the agent took the next lease and voided it as a late push, which spends the attempt. | 12 attempts in one run of 8 loops | The agent refuses before the grant. That does not depend on the draw. |
+| An attempt ended after 8 trains, whatever its level. | Levels of 0.03 and 0.05 restarted at under 0.001. | It continues, up to 32 trains, while its level is above the initial one. |
+| One job's parts filled a busy lock, so a receiver held for 80 minutes, and its crash lost them all. | In 25 hours of seed 1, about a third of the completed trains were tested. | A lock's jobs share the round, usually with one part each. |
+| At the largest carried level, both edges of the last train still had to exceed that train's standard error. | Pairs stayed at a level of 0.6 for up to 9 trains. | The floor is the standard error over the attempt's trains. |
+
+Each 400-loop run continued from a snapshot of the unchanged run, taken at 300 open pairs (at 1,500 for the second row of seed 2).
+Seeds 1 to 5 are tuning seeds. There is one run per cell, and runs of one design differ by about 20 hours, so only the
+total is separated from chance. The first four changes were measured together.
+
+| sweep hours (undecided pairs) | seed 1 | 2 | 3 | 4 | 5 | 8 loops, `--exact-effects`, seeds 1 to 6 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Unchanged | 168 (4) | 168 (1) | 168 (1) | 168 (2) | 104 | mean 139; two unfinished |
+| The first four changes, with trains of up to 2 / h | 168 (3) | 158 (1) | 135 | 138 | 81 | mean 98; all finished |
+| Also shared rounds, and stronger trains at a large level | 168 (1) | 167 | | 137 | | |
+| **Shared rounds, the pooled floor, and 1.25 / h** | 146 | 146 | | 124 | | |
+
+| new seeds, whole runs | sweep hours (undecided pairs) | held loop-hours |
+| --- | --- | --- |
+| 821, 822 and 823 at e1d12f9 | 100; 167 (1); 167 (1) | 5,846; 6,249; 6,446 |
+| The same at 2f574d4 | 128; 134; 107 | 5,974; 6,111; 6,341 |
+| The two loops of `test_constant_faults`, 24 seeds | mean 40, worst 89; now 32 and 56 | |
+| `--exact-effects` without faults, `IdealSweep`, seeds 1 to 3 | 25; 26; 20; now 26; 26; 19 | 1,970; 2,052; 1,853; now 1,975; 2,052; 1,848 |
+
+Seed 821 got slower: it had one pair open from hour 90 on, a coupling of 0.7 `min_effect` whose narrowed trains were too weak.
+The level of an attempt is unchanged. In 8,000 attempts per case at 0.04, with up to 32 trains of 4 cells on white and on
+periodic noise, detections were 0.50 to 0.67 times the level.
+
+| rejected | result |
+| --- | --- |
+| Trains of up to 2 / h, the optimum if information grows with the cube of the width | With every experiment lost, the estimate is ln(count) / length, about 2 / length, so nothing narrowed. Seed 2 tested no train for 37 hours. |
+| Widths from the channel's pulse gains, discounted by the hazard | Those overrate short train cells. Cells of 60 s at a time constant of 135 s left 2 of 4 small fleets unfinished, before the late pushes were fixed. |
+| Rounds of 360 trials with five times the redundancy | Mean of 98 hours against 96 on 8 small fleets |
+| Stronger trains at a large level | Mostly cut again by the hazard; the pooled floor replaced it. |
+| Staggered rounds from 1.5% of voids on | The busiest lock, a fast resource whose members have slow channels, is 73% busy until its first looks end, and 90% afterwards. Seed 2 was about 4 hours ahead at hour 40, in one run. |
+| Testing the cells of a train that completed before its fault | Not built: P2 and P5 forbid evidence from a voided lease. |
+
+## Left
+
+- A pair that needs a time of day gets about eight rounds a day. Seed 2 once lost all of them, and left the pair undecided.
+- A receiver's crash loses all readings of its hold, and the hazard does not count that.
+- Faults that waited during a rest hit the first push, whatever its length. They raise the estimate for short experiments.
