@@ -59,7 +59,9 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
         measurement = measure_tests(channel, fit, indexes, history)
         channel.model.noise.placebo_factor = measurement.placebo_factor
         if (newest := fit.segment_fits[-1]).segment is channel.model.segments[-1]:
-            level = newest.design.scale * (newest.design.level + compute_median(newest.residuals))
+            design = newest.design
+            ramp = design.columns[:, design.ramp_index] * newest.coefficients[design.ramp_index]
+            level = design.scale * (design.level + compute_median(newest.residuals + ramp))
             channel.model.baseline = newest.segment.baseline + level
         clearances = decide_tests(measurement, history, _build_rules(channel))
         tests = history.tests.copy()

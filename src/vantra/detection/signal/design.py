@@ -62,6 +62,7 @@ class Design(NamedTuple):
     values: FloatArray  # The readings less `subtracted`.
     subtracted: FloatArray  # The responses to `covariates`, plus `level`.
     level: float  # Of the readings without those responses; 0 without `covariates`.
+    ramp_index: int  # Of its column, counted from the end, so that added looks do not change it.
     looks: Table
     pulses: FloatArray  # For `compute_responses`, with the looks as inputs.
     explorers: Table
@@ -300,6 +301,7 @@ def build_design(
         values,
         subtracted,
         level,
+        len(rows) - columns.shape[1],
         looks,
         pulses[: len(stored)],
         explorers,
