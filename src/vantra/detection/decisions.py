@@ -284,8 +284,22 @@ class Decisions:
     def abandon_pair(self, sender: int, reason: UndecidedReason) -> None:
         if self._ledger.is_open[sender]:
             self._ledger.is_open[sender] = False
-            if not self._ledger.pairs[sender].is_confirmed:
+            is_cleared = reason is UndecidedReason.COARSE_SENSOR and self._is_clearance_valid(sender)
+            if not (is_cleared or self._ledger.pairs[sender].is_confirmed):
                 self.undecided[self._ledger.pairs[sender].sender] = reason
+
+    def _is_clearance_valid(self, sender: int) -> bool:
+        """Return whether the pair reopened after this sweep cleared it, and still shows no response.
+
+        The clearance was within the miss budget. Noise can reopen it while a coarse sensor is at a level that
+        yields no evidence to close it again.
+        """
+        pair = self._ledger.pairs[sender]
+        verdict = self._known.get(pair.sender)
+        if not verdict or verdict.coupled or verdict.sweep_id != self._state.sweep_id:
+            return False
+        scores = (x.tests["score"][x.tests["sender"] == sender] for x in self._ledger.channels)
+        return verdict.token in pair.tokens and all((x <= VISIBLE_SCORE).all() for x in scores)
 
     def abandon_exhausted_pairs(self, empty_reason: UndecidedReason) -> None:
         """Bound the effort per pair. `empty_reason` explains experiments without usable readings."""
