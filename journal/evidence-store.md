@@ -79,6 +79,8 @@ and 47 KB when the next one comes 100 s later, as in the large run. With a reten
 That should lower the peak to about 42 KB (calculated), so **the target of 25 KB is still missed**. The documented retention of 90 s alone keeps a whole round's saves at that speed.
 Meeting it needs verdicts outside the rewritten record, which is a new stored format, and more frequent compactions, which [delay saves](overload.md#changes).
 
+At 368b2cc, the current keys of varied seed 12 peaked at 14.0 KB a loop in the first sweep. The detector has changed too since the 15.7 KB above.
+
 ## Throughput
 
 `benchmarks/analysis_throughput.py`: 2,000 loops (seed 5) at speed 40, three nodes of two workers and the load on one virtual machine of 8 AMD EPYC cores.
