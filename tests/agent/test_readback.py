@@ -31,6 +31,7 @@ from vantra.fleet.model import Parameter
 from vantra.protocol.messages import Assignment, HoldProgress, ReleaseLease
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse
+from vantra.simulation.virtual.event_loop import Process
 
 PULSES = [(PULSE_START, PULSE_END), (1400.0, 1500.0)]
 
@@ -308,3 +309,24 @@ async def test_second_writer_within_the_tolerance_of_an_exact_readback_leaves_no
     assert not harness.service.list_messages(HoldProgress)
     [observation] = harness.service.list_observations()
     assert observation.end - SERVICE_OFFSET <= time
+
+
+@pytest.mark.parametrize("has_other_writer", [False, True])
+@use_virtual_time
+async def test_rise_continues_after_a_pause_only_from_its_own_last_step(has_other_writer):
+    parameter = replace(LOOP.parameters["setpoint"], max_slew_rate=0.2)
+    harness = Harness(replace(LOOP, parameters={"setpoint": parameter}))
+    plant, process = harness.plant, Process(asyncio.get_running_loop(), "tuner")
+    process.start_service(harness.start_agent(read_parameters=plant.read_parameters))
+    await asyncio.sleep(1)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 10)
+    process.pause()
+    if has_other_writer:
+        plant.apply(Actuation({"setpoint": 19.0}))
+    await asyncio.sleep(6)
+    process.resume()
+    await sleep_until(HOLD_END)
+    values = plant.list_values(since=PULSE_START + 11)
+    assert max(values) == (pytest.approx(18.4) if has_other_writer else HIGH)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR if has_other_writer else None]

@@ -326,8 +326,11 @@ class Actuator:
     def _finish_readback(self, call: Call, move: Move) -> None:
         if call.finished_at is None:
             self._context.abandoned_calls.append(call)
-        self.position, self._has_read_position = call.result, True
+        last_step, self.position, self._has_read_position = self.position, call.result, True
         if not self._is_verifying or move is not self.move:
+            is_rising = move.token is not None and move.started_at is not None
+            if is_rising and last_step and self.position and self.list_mismatches(self.position, last_step):
+                move.failure_count += 1  # Another writer has ended the push; a further step repeats it.
             return
         if self.position is None:
             move.failure_count += 1
