@@ -89,6 +89,10 @@ def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_
         pytest.param([(161, OTHER_WRITER), (165, 17), (168, NEUTRAL)], True, id="beyond_other_values"),
         pytest.param([(161, OTHER_WRITER), (165, 17.55), (225, NEUTRAL)], True, id="stays_near_other_values"),
         pytest.param([(161, OTHER_WRITER), (165, 19.9), (225, NEUTRAL)], True, id="stays_near_own_values"),
+        pytest.param([(161, OTHER_WRITER), (190, 17.8), (193, NEUTRAL)], False, id="after_the_other_writer"),
+        pytest.param(
+            [(161, OTHER_WRITER), (190, 21), (193, NEUTRAL)], True, id="rise_after_the_other_writer"
+        ),
         pytest.param([(161, NEUTRAL), (165, 19), (168, NEUTRAL)], True, id="no_other_writer"),
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, 22), (220, NEUTRAL)], True, id="second_pulse"),
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, 21.9), (220, NEUTRAL)], True, id="smaller_pulse"),

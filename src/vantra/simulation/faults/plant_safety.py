@@ -118,8 +118,10 @@ class PlantSafetyChecker:
                 continue
             targets = grant.experiment.compute_pulse_values(loop)
             writes = [w for w in self._history.writes if w.loop == loop.id and w.actuation.token == token]
-            for start, end in self._promises.pulses[sender, token][len(targets) :]:
-                if not self._promises.has_other_writer(loop.id, start, start):
+            pulses = self._promises.pulses[sender, token]
+            for (_, interrupted_at), (start, end) in pairwise(pulses[len(targets) - 1 :]):
+                # The other writer's values outlast its fault while the agent is paused.
+                if not self._promises.has_other_writer(loop.id, interrupted_at, start):
                     continue
                 if not self._is_stalled(loop, start, end) and all(
                     write.actuation not in targets
