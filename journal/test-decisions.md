@@ -1,6 +1,7 @@
 # Deciding a test from its looks
 
-This entry supersedes the lag family, the clearing rules and the sizing in screening-model.md.
+This entry supersedes the lag family, the clearing rules and the sizing in screening-model.md. Its rules for weak level shifts
+and stuck sensors are superseded by wrong-clearances.md.
 
 ## Problem
 
