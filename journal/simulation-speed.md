@@ -98,8 +98,8 @@ detector, which would lengthen the first run and make its rules harder to change
 
 ## The regression after `e847266`
 
-Simulation was required not to become slower than at `e847266`. It did, and the changes below recover only a small part.
-**The requirement is missed** by 18% at 100 loops, 26% at 400 and 61% on a hard fleet (medians).
+Simulation was required not to become slower than at `e847266`. It did, and the changes of this section recovered only a small part.
+They left 18% at 100 loops, 26% at 400 and 61% on a hard fleet (medians). [The next section](#overlapping-the-detector) has the present state.
 
 ### Comparison
 
@@ -173,7 +173,79 @@ The same run at `e847266` had 5,616 samples against 8,563. The agents grew from 
 planner from 423 to 456.
 
 Each analysis reads all of its receiver's stored holds, verifies their digests and sends them through a pipe, and the result is written to two
-replicas. That path is the next to shorten, for example with a cache of items by digest in the analysis process. It has not been tried.
+replicas. That path seemed the next to shorten, for example with a cache of items by digest in the analysis process.
 
 In the detector, no function takes more than 5% at 100 loops, or 9% on the hard fleet. An analysis at 100 loops makes 11,000 function calls and
 fits 11 segments, because stored holds are fitted again. Reusing those fits would change the estimates.
+
+## Overlapping the detector
+
+### Roofline
+
+Wall time is the main process's CPU time plus its waits for the analysis processes. At 400 loops, a wall-clock profile had 11,800 samples:
+3,400 waited for results, and 560 were blocked on a child's pipe.
+No change to the detector or the pipes gives less than the main process's CPU time, and that profile is flat: agents 30%, the event
+loop 11%, item stores 10%, the planner 7%, imports 6%. Its code runs with cold caches. Replayed alone, the item stores' calls take 0.9 s for 100 loops,
+under half of their share of a run. On the hard fleet the detector ran inline and was 64% of the run, of which its kernels are a third.
+
+**Handling only new holds would gain at most 3%**, so it was not built. Reading and hashing stored holds was 1.6% of the hard fleet's samples, and hashing them again for
+the save 0.6%. At 400 loops, all reads of items, trial logs included, were 2.6%. The detector needs every stored hold anyway.
+
+### Changes
+
+All but the last leave `verdicts.jsonl` and `actuations.jsonl` byte-identical. That was checked on 100 plain loops, 40 harsh loops with faults, and 100 loops with
+faults, guardrails, and reactive and converged tuners, whose `store.snapshot` was identical too. The load average was 30 to 45, so single figures are CPU times.
+
+| change | measured | before | after |
+| --- | --- | --- | --- |
+| One pool of up to 8 children starts an analysis when its hold is queued, not when its batch begins. It replaces the split of `999bc1a`. | Waits at 400 loops: `e847266` against this and the next change, idle machine | 28 s | 15 s |
+| `vantra simulate` collects no garbage during its imports or after the sweep | Time in collections, 100 loops with faults | 1.1 s | 0.0 s |
+| Explored trials are recorded in bulk | Share of the hard fleet's main process, without the detector | 14% | 3% |
+| Three kernels index rows without slices | Microseconds a call: responses, look equations, survey | 105, 186, 80 | 73, 150, 49 |
+| Cheaper callbacks, watcher lookups, node rankings and single-key queries | Main process at 100 loops with the two changes above, simultaneous runs | 27.2 s | 26.3 s |
+| Children from 50 loops on instead of 100 | The hard fleet's main process | 305 s | 126 s |
+
+The last gain is from parallelism alone: the children add 193 CPU seconds. An analysis in a fleet of 50 to 99 loops now takes 18 virtual seconds instead of none.
+The hard fleet decides 2.5 times as many pairs as at `e847266`, and no identical result could have met that release's time.
+
+| rejected | result |
+| --- | --- |
+| Whitening in blocks of 64 columns, or without slices | 47 and 41 against 41 µs |
+| A cache of the decay factors in `filter_trials` | 35 against 42 µs, which is 1% of an analysis |
+| Four rows per iteration in the look equations | 147 against 150 µs |
+| SQLite pages of 16 KiB, and temporary tables in memory | Within the noise of the replay |
+| Probe factors cached by fleet version, and trial logs indexed by key | 24.2 and 36.1 against 27.4 and 35.4 ms an analysis, within the noise |
+
+### Result
+
+On an idle virtual machine with 32 AMD EPYC cores, the two commits alternated, and the three fleets ran side by side. The first two have generator seed 81,
+which was not profiled. Kernels and bytecode were cached. `9720fa6` also has later changes to the detector and the planner.
+
+| fleet | seconds | `e847266`, seeds 2 and 3 | `9720fa6`, seeds 1 and 2 |
+| --- | --- | --- | --- |
+| 100 loops | Wall time | 30.5, 31.5 | 31.6, 32.5 |
+| | CPU of the main process; of all | 19, 20; 56, 58 | 23, 23; 76, 74 |
+| 400 loops | Wall time | 102, 114 | 98, 104 |
+| | CPU of the main process; of all | 63, 72; 216, 245 | 77, 83; 283, 301 |
+| Hard | Wall time | 161, 172 | 146, 142 |
+| | CPU of the main process; of all | 161, 171; 161, 172 | 88, 88; 276, 265 |
+
+Each commit has two usable runs instead of three. The host withheld CPU time during seed 1 of `e847266` (47, 151 and 223 s), and an error in
+the command lost the times of seed 3 of `9720fa6`. For seed 2, which both have, the wall time changed by +7%, +3% and -12%.
+
+So the requirement is met on the hard fleet, within the spread of the seeds at 400 loops, and **missed by 3% to 7% at 100 loops**. The gain is
+mostly from parallelism: a run takes 1.3 to 1.6 times the CPU time, so it remains slower on few cores, and when many runs share a machine.
+
+## The map and read benchmarks
+
+Both had stopped finishing. They were compared with `e847266` at 3,000 and 4,000 loops, on a loaded machine.
+
+| symptom | cause | fix |
+| --- | --- | --- |
+| `map_storage.py` never completed its sweep, at `e847266` neither | Its synthetic verdicts had uncleared tests, so the final lag policy reopened the pairs. | The benchmark clears them. |
+| `api_reads.py` took 35 s instead of 2 to archive its map | It saved no demands. A cancellation rewrites each receiver without one, since a full store deletes demands. | The benchmark saves them: 4 s. |
+| An export took 18 CPU seconds instead of 8 | A regression: its four children imported the detector through `store.receivers`. | `store.map_states`: 7.4 and 8.8 s against 9.9 and 9.1 for the two formats. |
+| Opening a sweep takes 3.2 CPU ms a receiver instead of 2.3 | A regression without one large cause. Computing the state, demand and records takes 28% longer, and the bundle goes to two replicas. | None. All workers of a cluster share that work. |
+
+At 40,000 loops, `map_storage.py` then finished within 45 minutes at a load average of about 50. Its openings took 90 and 142 CPU seconds, and the first completion,
+which applies a lag policy to every receiver, 362. Its 52 archived maps took 891 MB, against 461 MB at `95919d8`; the cause was not examined.

@@ -22,7 +22,7 @@ of four channels takes 7 µs in a tight loop. Explicit trials were not built for
 The first version read back the wrong values when a restore and a trial started at the same instant.
 The fault schedules reported that as short rests, which first looked like a bug in the agent.
 
-**Detection runs in one child process per coordinator** from 100 loops on. A batch takes a fixed
+**Detection runs in a pool of child processes** from 50 loops on. A batch takes a fixed
 virtual time, and the loop blocks at its end, so real timing cannot change the run.
 
 All times below are for the generated 400-loop fleet of seed 1 on a 32-core AMD EPYC machine with other
