@@ -93,6 +93,9 @@ def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_
         pytest.param(
             [(161, OTHER_WRITER), (190, 21), (193, NEUTRAL)], True, id="rise_after_the_other_writer"
         ),
+        pytest.param(
+            [(161, OTHER_WRITER), (163, NEUTRAL), (190, 19), (193, NEUTRAL)], True, id="after_neutral"
+        ),
         pytest.param([(161, NEUTRAL), (165, 19), (168, NEUTRAL)], True, id="no_other_writer"),
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, 22), (220, NEUTRAL)], True, id="second_pulse"),
         pytest.param([(161, OTHER_WRITER), (165, 19), (168, 21.9), (220, NEUTRAL)], True, id="smaller_pulse"),

@@ -120,8 +120,7 @@ class PlantSafetyChecker:
             writes = [w for w in self._history.writes if w.loop == loop.id and w.actuation.token == token]
             pulses = self._promises.pulses[sender, token]
             for (_, interrupted_at), (start, end) in pairwise(pulses[len(targets) - 1 :]):
-                # The other writer's values outlast its fault while the agent is paused.
-                if not self._promises.has_other_writer(loop.id, interrupted_at, start):
+                if not self._follows_other_writer(loop, interrupted_at, start):
                     continue
                 if not self._is_stalled(loop, start, end) and all(
                     write.actuation not in targets
@@ -133,6 +132,18 @@ class PlantSafetyChecker:
                     if start <= write.time < end
                 ):
                     yield start, end
+
+    def _follows_other_writer(self, loop: Loop, interrupted_at: float, start: float) -> bool:
+        """Another writer's values outlast its fault, until the agent applies neutral."""
+        has_applied_neutral = any(
+            w.loop == loop.id
+            and interrupted_at <= w.time < start
+            and w.actuation == loop.get_neutral_values()
+            for w in self._history.writes
+        )
+        return self._promises.has_other_writer(
+            loop.id, start if has_applied_neutral else interrupted_at, start
+        )
 
     def _is_stalled(self, loop: Loop, start: float, end: float) -> bool:
         """Return whether a ramp from `start` to `end` takes too long, although its agent could write."""
