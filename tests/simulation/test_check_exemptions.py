@@ -105,3 +105,10 @@ def test_only_the_remainder_of_a_ramp_back_is_no_second_push(later_writes, is_vi
     writes = [(100, 20), (102, 22), (160, 20), *later_writes]
     checker = create_checker(writes, [22], parameters=RAMPED_PARAMETERS, max_pushes_per_day=1)
     assert ("max_pushes_per_day" in collect_failed_checks(checker)) == is_violation
+
+
+@pytest.mark.parametrize(("setpoint", "is_violation"), [(17.8, False), (21, True)])
+def test_ramp_back_may_follow_a_first_step_that_was_overwritten_at_once(setpoint, is_violation):
+    writes = [(100, 20), (100, OTHER_WRITER), (126, setpoint), (129, NEUTRAL)]
+    checker = create_checker(writes, [22], parameters=RAMPED_PARAMETERS, max_pushes_per_day=1)
+    assert ("max_pushes_per_day" in collect_failed_checks(checker)) == is_violation

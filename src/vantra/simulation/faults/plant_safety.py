@@ -118,7 +118,9 @@ class PlantSafetyChecker:
                 continue
             targets = grant.experiment.compute_pulse_values(loop)
             writes = [w for w in self._history.writes if w.loop == loop.id and w.actuation.token == token]
-            pulses = self._promises.pulses[sender, token]
+            # Unlike `PromiseChecker.pulses`, this has a first step that was overwritten at the same instant.
+            first, last = self._timeline.token_spans.get((sender, token), (0.0, 0.0))
+            pulses = [pulse for pulse in self._timeline.pushes[sender] if first <= pulse[0] < last]
             for (_, interrupted_at), (start, end) in pairwise(pulses[len(targets) - 1 :]):
                 if not self._follows_other_writer(loop, interrupted_at, start):
                     continue
