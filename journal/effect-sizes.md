@@ -20,7 +20,8 @@ The sender's exploration before its hold decays at the slow time constant too. W
 
 The trigger is the posterior mean of what a push of 20 trials would add. Probabilities of exceeding 1.5 to 4 times the effect separated no
 better. While a slow part is suspected, two errors reach the effect with it. Each false suspicion costs about one held loop-hour,
-and a fleet of 400 loops has 10 to 15 of them.
+and a fleet of 400 loops has 10 to 20 of them. Without this trigger and the spread's exclusion below, `--exact-effects` seeds 701 and 702 held 1,970 and
+1,963 hours; with them 1,985 and 1,991; at e1d12f9, 1,947 and 1,950. Each is one run, and runs vary by about 15 hours.
 
 What failed:
 
