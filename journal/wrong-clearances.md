@@ -65,7 +65,8 @@ couplings were cleared before and 16 after, for 8% more held time. A channel's o
 
 Reactive tuners with strong lagged neighbours are not fixed. Fleets of 16 and 20 loops missed 16 of 288 marginal couplings before these changes
 and 21 of 360 after them, with right units, so the reported 13% was wrongly taken for chance. Four fleets of 30 loops at 9720fa6 then
-had 15 misses per 104 marginal couplings (seeds 960000 to 960003).
+had 15 misses per 104 marginal couplings (seeds 960000 to 960003). In the first two, the units were right, and the first estimates
+of the marginal couplings had an error with a deviation of 1.17, against 0.90 for uncoupled tests. The cause is unknown.
 
 ## Silent neighbours above the held limit
 
@@ -78,6 +79,9 @@ instead of 10 s. Such a request now names only the neighbours with a response: t
 Five fleets of `generate_scenario.py --exact-effects` in `IdealSweep` (seeds 811 to 815), with and without the first three changes
 (before the rule of the nearest edge): 1,938 and 1,929 held hours, and 17 and 8 of 2,732 couplings missed, all at exactly `min_effect`.
 On 5,040 such couplings in fleets without shifts, 230 and 206 were missed.
+
+Eight contract cases at their smallest size (five slow or delayed ones, `control`, `beside_excluded` and `variance`; seeds 100 to 105)
+missed 45 of 2,880 at e1d12f9 and 46 at 9720fa6, which held them for 2% longer.
 
 ## Left
 
