@@ -102,6 +102,20 @@ async def test_operator_is_admitted_before_waiting_readers():
 
 
 @use_virtual_time
+async def test_operator_reads_are_admitted_in_their_order():
+    control, admitted = ReadAdmission(), []
+    control.read_limit = 1
+
+    async def read_once(index):
+        async with control.admit_request(Priority.OPERATOR_READ):
+            admitted.append(index)
+            await asyncio.sleep(0.01)
+
+    await asyncio.gather(*map(read_once, range(5)))
+    assert admitted == list(range(5))
+
+
+@use_virtual_time
 async def test_reads_share_only_a_result_that_is_computed_after_they_arrive():
     control, start_times = ReadAdmission(), []
     control.read_limit = 1

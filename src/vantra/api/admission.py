@@ -49,10 +49,15 @@ class ReadAdmission:
         self._read_count = 0
         self._long_count = 0
         self._export_count = 0
-        self._waiters: deque[asyncio.Future[bool]] = deque()
+        self._operator_waiters: deque[asyncio.Future[bool]] = deque()
+        self._other_waiters: deque[asyncio.Future[bool]] = deque()
         self._waiting_reads: dict[tuple[Priority, str], asyncio.Task[bytes]] = {}
         self._has_slow_grant = False
         self._is_busy = asyncio.Event()
+
+    @property
+    def _waiter_count(self) -> int:
+        return len(self._operator_waiters) + len(self._other_waiters)
 
     def record_latency(self, name: str, seconds: float) -> None:
         if name == LEASE_GRANT and seconds > SLOW_GRANT_SECONDS:
@@ -133,21 +138,19 @@ class ReadAdmission:
             if self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
                 used_count = min(self.read_limit, max(self._read_count, INITIAL_READ_COUNT))
                 self.read_limit = max(int(DECREASE_FACTOR * used_count), MIN_READ_COUNT)
-            elif self._waiters:
+            elif self._waiter_count:
                 self.read_limit = min(self.read_limit + INCREASE_COUNT, MAX_READ_COUNT)
             self._assign_slots()
-            if not self._waiters and self._read_count <= INITIAL_READ_COUNT:
+            if not self._waiter_count and self._read_count <= INITIAL_READ_COUNT:
                 self._is_busy.clear()
 
     async def _wait_for_slot(self, priority: Priority) -> None:
         event_loop = asyncio.get_running_loop()
         waiter: asyncio.Future[bool] = event_loop.create_future()
-        if priority is Priority.OPERATOR_READ:
-            self._waiters.appendleft(waiter)
-        else:
-            self._waiters.append(waiter)
+        queue = self._operator_waiters if priority is Priority.OPERATOR_READ else self._other_waiters
+        queue.append(waiter)
         self._is_busy.set()
-        is_long = len(self._waiters) > LONG_QUEUE_LENGTH
+        is_long = self._waiter_count > LONG_QUEUE_LENGTH
         wait_seconds = MAX_WAIT_SECONDS if is_long else SHORT_QUEUE_WAIT_SECONDS
         timer = event_loop.call_later(
             wait_seconds, lambda: None if waiter.done() else waiter.set_result(False)
@@ -166,14 +169,14 @@ class ReadAdmission:
             timer.cancel()
             if waiter.cancelled() or not waiter.result():
                 with suppress(ValueError):
-                    self._waiters.remove(waiter)
+                    queue.remove(waiter)
 
     def _release_slot(self) -> None:
         self._read_count -= 1
         self._assign_slots()
 
     def _assign_slots(self) -> None:
-        while self._waiters and self._read_count < self.read_limit:
-            if not (waiter := self._waiters.popleft()).done():
+        while self._waiter_count and self._read_count < self.read_limit:
+            if not (waiter := (self._operator_waiters or self._other_waiters).popleft()).done():
                 self._read_count += 1
                 waiter.set_result(True)
