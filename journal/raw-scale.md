@@ -57,3 +57,13 @@ the cost from 7.0 to 7.1 hours a loop, and CPU time from 735 to 720 s.
 
 Eleven of those 12 couplings were cleared, all with `min_effect` 50 on lagged channels whose every neighbour is coupled at 200 to 5,000 noise units. Such a channel
 never settles between pulses of one trial, so no change is free of a response.
+
+## The cost of 400 loops, with all changes up to a910318
+
+| `--exact-effects`, seeds 701, 702 and 703 | held loop-hours | mean | missed of 1,765 |
+| --- | --- | --- | --- |
+| e847266 | 1,993; 2,005; 1,859 | 1,952 | 12 |
+| d7f2197 | 1,987; 1,966; 1,846 | 1,933 | 3 |
+| a910318 | 2,000; 1,994; 1,878 | 1,958 | 6 |
+
+Most of the rise comes from the longer pushes that [size a slow part](effect-sizes.md).

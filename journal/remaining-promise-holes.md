@@ -74,3 +74,8 @@ For 904117, dropping the token from such steps was rejected: another writer's va
 Afterwards 7,000 schedules with two loops and 16 to 70 faults, nearly all of tuners, broke no safety check. Two left a pair undecided. Both senders had
 a reduced amplitude and a daily limit, and the planner took their `local_limit` refusals for a push below one step. In one, the agent had counted 52 pushes
 after failed writes. Such a refusal now only causes the usual backoff.
+
+## A rise that another writer interrupts
+
+In 930814 a second writer replaced the first step of a ramp, and the agent paused for 26 s. It then read the other values back and continued its rise from them,
+so the equipment moved twice for one counted pulse. A read-back within a rise that differs from the last step now voids the push.
