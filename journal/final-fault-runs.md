@@ -43,7 +43,10 @@ Every fleet had `--resource-multiplier 3 --readback-fraction 0.5 --guardrail-fra
 | 811 | | pause-tuners, replace-tuners, second-writer, kill, partition, partition-inbound, replace, full-disk, kill-all, restore, stop |
 | 812 | `--converged-fraction 0.1 --non-reporting-fraction 0.1` | kill-tuners, duplicate-tuners, pause, partition-peers, partition-outbound, partition-inbound, rollback, replace-minority, kill-all-rollback, full-disk-all, stop-without-quorum |
 
-Seed 811 failed the timing checks in [the promises](../docs/promises.md#measured-on-separate-machines). The causes are
+Among 285,757 reads, 10,342 acknowledged writes and 9,556 leases, nothing broke P1 to P7. The two runs that awaited their sweep decided
+all 17,240 pairs, with 3 misses among 367 couplings and no false detection. The longest outages were 1.3 s for reads and 2.0 s for grants.
+
+Seed 811 failed two timing checks: agents twice needed 5.5 s to reconnect, and 5 loops took up to three trials to resume after a stop. The causes are
 not proven. Under `replace`, a healthy node's agents lost their sessions 5 s after the fault. Under `partition-inbound`,
 2.4 s of heartbeat plus the 3 s before a second connection attempt would explain the 5.5 s.
 
@@ -101,7 +104,7 @@ a node 4 s after a stop without a quorum, whose response takes 4.1 s. Every agen
 
 ## Schedules from seed 900000
 
-4 of 10,000 failed, and none is fixed. Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
+4 of 10,000 failed; [all are addressed](remaining-promise-holes.md#the-four-failures-from-seed-900000). Seeds 900000 to 905999 ran at d7f2197, and the later ones at 84f5a49.
 Recall was 0.980, with 0 false detections in 270,958 uncoupled pairs.
 
 The three failures at d7f2197 repeat at 84f5a49. The findings come from the plant's log, and were not traced in the agent's code.
@@ -134,3 +137,78 @@ and 1,942 for `late_grant`. It listed 66 blocking loops, some with `late_push` i
 
 Their cause is unknown. A trial lasts 0.15 real seconds at this speed, so the nodes may have had too few cores. But 1486412 also saves the markers
 of a process's 100 agents in series, which may delay pushes on a slow disk. Comparing `late_push` before and after that commit on such machines would tell.
+
+## Review of the checks and tests changed since e1d12f9
+
+The author of none of these changes planted the fault that each must catch.
+
+| change | planted fault | result |
+| --- | --- | --- |
+| 5e9e7e8, a ramp back from another writer's values | An extra pulse of 60 s to just inside those values | Missed, and the older check caught it. Both missed one just inside the agent's own last step. A ramp back must now end within the ramp time and one trial, unless the agent could not write. |
+| bdb7a82, such values outlast their writer's fault | An excursion after that fault, and after the agent's own neutral | Missed, and the older check caught it. 7bb26e8 catches it. |
+| f6fe7ee, three new tests | Its fix is reverted. | All three fail. |
+| b16b294, the order of marker saves | All saves are urgent; none is. | The rewritten test fails for both. |
+| 2f574d4, which replaces `test_frequent_faults_narrow_pulses_but_leave_half_of_their_information` | No block is divided; pulses get half their width. | Four new tests fail, and one. The old test's floor of 71% on the width is gone by design. |
+
+The other edits to existing tests, among them `test_slow_part_of_a_response_is_sized_with_longer_pushes`, were only read. They keep their inputs and bounds.
+
+Schedule 904117 is indeed an error of the check: a resumed agent took one step from its tuner's values toward neutral, and was then killed. It passes the stricter check at 5e9e7e8.
+The time limit rejected none of 45 interrupted ramps in 250 schedules with two loops and dense faults of tuners.
+
+With `PYTHONPATH` set to a checkout, the upgrade check's old environment imported the new release, and so upgraded it to itself. c4c6f4a refuses that.
+Whether an earlier run was affected is unknown.
+
+No check covers that an idle lock repeats experiments or that a train is divided; the promises do not depend on it. Each part of a divided train has its own
+lease, so the checks of P5 and P6 apply to it unchanged.
+
+## Schedules from seed 930000
+
+| commit | seeds | failures | recall | false detections |
+| --- | --- | --- | --- | --- |
+| b66ed9b | 930000 to 936999 | 930814: `max_pushes_per_day`. 936936: an undecided pair. | 0.982 of 35,385 | 2 of 188,951 |
+| a910318 | 940000 to 941499 | None. | 0.981 of 7,296 | 0 of 40,829 |
+
+10,000 were planned at b66ed9b, but the machine was overloaded and the run was ended early, at the end of a batch.
+
+In 930814, a second writer overwrote the first step of a rise while the agent paused for 26 s. The agent read those values back, continued the rise from them,
+and lost its state. The plant saw two pushes and the planner counted one, so a day had 49 against a limit of 48. f102559 voids such a push.
+The schedule still failed, because the check left a first step of zero duration out of its token's pulses. Since 390dffc it passes, and it still fails without f102559.
+
+936936 is open, and repeats at a910318. After a restore and 35 rounds, the sweep gave up qos-4 -> batch-8, whose true effect is 1.7 noise units.
+Its receiver has three other couplings, of 1.6 to 9.5 units. The cause was not traced.
+
+## One machine, at commit b66ed9b
+
+The run with seed 840 is in [the promises](../docs/promises.md#measured-on-one-machine). Its 8 cores were reserved, and the other 24 were overloaded.
+Of the 216 couplings above `min_effect`, 21 were still open at the end, and 3 of 2.2 to 2.6 noise units were cleared.
+
+**Failover failed under `partition-inbound`, on each of the three nodes**, with 6.6 to 6.8 s until the last agent had a new session. On node 1, 106 of 231 agents took
+over 5 s. They closed the old connection after 0.9 to 6.7 s, and had a new one about 0.1 s later, so the delay is in the detection.
+Since 19887d4 an idle agent waits 4.4 s after the last frame, which matches the 4.55 s after a pause. The difference of 2.3 s suggests that the node
+sends for that long after it stops receiving; the frames were not examined. The timeout could start at the last proof that the node hears the agent, or be shorter. Both cost more pings,
+and neither was measured on a large fleet, so this is open.
+
+| voids | `late_push` | `late_grant` |
+| --- | --- | --- |
+| Of the sweep's 4,485 experiments | 12 (0.3%) | 378 (8.4%) |
+| Of 3,267 lease requests during a fault or its recovery, as the agents reported them | 10 (0.3%) | 374 (11.4%) |
+| Of the other 780 | 4 (0.5%) | 12 (1.5%) |
+| Of the 1,499 experiments of seed 841, at a910318 | 0 | 1 |
+
+At d7f2197 on separate machines, these shares were 21% and 15%. The machines differ, so this does not isolate the gain of b16b294.
+
+The five stops of seed 840 passed, but found only 17 to 41 loops held. Seed 841 was added for that reason. Its four stops found 398 to 400 held, and the slowest loops
+took 24% to 75% of their limit.
+
+## Upgrades to b66ed9b and a910318
+
+Each had `--loops 16` and `--speed 120`, on four overloaded cores.
+
+| from | to | seed | result | map reads | acknowledged writes | leases | longest outage of reads | of agent sessions |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| f012e28 | b66ed9b | 842 | Passed | 80,458 | 3,516 | 395 | 0.17 s | 0.56 s |
+| e847266 | b66ed9b | 843 | Aborted | | | | | |
+| e847266 | a910318 | 843 | Passed | 68,074 | 2,743 | 398 | 0.13 s | 0.43 s |
+
+In the aborted run, the upgraded node refused an operator's read with HTTP 503 after 4 s, while it answered 71 later reads. Each operator's read went to the front
+of the admission queue, so the oldest one starved while the limit was binding. a910318 admits them in order, and the run was repeated with the same seed and load.
