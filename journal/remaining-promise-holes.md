@@ -67,7 +67,7 @@ check, because the late write of neutral is now replaced.
 | 909279 | A replacement gave its watchdog a new deadline, so that two ramps could not add up. With a dwell time, each restart extended the cap, without bound for a process that keeps crashing. | The deadline moves only once the restore is due. |
 | 902992 | A replacement's marker kept the old hold after its tuner had resumed, so the watchdog wrote neutral. | The marker drops the hold then. |
 | 902390 | A late write of neutral landed during a pause, and the next hold continued it. | A hold is refused while a late write may be in force. |
-| 904117 | The check took a watchdog's ramp from another writer's values toward neutral for a push. | The check accepts a step toward neutral from the values in force. |
+| 904117 | The check took a resumed agent's step from another writer's values toward neutral for a push. | The check accepts a step toward neutral from the values in force. |
 
 For 904117, dropping the token from such steps was rejected: another writer's value may lie on the push's own path, where the agent cannot tell them apart.
 
