@@ -40,3 +40,12 @@ sweeps. One run each on a shared machine; the unchanged `status` read differed b
 Archiving is slower because it reads the state of each receiver with a formerly coupled pair: here, most of them.
 After this run, changes were grouped by kind once and described only for the page, and building an export row went
 from 1.4 to 1.1 µs.
+
+## Withdrawn clearances
+
+A cleared pair reopens when a later fit of its channel no longer supports the clearance: 4 pairs in 60 sweeps of 56 pairs with weak couplings. If the sweep then gave up, the
+pair kept the status `uncoupled` beside its reason, and an earlier coupling read as `resolved`, although a response had shown.
+
+Deleting the verdict would break P3, and a reader could not tell the deletion from a stale read (P4). So a newer version marks it as withdrawn. It reuses
+`is_provisional`, which leaves the stored layout unchanged. A pair that reopens without a visible response keeps its verdict, whose stated bound still holds.
+An alert that the clearance has already ended starts again only when the pair is confirmed.

@@ -86,6 +86,7 @@ def test_effects_are_compared_across_probes(new, expected_kinds):
     [
         ([build_effect(5.0)], build_clearance(2.0), True),
         ([build_effect(5.0)], build_clearance(6.0), False),
+        ([build_effect(5.0)], build_clearance(2.0, is_provisional=True), False),
         ([build_effect(5.0)], build_clearance(2.0, "flow"), False),
         ([build_effect(5.0), build_effect(-5.0, "flow")], build_clearance(2.0), False),
         ([build_effect(5.0, lag_seconds=600.0)], build_clearance(2.0), False),
@@ -127,6 +128,17 @@ def test_changes_are_since_the_previous_full_sweep_by_default(kinds, expected_id
         Sweep(index, kind, SweepState.COMPLETED, 0.0, "", 1) for index, kind in enumerate(kinds.split(), 1)
     ]
     assert select_previous_sweep(sweeps, None) == expected_id
+
+
+async def test_withdrawn_clearance_leaves_its_pair_undecided_and_unresolved(node):
+    await save_row(node, "b", build_verdict("a", "b", 5.0))
+    await archive_map(node, 1)
+    withdrawn = build_clearance(2.0, version=2, is_provisional=True)
+    await save_row(node, "b", withdrawn, undecided={"a": UndecidedReason.DEADLINE})
+    await archive_map(node, 2)
+    for sweep_id in (None, 2):
+        assert (await node.maps.get_pair("a", "b", sweep_id=sweep_id)).status is PairStatus.UNDECIDED
+        assert (await node.maps.list_changes(1, sweep_id=sweep_id)).kind_counts == {"unconfirmed": 1}
 
 
 async def test_coverage_counts_an_undecided_pair_despite_its_older_verdict(node):

@@ -5,10 +5,14 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
+from vantra.detection.decisions import Decisions
 from vantra.detection.evidence import LOOK_DTYPE, decode_evidence
+from vantra.detection.ledger import Ledger
 from vantra.fleet.model import Channel, Settings
 from vantra.planning.rounds.planner import LoopConstraint
+from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.plant import Plant
+from vantra.store.receivers import check_verdict_order
 
 
 def sum_budgets(state):
@@ -88,3 +92,28 @@ def test_retest_replaces_only_its_pairs(lag_seconds):
     changes = {pair: x.coupled for pair, x in sweep.run_rounds().items() if x != old_verdicts[pair]}
     assert changes == {("b", "a"): False, ("c", "a"): True}
     assert not (sweep.states["a"].open_senders or sweep.states["a"].undecided)
+
+
+@pytest.mark.parametrize(
+    ("score", "reason", "is_withdrawn", "is_undecided"),
+    [
+        (5.0, UndecidedReason.DEADLINE, True, True),
+        (5.0, UndecidedReason.COARSE_SENSOR, True, True),
+        (1.0, UndecidedReason.DEADLINE, False, True),
+        (1.0, UndecidedReason.COARSE_SENSOR, False, False),
+    ],
+)
+def test_abandoned_pair_withdraws_a_clearance_if_it_has_responded(score, reason, is_withdrawn, is_undecided):
+    sweep = ChangingSweep(build_scenario("abc", [build_coupling("ca", 3)]), 0)
+    assert sweep.run_until(lambda: any(x.sender == "b" for x in sweep.states["a"].verdicts))
+    cleared = sweep.states["a"]
+    ledger = Ledger(sweep.topology, cleared)
+    sender, tests = ledger.sender_indexes["b"], ledger.channels[0].tests
+    tests["cleared"][tests["sender"] == sender], tests["score"][tests["sender"] == sender] = 0, score
+    decisions = Decisions(ledger, cleared, 0.0)
+    decisions.update_pairs()
+    assert ledger.is_open[sender]
+    decisions.abandon_pair(sender, reason)
+    state = decisions.build_state()
+    check_verdict_order(cleared.verdicts, state.verdicts)
+    assert (state.verdicts[0].is_withdrawn, "b" in state.undecided) == (is_withdrawn, is_undecided)

@@ -4,7 +4,7 @@ from msgspec.structs import replace
 from playwright.async_api import expect
 
 from tests.web.browser import confirm_action, open_route, start_session, submit_dialog
-from tests.web.seeded_map import save_sweep
+from tests.web.seeded_map import build_verdict, save_sweep
 from vantra.protocol.sweeps import DailyInterval
 from vantra.protocol.verdicts import PairEstimate, UndecidedReason
 
@@ -31,6 +31,15 @@ async def test_undecided_pairs_that_look_coupled_are_set_apart(server, page):
     await expect(cells).to_have_count(6)
     await cells.get_by_role("link").click()
     await expect(page.get_by_role("region", name="Result")).to_contain_text("This pair looks coupled.")
+
+
+async def test_withdrawn_clearance_shows_no_bound(server, page):
+    verdict = build_verdict("fan", "chiller", 0, 2, is_provisional=True)
+    await save_sweep(server, 2, [verdict], {"remote": {}, "chiller": {"fan": UndecidedReason.DEADLINE}})
+    await start_session(page, server)
+    await open_route(page, server, "pair?sender=fan&receiver=chiller")
+    await expect(page.get_by_role("region", name="Result")).to_contain_text("Sweep 2 withdrew")
+    await expect(page.get_by_role("region", name="What this verdict covers")).to_have_count(0)
 
 
 async def test_unfinished_sweep_does_not_read_as_completed(server, page):

@@ -92,7 +92,10 @@ def print_pair(pair: Document, now: float) -> None:
             "estimate so far": f"{estimate['channel']} {_format_estimate(estimate)}",
             "estimate's push": format_setpoints(estimate["push_values"]) or None,
         }
-    if verdict := pair["verdict"]:
+    verdict = pair["verdict"]
+    if verdict and verdict["is_provisional"] and not verdict["coupled"]:
+        fields["withdrawn"], verdict = f"the uncoupled verdict of sweep {verdict['sweep_id']}", None
+    if verdict:
         unit, is_coupled = verdict["unit"], verdict["coupled"]
         fields |= {
             "pushes covered": "; ".join(map(format_setpoints, verdict["covered_pushes"])),

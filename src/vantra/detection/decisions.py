@@ -241,9 +241,7 @@ class Decisions:
             is_waiting[senders[channel.mark_waiting(is_confirmed)]] = True
         is_waiting[list(select_unsized_tests(ledger))] = True
         for sender in (is_pending & ~ledger.is_open & ~is_confirmed).nonzero()[0].tolist():
-            verdict = self._known.get(ledger.pairs[sender].sender)
-            is_cleared = verdict and not verdict.coupled and verdict.sweep_id == self._state.sweep_id
-            if verdict and is_cleared and verdict.sender not in self._state.undecided:
+            if (verdict := self._find_clearance(sender)) and verdict.sender not in self._state.undecided:
                 pair, ledger.is_open[sender] = ledger.pairs[sender], True
                 pair.tokens, pair.spans = list(verdict.tokens), list(verdict.evidence_spans)
         is_closed = ledger.is_open & ~is_pending & ~is_waiting
@@ -282,24 +280,27 @@ class Decisions:
         transfer_unused_budget(ledger.evidence, pair)
 
     def abandon_pair(self, sender: int, reason: UndecidedReason) -> None:
-        if self._ledger.is_open[sender]:
-            self._ledger.is_open[sender] = False
-            is_cleared = reason is UndecidedReason.COARSE_SENSOR and self._is_clearance_valid(sender)
-            if not (is_cleared or self._ledger.pairs[sender].is_confirmed):
-                self.undecided[self._ledger.pairs[sender].sender] = reason
+        ledger, pair = self._ledger, self._ledger.pairs[sender]
+        was_open, ledger.is_open[sender] = ledger.is_open[sender], False
+        if not was_open or pair.is_confirmed:
+            return
+        if (clearance := self._find_clearance(sender)) and clearance.token in pair.tokens:
+            scores = (x.tests["score"][x.tests["sender"] == sender] for x in ledger.channels)
+            if any((x > VISIBLE_SCORE).any() for x in scores):
+                # A saved verdict is never deleted (P3), so a newer version withdraws it.
+                self.verdicts[pair.sender] = replace(
+                    clearance, version=self._state.version + 1, is_provisional=True
+                )
+            elif reason is UndecidedReason.COARSE_SENSOR and not clearance.is_withdrawn:
+                # It was within the miss budget, and the sensor's level yields no evidence to repeat it.
+                return
+        self.undecided[pair.sender] = reason
 
-    def _is_clearance_valid(self, sender: int) -> bool:
-        """Return whether the pair reopened after this sweep cleared it, and still shows no response.
-
-        The clearance was within the miss budget. Noise can reopen it while a coarse sensor is at a level that
-        yields no evidence to close it again.
-        """
-        pair = self._ledger.pairs[sender]
-        verdict = self._known.get(pair.sender)
-        if not verdict or verdict.coupled or verdict.sweep_id != self._state.sweep_id:
-            return False
-        scores = (x.tests["score"][x.tests["sender"] == sender] for x in self._ledger.channels)
-        return verdict.token in pair.tokens and all((x <= VISIBLE_SCORE).all() for x in scores)
+    def _find_clearance(self, sender: int) -> Verdict | None:
+        """Return the pair's saved uncoupled verdict, if it is from this sweep."""
+        verdict = self._known.get(self._ledger.pairs[sender].sender)
+        is_cleared = verdict and not verdict.coupled and verdict.sweep_id == self._state.sweep_id
+        return verdict if is_cleared else None
 
     def abandon_exhausted_pairs(self, empty_reason: UndecidedReason) -> None:
         """Bound the effort per pair. `empty_reason` explains experiments without usable readings."""

@@ -112,7 +112,8 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     evidence_spans: tuple[TimeSpan, ...] = ()
     # The longest pulse under every full probe. A response that needs a longer push is not ruled out.
     longest_push_seconds: float | None = None
-    is_provisional: bool = False  # The coupled pair is still open, so `effects` may be incomplete.
+    # If coupled, the pair is still open, so `effects` may be incomplete. Otherwise, see `is_withdrawn`.
+    is_provisional: bool = False
     # If coupled, the `bounds` of the earlier sweep's verdict that this one replaced.
     earlier_bounds: tuple[ChannelBound, ...] = ()
     revised_at: float | None = None  # If coupled, the service time at which `effects` were last computed.
@@ -126,6 +127,11 @@ class Verdict(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def token(self) -> int:
         return max(self.tokens)
+
+    @property
+    def is_withdrawn(self) -> bool:
+        """A response showed after this clearance, and its sweep then gave up. It rules nothing out."""
+        return self.is_provisional and not self.coupled
 
 
 class EvidenceTrace(msgspec.Struct, frozen=True):

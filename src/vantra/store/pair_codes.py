@@ -22,6 +22,7 @@ def compute_pair_codes(state: ReceiverState) -> dict[str, int]:
     codes = {
         verdict.sender: _COUPLED if verdict.coupled else _REDUCED if verdict.amplitude < 1 else _UNCOUPLED
         for verdict in state.verdicts
+        if not verdict.is_withdrawn
     }
     for sender, reason in state.undecided.items():
         codes[sender] = codes.get(sender, 0) | _REASON_CODES[reason]

@@ -27,7 +27,7 @@ class EffectChange(NamedTuple):
 
 def is_effect_ruled_out(topology: Topology, effect: Effect, source: Verdict, other: Verdict) -> bool:
     """Return whether `other` has a bound below `effect`, which is an effect of `source`."""
-    if other.amplitude < source.amplitude:
+    if other.is_withdrawn or other.amplitude < source.amplitude:
         return False
     trial_seconds = topology.loops[other.receiver].get_trial_seconds(topology.settings)
     for bound in list_bounds(other):

@@ -49,6 +49,8 @@ function createResultCard(pair, resource) {
         pair.status !== "undecided" && "A later sweep could not renew this verdict. ",
         `${reason.cause} ${reason.remedy}`,
       ),
+    pair.withdrawnSweepId &&
+      createNotice("info", `Sweep ${pair.withdrawnSweepId} withdrew its uncoupled verdict, because a response showed.`),
     pair.estimate && createEstimateNotice(pair.estimate),
     pair.undecided_bounds.length > 0 && [
       createElement("h3", {}, "Reached before the sweep stopped"),
@@ -93,6 +95,11 @@ function createMeasurements(verdict) {
   ]);
 }
 
+function omitWithdrawnVerdict(pair) {
+  const isWithdrawn = pair.verdict?.is_provisional && !pair.verdict.coupled;
+  return isWithdrawn ? { ...pair, verdict: null, withdrawnSweepId: pair.verdict.sweep_id } : pair;
+}
+
 const encodeResult = (pair) =>
   JSON.stringify([pair.is_open, pair.reason, pair.verdict?.version, pair.estimate?.is_suspect]);
 
@@ -107,7 +114,7 @@ export async function renderPairPage({ sweep, resource, ...parameters }, signal)
     watchMapChanges(reloadIfChanged, signal);
     watchSweepBoundaries(reloadPage, signal);
   }
-  const pair = await firstLoad;
+  const pair = omitWithdrawnVerdict(await firstLoad);
   const { sender, receiver, verdict } = pair;
   const canRetest = !sweep && !UNTESTABLE_STATUSES.includes(pair.status);
   return [
