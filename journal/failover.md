@@ -63,6 +63,21 @@ Each figure is one run's longest outage, except for the start-up.
 | | Sessions | **5.2, 8.5, 10.8** | 4.5, **5.3, 6.1** |
 | The same; a fault as soon as the member votes | Reads | **9.8, 15.0, 13.5** | **5.6, 6.1**, 4.1 |
 
+## A node that sends but does not receive
+
+Under `partition-inbound`, idle agents needed up to 6.8 s for a new session. An unsolicited pong reached them after the fault, and restarted their 4.4 s.
+The node closed its sessions after 2.7 s, but the close frame never left: after a retransmission timeout, TCP sends only the oldest unacknowledged segment.
+
+| Option | Cost at 40,000 idle loops (calculated) | Result |
+| --- | --- | --- |
+| The agent counts only answers to its own pings | 12,500 pings a second, each a wake-up, a read and a write | Not built. Agents of earlier releases would stay slow. |
+| A pong states the age of the last TCP acknowledgement | Twice the pongs | Not built, for the same reason. |
+| `TCP_USER_TIMEOUT` on the node | None | Not built: it drops the connection without telling the agent. |
+| **The node sends an RST if a pong is unacknowledged after 1.2 s** | One `getsockopt` per pong, and no packet | Chosen. Kernels acknowledge, so a busy worker or agent loses no session. |
+
+The last pong leaves 3.04 s after the fault at the latest, so the bound is 4.24 s plus 0.4 s of spread. With 400 loops (seed 840) at speed 100,
+sessions were out for 3.7, 3.9 and 3.5 s on the three nodes, against 6.6 to 6.8 s. If the RST is lost too, the agent's own timeout applies as before.
+
 ## What remains
 
 - On pinned cores, 300 to 400 handshakes take 2 to 3 s. A campaign there without restarts before its faults also had sessions

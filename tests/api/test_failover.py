@@ -1,6 +1,10 @@
 """Nodes without quorum, emergency stops and the client's choice of node."""
 
 import asyncio
+import ctypes
+import struct
+import sys
+from socket import SOL_SOCKET
 
 import aiohttp
 import pytest
@@ -15,6 +19,9 @@ from vantra.api.errors import API_VERSION_HEADER, ApiError
 from vantra.cluster.process import reserve_port
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.protocol.messages import AGENT_PATH, Hello, StopState, decode_coordinator_message, encode_message
+
+SO_ATTACH_FILTER = 26
+BPF_RET = 6
 
 
 def create_partitioned_store(store):
@@ -173,3 +180,28 @@ async def test_idle_agent_connection_gets_keepalives(http):
     headers = create_headers(Role.LOOP, "a")
     async with http.ws_connect(AGENT_PATH, headers=headers, autoping=False) as socket:
         assert (await socket.receive()).type is aiohttp.WSMsgType.PONG
+
+
+def drop_inbound_packets(transport):
+    program = ctypes.create_string_buffer(struct.pack("HBBI", BPF_RET, 0, 0, 0))
+    option = struct.pack("HP", 1, ctypes.addressof(program))
+    transport.get_extra_info("socket").setsockopt(SOL_SOCKET, SO_ATTACH_FILTER, option)
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs Linux's socket filters")
+async def test_node_resets_only_the_connection_on_which_it_receives_nothing(server, http):
+    async with (
+        http.ws_connect(AGENT_PATH, headers=create_headers(Role.LOOP, "a"), autoping=False) as healthy,
+        http.ws_connect(AGENT_PATH, headers=create_headers(Role.LOOP, "b"), autoping=False) as partitioned,
+    ):
+        transports = {
+            keepalive.transport.get_extra_info("peername"): keepalive.transport
+            for group in server.services.keepalives._groups
+            for keepalive in group.values()
+        }
+        drop_inbound_packets(transports[partitioned.get_extra_info("sockname")])
+        assert (await partitioned.receive(10)).type is aiohttp.WSMsgType.PONG
+        assert (await partitioned.receive(10)).type is aiohttp.WSMsgType.CLOSED
+        await healthy.ping(b"payload")
+        while (frame := await healthy.receive(10)).data != b"payload":
+            assert frame.type is aiohttp.WSMsgType.PONG

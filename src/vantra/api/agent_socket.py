@@ -12,6 +12,7 @@ from vantra.api.agent_limits import MESSAGES_PER_SECOND
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
 from vantra.api.routing import RequestContext, RouteTable
+from vantra.api.tcp_reset import reset_if_unacknowledged
 from vantra.protocol.messages import (
     AGENT_PATH,
     CoordinatorMessage,
@@ -54,11 +55,12 @@ class _MessageWriter:
         """Send the queued messages, then close; abort if the agent does not read them."""
         if not self.is_closing:
             self.is_closing = True
-            asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_SECONDS, self._transport.abort)
+            asyncio.get_running_loop().call_later(CLOSE_TIMEOUT_SECONDS, self.abort)
             self._start_flush()
 
     def abort(self) -> None:
         self.is_closing = True
+        reset_if_unacknowledged(self._transport)
         self._transport.abort()
 
     def _start_flush(self) -> None:

@@ -1,7 +1,8 @@
 """Sends unsolicited WebSocket pongs, so that agents have no need to ping.
 
 An agent pings only a silent connection. Answering a ping takes a wake-up of the worker, a read and a write;
-a pong in a batch takes only the write.
+a pong in a batch takes only the write. It does not prove that the node hears the agent, but its TCP
+acknowledgement does. Without that, the node resets the connection.
 """
 
 import asyncio
@@ -13,6 +14,7 @@ from dataclasses import dataclass
 from aiohttp import web
 
 from vantra.agent.websocket import HEARTBEAT_SECONDS, IDLE_HEARTBEAT_COUNT
+from vantra.api.tcp_reset import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged
 
 INTERVAL_SECONDS = 0.95 * HEARTBEAT_SECONDS
 GROUP_COUNT = 128
@@ -62,6 +64,9 @@ class KeepaliveSender:
                     keepalive.urgent_count -= 1
                 elif index % IDLE_HEARTBEAT_COUNT != turn:
                     continue
+                event_loop.call_later(
+                    ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged, keepalive.transport
+                )
                 # A write to a full buffer would wait for that agent.
                 if not keepalive.transport.is_closing() and not keepalive.transport.get_write_buffer_size():
                     with suppress(OSError):
