@@ -58,3 +58,22 @@ def test_exploration_at_the_end_of_a_hold_is_no_delayed_own_response():
     values[-2:] += 50_000, 56_000
     own = learn_own_lag(OwnLag(), times, values, own_pulses, np.empty((0, 2)), TRIAL_SECONDS, 1.0, 0.0)
     assert not own.is_verified
+
+
+@pytest.mark.parametrize("switch_seconds", [-9.0, 9.0])
+@pytest.mark.parametrize("time_constant", [8.0, 16.0])
+def test_own_response_that_switches_at_one_end_of_a_ramp_keeps_its_time_constant(
+    switch_seconds, time_constant
+):
+    own_pulses, neighbor_pulses, ramp_seconds = np.array([(131.0, 311)]), np.array([(348.0, 693)]), 18.0
+    times = TRIAL_SECONDS * np.arange(3, 90) - 5.5
+    times = times[(np.abs(times[:, None] - own_pulses) > ramp_seconds / 2).all(axis=1)]
+    edges = own_pulses[0] + (switch_seconds, -switch_seconds)
+    rise, fall = Lag(time_constant).compute_step_responses(times, edges)
+    values = np.random.default_rng(0).normal(size=len(times)) + 500 * (rise - fall)
+    own = learn_own_lag(
+        OwnLag(), times, values, own_pulses, neighbor_pulses, TRIAL_SECONDS, np.inf, 0.0, ramp_seconds
+    )
+    assert own.is_verified
+    assert own.lag.time_constant == pytest.approx(time_constant, rel=0.1)
+    assert own.lag.delay <= ramp_seconds / 2

@@ -67,6 +67,14 @@ def _compute_offsets(pushes: Sequence[Push], origin: float) -> FloatArray:
     return np.concatenate([np.empty((0, 2)), *edges]) - origin
 
 
+def _list_ramp_seconds(pushes: Sequence[Push]) -> FloatArray:
+    """Return the duration of each edge of `_compute_offsets`. All possible edges of a train have the same."""
+    parts = [
+        np.resize(np.diff(x.possible_edges), x.edges.size) for x in pushes if isinstance(x, CompletedPush)
+    ]
+    return np.concatenate([np.empty(0), *parts])
+
+
 class SegmentBuilder:
     def __init__(self, ledger: Ledger, observation: Observation, context: HoldContext) -> None:
         self._ledger, self._observation, self._context = ledger, observation, context
@@ -115,6 +123,7 @@ class SegmentBuilder:
             channel.trial_seconds,
             channel.model.noise.unit or math.inf,
             channel.model.sensor.quantum,
+            _list_ramp_seconds(own),
         )
 
     def _predict_exploration(self, channel: ChannelState, times: FloatArray) -> FloatArray:

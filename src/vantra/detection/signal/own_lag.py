@@ -31,6 +31,8 @@ NEIGHBOR_TIME_CONSTANT_TRIALS = (0.0, 1.0, 3.0, 9.0)
 # The variance of the residuals is estimated over this many readings, because neighbors explore for a time.
 VARIANCE_WINDOW = 7
 MAX_PASS_COUNT = 3
+MIN_SPARE_READING_COUNT = 10  # Beyond one for each pulse.
+MIN_RAMP_TRIALS = 1 / 6  # A shorter ramp is a step. It equals the shortest time constant of the search grid.
 
 
 class OwnLag(msgspec.Struct, array_like=True, frozen=True):
@@ -67,6 +69,7 @@ class _Transients:
         self.pulses = list_unit_pulses(np.vstack([[-np.inf, 0.0], pulses]))
         self.fixed = _prewhiten(np.column_stack([np.ones(len(times)), times / times[-1], values])).T
         self.weights = np.ones(len(times) - 1)
+        self.is_delay_fitted = True
 
     def _compute_columns(self, pulses: FloatArray, lags: FloatArray) -> FloatArray:
         return _prewhiten(compute_responses(self.times, pulses, repeat_lags(lags, len(pulses))))
@@ -107,6 +110,7 @@ class _Transients:
         self.weights = np.sqrt(limit / np.maximum(variances, limit))
 
     def fit_grid(self, time_constants: FloatArray, delays: FloatArray) -> _Fit:
+        delays = delays if self.is_delay_fitted else np.zeros(1)
         lags = np.array([(x, y) for y in delays.tolist() for x in time_constants.tolist()])
         count, size = len(self.pulses), len(self.times) - 1
         responses = self._compute_columns(self.pulses, lags)
@@ -201,6 +205,37 @@ def _fit_beside_neighbors(transients: _Transients, pulses: FloatArray, trial_sec
     return transients.fit_grid(*np.array([[fit.lag.time_constant], [fit.lag.delay]]))
 
 
+def _fit_lag(transients: _Transients, neighbor_pulses: FloatArray, trial_seconds: float) -> _Fit:
+    """Include the responses to `neighbor_pulses` only if the own transients fit poorly without them."""
+    fit = transients.search_lag(trial_seconds, transients.times[-1] / 3)
+    if fit.lag.delay > trial_seconds / 2 or (
+        fit.quality < 3 / FINAL_ERROR and (len(transients.pulses) > 1 or _has_misfit(fit))
+    ):
+        return _fit_beside_neighbors(transients, neighbor_pulses, trial_seconds)
+    return fit
+
+
+def _fit_decay(
+    times: FloatArray,
+    values: FloatArray,
+    ramps: FloatArray,
+    neighbor_pulses: FloatArray,
+    trial_seconds: float,
+    min_variance: float,
+) -> OwnLag:
+    """Fit the readings outside `ramps`, with a free amplitude for each rise, plateau and fall."""
+    is_kept = ((times < ramps[:, :1]) | (times > ramps[:, 1:])).all(axis=0)
+    pulses = ramps.reshape(-1, 4)[:, [0, 1, 1, 2, 2, 3]].reshape(-1, 2)
+    if is_kept.sum() < MIN_SPARE_READING_COUNT + len(pulses):
+        return OwnLag()
+    transients = _Transients(times[is_kept], values[is_kept], pulses, min_variance)
+    transients.is_delay_fitted = False
+    fit = _fit_lag(transients, neighbor_pulses, trial_seconds)
+    if not fit.quality >= MIN_QUALITY:
+        return OwnLag()
+    return OwnLag(fit.lag, transients.compute_error(fit, trial_seconds))
+
+
 def _is_imitated(transients: _Transients, fit: _Fit, neighbor_pulses: FloatArray) -> bool:
     """Return whether the delayed own response of `fit` may have another cause."""
     other = copy.copy(transients)
@@ -232,13 +267,18 @@ def learn_own_lag(
     trial_seconds: float,
     noise_unit: float,
     quantum: float,
+    ramp_seconds: FloatArray | float = 0.0,
 ) -> OwnLag:
-    """Return the better of `known` and one hold's fit. Times count from the start of the hold."""
+    """Return the better of `known` and one hold's fit. Times count from the start of the hold.
+
+    Each edge of `pulses` is the midpoint of a ramp. `ramp_seconds` has their durations, by edge.
+    """
     is_current = known.is_verified and not known.is_outdated
+    ramps = (pulses.reshape(-1, 1) + np.outer(ramp_seconds, [-0.5, 0.5]))[: 2 * MAX_PULSE_COUNT]
     if len(pulses) > MAX_PULSE_COUNT:
         count = times.searchsorted(pulses[MAX_PULSE_COUNT, 0])
         times, values, pulses = times[:count], values[:count], pulses[:MAX_PULSE_COUNT]
-    if len(times) < 10 + len(pulses):
+    if len(times) < MIN_SPARE_READING_COUNT + len(pulses):
         return known
     size = np.abs(values - values[-1]).max() or 1.0
     values = (values - values[-1]) / size
@@ -247,12 +287,9 @@ def learn_own_lag(
         if known.is_verified or known.is_absent or known.error < FINAL_ERROR or not is_visible:
             return known
     # Rounding is noise too, even if the readings do not flicker.
-    transients = _Transients(times, values, pulses, (1 + PREWHITENING**2) * (quantum / size) ** 2 / 12)
-    fit = transients.search_lag(trial_seconds, times[-1] / 3)
-    if fit.lag.delay > trial_seconds / 2 or (
-        fit.quality < 3 / FINAL_ERROR and (len(pulses) or _has_misfit(fit))
-    ):
-        fit = _fit_beside_neighbors(transients, neighbor_pulses, trial_seconds)
+    min_variance = (1 + PREWHITENING**2) * (quantum / size) ** 2 / 12
+    transients = _Transients(times, values, pulses, min_variance)
+    fit = _fit_lag(transients, neighbor_pulses, trial_seconds)
     if fit.lag.delay > trial_seconds / 2 and _is_imitated(transients, fit, neighbor_pulses):
         fit = fit._replace(quality=0.0)
     if not fit.quality >= MIN_QUALITY:
@@ -261,6 +298,14 @@ def learn_own_lag(
         # One experiment may have met a stuck sensor.
         return OwnLag(is_absent=known.is_absent or known.was_missed, was_missed=True)
     error = transients.compute_error(fit, trial_seconds)
+    if (np.diff(ramps) > MIN_RAMP_TRIALS * trial_seconds).any():
+        # A nonlinear response may switch anywhere in a ramp, so only the decay after it shows the time
+        # constant. A free amplitude for each ramp would also absorb a delay, which the first fit supplies.
+        first, ramps = times.searchsorted(fit.lag.delay), ramps + np.array([0.0, fit.lag.delay])
+        decay = _fit_decay(times[first:], values[first:], ramps, neighbor_pulses, trial_seconds, min_variance)
+        if decay.lag:
+            delay = fit.lag.delay and max(fit.lag.delay, fit.lag.total_seconds - decay.lag.time_constant)
+            fit, error = fit._replace(lag=Lag(decay.lag.time_constant, delay)), decay.error
     if error > 3 / MIN_QUALITY or (not len(pulses) and error > 1 / MIN_QUALITY):
         return known  # The hold is too short for this lag, or it shows drift.
     is_shorter = known.lag is not None and 2 * fit.lag.total_seconds < known.lag.total_seconds
