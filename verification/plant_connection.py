@@ -26,3 +26,9 @@ def connect_to_plant(address: str) -> Iterator[Callable[..., Any]]:
             return msgspec.msgpack.decode(replies.read(size))[1]
 
         yield call_plant
+
+
+def flush_actuation_log(address: str) -> None:
+    """Return once the log file of the plant at `address` has every actuation so far."""
+    with connect_to_plant(address) as call_plant:
+        call_plant("ReadActuationLog", 0)

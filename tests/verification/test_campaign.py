@@ -1,6 +1,7 @@
 """The recorder and the checker on real processes."""
 
 import ast
+import math
 import shutil
 import subprocess
 import venv
@@ -13,12 +14,13 @@ import typer
 import vantra
 import verification
 from verification.__main__ import check_upgrade
-from verification.campaign.deployment import VANTRA
+from verification.campaign.deployment import VANTRA, Deployment
 from verification.campaign.machines import SCHEDULED_FAULTS, draw_faults
 from verification.campaign.runner import CampaignOptions, run_campaign
 from verification.campaign.upgrade import find_differences
 from verification.history import compact_logs, load_history
-from verification.recorder import Workload
+from verification.plant_connection import connect_to_plant
+from verification.recorder import Recorder, Workload
 from verification.report import check_history, format_report
 from verification.scenario import Settings, load_scenario
 
@@ -60,7 +62,28 @@ def test_upgrade_refuses_an_old_installation_that_imports_the_new_release(tmp_pa
         check_upgrade(tmp_path, tmp_path / "old", tmp_path / "history")
 
 
-async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_promises(tmp_path):
+@pytest.fixture
+def final_token(monkeypatch):
+    """The token of a write that reaches the plant just after the export, where no promise is checked."""
+    start_load, record_until, token = Deployment.start_load, Recorder.record_until, 2**62
+
+    def start_load_and_patch_recorder(deployment, scenario_directory):
+        loop = next(iter(load_scenario(scenario_directory).loops.values()))
+        values = {name: parameter.low for name, parameter in loop.parameters.items()}
+
+        async def record_and_write(recorder, finished):
+            await record_until(recorder, finished)
+            with connect_to_plant(deployment.plant_address) as call_plant:
+                call_plant("WriteActuations", [(loop.id, values, token, 60, None, math.inf)])
+
+        monkeypatch.setattr(Recorder, "record_until", record_and_write)
+        start_load(deployment, scenario_directory)
+
+    monkeypatch.setattr(Deployment, "start_load", start_load_and_patch_recorder)
+    return token
+
+
+async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_promises(tmp_path, final_token):
     scenario_directory, directory = tmp_path / "scenario", tmp_path / "history"
     subprocess.run(
         [*VANTRA, "scenario", "generate", scenario_directory, "--loops=12", "--seed=1"], check=True
@@ -85,6 +108,7 @@ async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_prom
     shutil.rmtree(directory / "load")
     history = load_history(scenario, directory)
     assert check_history(history, is_partial=True) == report
+    assert final_token in {push.token for push in history.plant.pushes}
 
     history.final_verdicts.clear()
     assert "P3 durable verdicts" in check_history(history, is_partial=True).failed_checks

@@ -14,13 +14,14 @@ from verification.campaign.load_faults import LOAD_FAULTS
 from verification.campaign.network import NamespaceNetwork, get_address, mount_memory_disk
 from verification.client import RecordingClient
 from verification.plant_clock import PlantClock, measure_plant_clock
+from verification.plant_connection import flush_actuation_log
 from verification.recorder import Recorder, Workload
 from verification.scenario import load_scenario
 
 FAULTS = LOAD_FAULTS | CLUSTER_FAULTS
 MAX_SWEEP_SECONDS = 7 * 24 * 3600  # Plant time.
 RETEST_DELAY_SECONDS = 300  # Plant time.
-LOG_FLUSH_SECONDS = 1
+FINAL_READ_SECONDS = 1  # The readers continue this long before the export.
 SWEEP_POLL_SECONDS = 1
 DISK_MIB = 2048
 
@@ -105,9 +106,11 @@ async def record_sweeps(
             repetition.cancel()
         if not options.is_partial:
             await wait_for_sweep(injector)
-        await asyncio.sleep(LOG_FLUSH_SECONDS)
+        await asyncio.sleep(FINAL_READ_SECONDS)
 
     await Recorder(injector.client, injector.scenario, options.workload).record_until(run_sweeps())
+    # Agents log unbuffered. Without the plant's last rows, a released push would seem to be in force.
+    flush_actuation_log(injector.deployment.plant_address)
 
 
 async def wait_for_sweep(injector: RecordingInjector) -> None:
