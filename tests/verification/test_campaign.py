@@ -4,6 +4,7 @@ import ast
 import math
 import shutil
 import subprocess
+import time
 import venv
 from itertools import pairwise
 from pathlib import Path
@@ -15,7 +16,13 @@ import vantra
 import verification
 from verification.__main__ import check_upgrade
 from verification.campaign.deployment import VANTRA, Deployment
-from verification.campaign.machines import SCHEDULED_FAULTS, draw_faults
+from verification.campaign.injector import CampaignError, Injector
+from verification.campaign.machines import (
+    SCHEDULED_FAULTS,
+    ScheduledFault,
+    draw_faults,
+    inject_scheduled_faults,
+)
 from verification.campaign.runner import CampaignOptions, run_campaign
 from verification.campaign.upgrade import find_differences
 from verification.history import compact_logs, load_history
@@ -46,6 +53,20 @@ def test_schedule_has_each_fault_once_without_overlap():
     assert all(a.start + options.fault_seconds <= a.end <= b.start for a, b in pairwise(faults))
 
 
+async def test_scheduled_faults_continue_after_an_error():
+    injected_nodes = []
+
+    async def inject_fault(injector, node):
+        injected_nodes.append(node)
+        if node == 0:
+            raise CampaignError("the request failed")
+
+    faults = [ScheduledFault("kill", node, 0.05 * node, 1) for node in range(2)]
+    with pytest.raises(ExceptionGroup, match="1 of 2 faults failed"):
+        await inject_scheduled_faults(Injector(None, None, 0), {"kill": inject_fault}, faults, time.time())
+    assert injected_nodes == [0, 1]
+
+
 def test_upgraded_data_may_gain_fields_but_lose_nothing():
     expected = {"revision": 1, "verdict": {"tokens": [1, 2], "p_value": None}}
     assert not list(find_differences(expected, expected | {"revision": 2, "new": 0}, "pair"))
@@ -64,7 +85,7 @@ def test_upgrade_refuses_an_old_installation_that_imports_the_new_release(tmp_pa
 
 @pytest.fixture
 def final_token(monkeypatch):
-    """The token of a write that reaches the plant just after the export, where no promise is checked."""
+    """The token of a write that reaches the plant just after the export."""
     start_load, record_until, token = Deployment.start_load, Recorder.record_until, 2**62
 
     def start_load_and_patch_recorder(deployment, scenario_directory):
@@ -97,6 +118,11 @@ async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_prom
     )
     await run_campaign(scenario_directory, directory, options)
 
+    log_path = directory / "load/plant-0.actuations.jsonl"
+    earlier_rows, logged_token, _ = log_path.read_text().partition(str(final_token))
+    assert logged_token
+    log_path.write_text(earlier_rows)  # The test's write is not subject to the promises.
+
     scenario = load_scenario(scenario_directory)
     report = check_history(load_history(scenario, directory), is_partial=True)
     # Noise differs between real runs, so P6's statistical check would fail in some of them by design.
@@ -108,7 +134,6 @@ async def test_history_of_a_cluster_crash_with_a_rolled_back_disk_keeps_the_prom
     shutil.rmtree(directory / "load")
     history = load_history(scenario, directory)
     assert check_history(history, is_partial=True) == report
-    assert final_token in {push.token for push in history.plant.pushes}
 
     history.final_verdicts.clear()
     assert "P3 durable verdicts" in check_history(history, is_partial=True).failed_checks

@@ -112,7 +112,9 @@ async def run_node_machine(
     with closing(deployment):
         deployment.start_nodes([node])
         async with asyncio.TaskGroup() as group:
-            injection = group.create_task(_inject_faults(injector, CLUSTER_FAULTS, faults, start_time))
+            injection = group.create_task(
+                inject_scheduled_faults(injector, CLUSTER_FAULTS, faults, start_time)
+            )
             await interrupted.wait()
             injection.cancel()
 
@@ -131,7 +133,9 @@ async def run_load_machine(setup_directory: Path, start_time: float, output_dire
                 f"start_time is {start_time}: the agents connected later, at {time.time():.0f}"
             )
         logger.info("Recording; the first fault starts in %.0f s", start_time - time.time())
-        await record_sweeps(injector, _inject_faults(injector, FAULTS, schedule.faults, start_time), options)
+        await record_sweeps(
+            injector, inject_scheduled_faults(injector, FAULTS, schedule.faults, start_time), options
+        )
     return schedule
 
 
@@ -146,17 +150,25 @@ def _load_setup(directory: Path, output_directory: Path) -> tuple[Schedule, Depl
     return schedule, deployment
 
 
-async def _inject_faults(
+async def inject_scheduled_faults(
     injector: InjectorT,
     functions: Mapping[str, Callable[[InjectorT, int], Awaitable[None]]],
     faults: list[ScheduledFault],
     start_time: float,
 ) -> None:
-    """Start each fault on time, also if the recovery from the previous one is late."""
+    """Start each fault on time, also if the recovery from the previous one is late.
+
+    The other machines keep to the schedule, so an error in one fault is raised only after the last one.
+    """
+    errors: list[Exception] = []
 
     async def inject_fault(fault: ScheduledFault) -> None:
         injector.fault_kind = fault.kind
-        await functions[fault.kind](injector, fault.node)
+        try:
+            await functions[fault.kind](injector, fault.node)
+        except Exception as error:
+            logger.exception("%s failed", fault)
+            errors.append(error)
 
     async with asyncio.TaskGroup() as group:
         for fault in faults:
@@ -164,3 +176,5 @@ async def _inject_faults(
             if (delay := time.time() - start_time - fault.start) > MAX_SCHEDULE_ERROR_SECONDS:
                 logger.warning("%s starts %.2f s late, so its recorded times are wrong", fault, delay)
             group.create_task(inject_fault(fault))
+    if errors:
+        raise ExceptionGroup(f"{len(errors)} of {len(faults)} faults failed", errors)

@@ -96,7 +96,10 @@ async def _start_load(deployment: Deployment, scenario_directory: Path) -> Plant
 async def record_sweeps(
     injector: RecordingInjector, faults: Awaitable[None], options: CampaignOptions
 ) -> None:
-    """Record sweep after sweep until `faults` completes, and then the rest of the last one."""
+    """Record sweep after sweep until `faults` completes, and then the rest of the last one.
+
+    If that fails, the history is still completed for `check`, and the error is raised afterwards.
+    """
 
     async def run_sweeps() -> None:
         await injector.send_command(0, "POST /v1/sweeps")
@@ -108,9 +111,11 @@ async def record_sweeps(
             await wait_for_sweep(injector)
         await asyncio.sleep(FINAL_READ_SECONDS)
 
-    await Recorder(injector.client, injector.scenario, options.workload).record_until(run_sweeps())
+    sweeps = asyncio.create_task(run_sweeps())
+    await Recorder(injector.client, injector.scenario, options.workload).record_until(asyncio.wait([sweeps]))
     # Agents log unbuffered. Without the plant's last rows, a released push would seem to be in force.
     flush_actuation_log(injector.deployment.plant_address)
+    await sweeps
 
 
 async def wait_for_sweep(injector: RecordingInjector) -> None:
