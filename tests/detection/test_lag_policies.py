@@ -1,9 +1,17 @@
 """Couplings on the resources of one kind decide which lags are screened there."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
+from tests.detection.sweeps import build_scenario
+from vantra.detection.ledger import Ledger
+from vantra.detection.receiver import apply_lag_policies
+from vantra.detection.signal.own_lag import OwnLag
+from vantra.detection.signal.responses import LagRange
 from vantra.experiment.demand import DemandPayload, LagPolicy, LagReport, encode_payload
+from vantra.experiment.lag import Lag
 from vantra.planning.rounds.policies import update_policies
 from vantra.protocol.verdicts import ReceiverDemand
 from vantra.simulation.contract_cases import ContractCase, build_case_scenario, count_outcomes
@@ -70,6 +78,23 @@ def test_long_delays_are_screened_only_while_a_coupling_has_one():
     expected = {"water": LagPolicy(True, False)}
     assert update_policies([build_demand("a", policy=policy)], False, totals) == {"a": expected}
     assert update_policies(other_component, False, totals) == {"b": expected}
+
+
+@pytest.mark.parametrize(
+    ("are_neighbors_slower", "is_cleared"), [(None, False), (False, False), (True, True)]
+)
+def test_pair_with_an_unmeasured_own_range_stays_open_or_gets_a_verdict(are_neighbors_slower, is_cleared):
+    sweep = IdealSweep(build_scenario("ab", []), 0)
+    ledger = Ledger(sweep.topology, sweep.states["a"])
+    (channel,) = ledger.channels
+    channel.model.own_lag = OwnLag(Lag(30.0), 0.01, is_verified=True)
+    channel.model.noise = replace(channel.model.noise, unit=1.0, scale=1.0, difference_count=100)
+    # Missing readings left one delay of the own range without a bound.
+    channel.tests[["cleared", "error", "bound"]] = int(LagRange.SLOWER), 0.3, math.inf
+    policies = dict.fromkeys(sweep.topology.resource_kinds.values(), LagPolicy(are_neighbors_slower))
+    state = apply_lag_policies(sweep.topology, ledger.store_evidence(sweep.states["a"]), policies, False, 0.0)
+    assert state.open_senders == (() if is_cleared else ("b",))
+    assert [x.ruled_out_effect for x in state.verdicts] == [channel.min_effect] * is_cleared
 
 
 def run_ideal_sweep(scenario):

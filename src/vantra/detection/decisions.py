@@ -236,8 +236,9 @@ class Decisions:
         is_confirmed = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
         is_pending, is_waiting = np.zeros((2, len(ledger.pairs)), bool)
         for channel in ledger.channels:
-            senders = channel.tests["sender"]
-            is_pending[senders[channel.mark_unresolved(channel.required_ranges, is_confirmed)]] = True
+            # A verdict states the bounds of the planned ranges, which may differ from the required ones.
+            senders, ranges = channel.tests["sender"], channel.required_ranges | channel.planned_ranges
+            is_pending[senders[channel.mark_unresolved(ranges, is_confirmed)]] = True
             is_waiting[senders[channel.mark_waiting(is_confirmed)]] = True
         is_waiting[list(select_unsized_tests(ledger))] = True
         for sender in (is_pending & ~ledger.is_open & ~is_confirmed).nonzero()[0].tolist():

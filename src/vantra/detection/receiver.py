@@ -118,7 +118,11 @@ def apply_lag_policies(
             tests["cleared"] = tests["first_deflection"] = 0
         if is_unmeasurable or channel.planned_ranges != old_channel.planned_ranges:
             was_cleared = ~old_channel.mark_uncleared(old_channel.planned_ranges)
-            tests["deficit"][was_cleared & channel.mark_uncleared(channel.planned_ranges)] = deficit / 2
+            is_cleared = ~channel.mark_uncleared(channel.planned_ranges)
+            tests["deficit"][was_cleared & ~is_cleared] = deficit / 2
+            for row in (is_cleared & ~was_cleared).nonzero()[0].tolist():  # Its bound is of the old ranges.
+                size = channel.min_effect * channel.get_probe_factor(*tests[["sender", "probe"]][row].item())
+                tests["bound"][row] = min(tests["bound"][row], size)
             model.gains = b""
     if ledger.is_current:
         decisions.update_pairs()
