@@ -6,6 +6,7 @@ import io
 import json
 from contextlib import closing
 from http.client import HTTPConnection, IncompleteRead
+from itertools import permutations
 from xml.etree.ElementTree import ParseError
 
 import networkx
@@ -92,8 +93,29 @@ async def test_export_of_an_earlier_sweep_and_of_a_map_without_couplings(server)
     assert await parse_export(server, "jsonl", coupled_only=True) == []
 
 
-async def test_store_failure_during_read_ahead_fails_the_export(empty_server):
+@pytest.mark.parametrize("export_format", PARSERS)
+async def test_started_export_of_couplings_needs_no_store(empty_server, monkeypatch, export_format):
     server = empty_server
+    loops = [build_loop(f"loop-{index}", "r") for index in range(18)]
+    await server.operator.put("/v1/fleet", {"loops": loops, "resources": [{"id": "r"}]})
+    await save_verdicts(server, dict.fromkeys(permutations([loop["id"] for loop in loops], 2), 1.0))
+    expected = await download_export(server, format=export_format, coupled_only=True)
+    assert expected.count(b"\n") >= 18 * 17
+
+    async def fail_read():
+        raise StoreUnavailableError("no etcd member has a quorum")
+
+    async def write_during_outage(*arguments):
+        await save_verdicts(server, {})
+        monkeypatch.setattr(server.coordinator.snapshots.heads, "read_heads", fail_read)
+        await write_chunks(*arguments)
+
+    monkeypatch.setattr("vantra.api.routes.export.write_chunks", write_during_outage)
+    assert await download_export(server, format=export_format, coupled_only=True) == expected
+
+
+async def save_large_map(server):
+    """Return the number of verdicts."""
     loops = [
         build_loop(f"loop-{index}", f"r{index // 4}")
         for index in range(3 * CONCURRENT_READS * STATES_PER_READ)
@@ -101,8 +123,26 @@ async def test_store_failure_during_read_ahead_fails_the_export(empty_server):
     resources = [{"id": f"r{index}"} for index in range(len(loops) // 4)]
     await server.operator.put("/v1/fleet", {"loops": loops, "resources": resources})
     await save_verdicts(server, {})
-    store = PartitionableStore(server.services.store)
+    return 3 * len(loops)
+
+
+async def test_export_continues_after_a_short_store_outage(empty_server):
+    expected_count = await save_large_map(empty_server)
+    store = PartitionableStore(empty_server.services.store)
     exporter = MapExporter(store, max_buffered_bytes=1)
+    batches = exporter.export_rows(await empty_server.coordinator.snapshots.open_map(None), False)
+    rows = await anext(batches)
+    store.is_connected.clear()
+    asyncio.get_running_loop().call_later(0.3, store.is_connected.set)
+    rows += [row async for batch in batches for row in batch]
+    assert len({(row.sender, row.receiver) for row in rows}) == len(rows) == expected_count
+
+
+async def test_store_failure_during_read_ahead_fails_the_export(empty_server):
+    server = empty_server
+    await save_large_map(server)
+    store = PartitionableStore(server.services.store)
+    exporter = MapExporter(store, max_buffered_bytes=1, max_outage_seconds=0)
     batches = exporter.export_rows(await server.coordinator.snapshots.open_map(None), False)
     assert await anext(batches)
     store.is_connected.clear()

@@ -3,9 +3,8 @@
 import asyncio
 import logging
 import time
-from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
+from collections.abc import AsyncGenerator, AsyncIterator
 from contextlib import aclosing, suppress
-from functools import partial
 from typing import Literal, TypeVar
 
 from aiohttp import HttpVersion11, web
@@ -18,7 +17,7 @@ from vantra.api.schemas import Input, SweepId
 from vantra.coordinator.maps.export import MapExporter, map_in_order
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
-from vantra.protocol.views import CouplingFilter, ResultPage, VerdictRow, VerdictView, build_verdict_row
+from vantra.protocol.views import VerdictRow, VerdictView, build_verdict_row
 from vantra.store.chunks import is_inline
 from vantra.store.interface import Entry
 
@@ -32,7 +31,6 @@ _WITHHELD_BYTE_COUNT = 4
 _WRITE_BYTES = 2**20
 # These bound how long an export delays each turn of the event loop.
 _TIME_SLICE_SECONDS = 0.001
-_PAGE_SIZE = 250
 _STATES_PER_YIELD = 4
 _MAX_POOLS = 2  # Further concurrent exports are encoded in the worker.
 
@@ -63,13 +61,11 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         ) as records:
             chunks = await _prefetch_item(records)
             return await _send_export(context.request, query, chunks)
-    list_couplings = partial(maps.list_couplings, CouplingFilter(), sweep_id=query.sweep)
-    couplings = await _prefetch_item(_iterate_pages(list_couplings))
+    loops, couplings = await maps.export_couplings(sweep_id=query.sweep)
     if query.format != "graphml":
         chunks = encode_csv(couplings, VerdictView) if query.format == "csv" else encode_json_lines(couplings)
         return await _send_export(context.request, query, chunks)
-    loops = [] if query.sweep else [loop async for page in _iterate_pages(maps.list_loops) for loop in page]
-    return await _send_export(context.request, query, encode_graphml(loops, couplings))
+    return await _send_export(context.request, query, encode_graphml([] if query.sweep else loops, couplings))
 
 
 async def encode_live_map(
@@ -136,15 +132,6 @@ async def write_chunks(
             await response.write(INCOMPLETE_MARKER)
         if request.transport:
             request.transport.abort()
-
-
-async def _iterate_pages(list_page: Callable[..., Awaitable[ResultPage[Item]]]) -> AsyncIterator[list[Item]]:
-    cursor = None
-    while True:
-        page = await list_page(cursor=cursor, limit=_PAGE_SIZE)
-        yield page.items
-        if not (cursor := page.next_cursor):
-            return
 
 
 async def _prefetch_item(items: AsyncIterator[Item]) -> AsyncIterator[Item]:

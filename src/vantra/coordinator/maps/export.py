@@ -4,6 +4,7 @@ import asyncio
 from collections import deque
 from collections.abc import AsyncGenerator, Callable, Coroutine, Iterable
 from contextlib import aclosing
+from functools import partial
 from typing import Any, TypeVar
 
 from vantra.coordinator.maps.snapshots import MapSnapshot
@@ -11,6 +12,7 @@ from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
 from vantra.store.interface import Entry, Store
 from vantra.store.receivers import RECEIVER_PREFIX
+from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, retry_read
 
 ROWS_PER_BATCH = 200  # The consumer can yield to the event loop only between batches.
 STATES_PER_READ = 64
@@ -45,11 +47,17 @@ async def map_in_order(
 class MapExporter:
     """Reads compressed states ahead of the client, which could otherwise outlast the store's history."""
 
-    def __init__(self, store: Store, max_buffered_bytes: int = MAX_BUFFERED_BYTES) -> None:
+    def __init__(
+        self,
+        store: Store,
+        max_buffered_bytes: int = MAX_BUFFERED_BYTES,
+        max_outage_seconds: float = MAX_OUTAGE_SECONDS,
+    ) -> None:
         self.buffered_bytes = 0
         self.active_count = 0
         self._store = store
         self._max_buffered_bytes = max_buffered_bytes
+        self._max_outage_seconds = max_outage_seconds
 
     async def export_rows(
         self, snapshot: MapSnapshot, coupled_only: bool
@@ -103,7 +111,8 @@ class MapExporter:
                 yield [RECEIVER_PREFIX + loop_id for loop_id in loop_ids[start : start + STATES_PER_READ]]
 
         async def read_keys(keys: list[str]) -> list[Entry]:
-            return [entry for entry in await self._store.get_many(keys, revision=snapshot.revision) if entry]
+            read = partial(self._store.get_many, keys, revision=snapshot.revision)
+            return [entry for entry in await retry_read(read, self._max_outage_seconds) if entry]
 
         try:
             async with aclosing(map_in_order(read_keys, iterate_keys(), CONCURRENT_READS)) as batches:

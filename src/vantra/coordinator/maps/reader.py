@@ -1,7 +1,7 @@
 """Queries on the live map and on archived maps."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import AsyncGenerator, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Iterable
 from contextlib import aclosing
 from itertools import islice
 from operator import attrgetter
@@ -24,7 +24,8 @@ from vantra.coordinator.maps.cursors import (
 )
 from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, resolve_name
 from vantra.coordinator.maps.effects import RankKey
-from vantra.coordinator.maps.export import MapExporter
+from vantra.coordinator.maps.export import ROWS_PER_BATCH, MapExporter
+from vantra.coordinator.maps.index import Ranking
 from vantra.coordinator.maps.matrix import build_resource_matrix
 from vantra.coordinator.maps.pairs import (
     CoverageCache,
@@ -78,9 +79,7 @@ class MapReader:
             ranked = _rank_neighborhood(snapshot, selection)
             keys, count = ranked[bisect_right(ranked, start.after) if start.after else 0 :], len(ranked)
         else:
-            rank_verdict = map_views.build_rank_function(snapshot.fleet.topology, selection)
-            cache_key = snapshot.fleet.version, selection
-            ranking = await snapshot.index.load_ranking(cache_key, rank_verdict, self._run_blocking)
+            ranking = await self._load_ranking(snapshot, selection)
             keys, count = snapshot.view_couplings().iterate_ranking(ranking, start.after)
         page = build_page(list(islice(keys, limit + 1)), limit, count, snapshot.revision, lambda key: key)
         return ResultPage(_describe_couplings(snapshot, page.items), count, page.revision, page.next_cursor)
@@ -234,6 +233,24 @@ class MapReader:
             async for batch in batches:
                 yield batch
 
+    async def export_couplings(
+        self, *, sweep_id: int | None = None
+    ) -> tuple[list[views.LoopSummary], AsyncIterator[list[views.VerdictView]]]:
+        """Return one revision's loops, and batches of its ranked couplings that need no read of the store."""
+        snapshot = await self._snapshots.open_couplings(sweep_id)
+        ranking = await self._load_ranking(snapshot, views.CouplingFilter())
+        view = snapshot.view_couplings()
+        keys, rows = list(view.iterate_ranking(ranking, None)[0]), view.copy_rows()
+
+        async def iterate_batches() -> AsyncIterator[list[views.VerdictView]]:
+            for start in range(0, len(keys), ROWS_PER_BATCH):
+                yield [
+                    map_views.describe_verdict(snapshot.fleet, rows[receiver][sender])
+                    for _, sender, receiver in keys[start : start + ROWS_PER_BATCH]
+                ]
+
+        return (await self._load_directory(snapshot)).loops, iterate_batches()
+
     async def list_changes(
         self,
         since: int | None = None,
@@ -287,9 +304,17 @@ class MapReader:
 
     async def _open_directory(self, revision: int) -> tuple[FleetDirectory, int]:
         snapshot = await self._snapshots.open_couplings(None, revision)
+        return await self._load_directory(snapshot), snapshot.revision
+
+    async def _load_directory(self, snapshot: MapSnapshot) -> FleetDirectory:
         if self._directory.topology is not snapshot.fleet.topology:
             self._directory = await self._run_blocking(FleetDirectory, snapshot.fleet.topology)
-        return self._directory, snapshot.revision
+        return self._directory
+
+    async def _load_ranking(self, snapshot: MapSnapshot, selection: views.CouplingFilter) -> Ranking:
+        rank_verdict = map_views.build_rank_function(snapshot.fleet.topology, selection)
+        cache_key = snapshot.fleet.version, selection
+        return await snapshot.index.load_ranking(cache_key, rank_verdict, self._run_blocking)
 
 
 def _rank_neighborhood(snapshot: MapSnapshot, selection: views.CouplingFilter) -> list[RankKey]:
