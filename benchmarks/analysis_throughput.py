@@ -80,15 +80,18 @@ def measure_burst(deployment, loop_count):
     ]
 
 
-def run_benchmark(deployment, scenario_directory, round_count):
+def start_fleet(deployment, scenario_directory):
+    """Return the number of loops, once all are online."""
     deployment.initialize_cluster()
     deployment.start_nodes(deployment.nodes)
     wait_for_status(deployment, bool)
     deployment.run_command("fleet", "apply", scenario_directory / "fleet.json")
     deployment.start_load(scenario_directory)
-    loop_count = wait_for_status(deployment, lambda x: x["online_loop_count"] == x["loop_count"])[
-        "loop_count"
-    ]
+    return wait_for_status(deployment, lambda x: x["online_loop_count"] == x["loop_count"])["loop_count"]
+
+
+def run_benchmark(deployment, scenario_directory, round_count):
+    loop_count = start_fleet(deployment, scenario_directory)
     deployment.run_command("sweep", "start")
     measure_burst(deployment, loop_count)  # It also opens the pairs and starts the analysis processes.
     bursts = [measure_burst(deployment, loop_count) for _ in range(round_count - 1)]
@@ -104,6 +107,12 @@ def run_benchmark(deployment, scenario_directory, round_count):
     }
 
 
+def create_layout(arguments):
+    port = find_free_ports(1 + PORTS_PER_NODE * arguments.nodes)
+    addresses = [f"127.0.0.1:{port + 1 + PORTS_PER_NODE * node}" for node in range(arguments.nodes)]
+    return Layout(addresses, port, arguments.speed, arguments.workers)
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("scenario", type=Path, help="A scenario directory.")
@@ -112,12 +121,9 @@ def main():
     parser.add_argument("--speed", type=float, default=40)
     parser.add_argument("--rounds", type=int, default=4)
     arguments = parser.parse_args()
-    port = find_free_ports(1 + PORTS_PER_NODE * arguments.nodes)
-    addresses = [f"127.0.0.1:{port + 1 + PORTS_PER_NODE * node}" for node in range(arguments.nodes)]
-    layout = Layout(addresses, port, arguments.speed, arguments.workers)
     with (
         tempfile.TemporaryDirectory() as directory,
-        closing(Deployment(Path(directory), layout)) as deployment,
+        closing(Deployment(Path(directory), create_layout(arguments))) as deployment,
     ):
         print(json.dumps(run_benchmark(deployment, arguments.scenario, arguments.rounds)))
 

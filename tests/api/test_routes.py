@@ -13,6 +13,7 @@ from tests.api.sample_map import EFFECTS, FLEET, TOKEN, archive_map, build_loop,
 from vantra.api.application import routes
 from vantra.api.errors import ApiError
 from vantra.api.routing import MAX_BODY_BYTES
+from vantra.store.snapshot_reads import PIN_PREFIX
 
 
 def list_pairs(page):
@@ -53,6 +54,14 @@ async def test_expired_snapshot_is_refused(server, store):
     with pytest.raises(ApiError) as error:
         await server.operator.get("/v1/verdicts", cursor=first["next_cursor"])
     assert (error.value.status, error.value.code) == (410, "snapshot_expired")
+
+
+@pytest.mark.parametrize("path", ["/v1/verdicts", "/v1/pairs"])
+async def test_only_a_page_with_a_cursor_pins_its_revision(server, store, path):
+    await server.operator.get(path)
+    assert not (await store.get_range(PIN_PREFIX)).entries
+    await server.operator.get(path, limit=1)
+    assert (await store.get_range(PIN_PREFIX)).entries
 
 
 async def test_history_and_changes(server):

@@ -9,10 +9,18 @@ import pytest
 
 from tests.agent.harness import use_virtual_time
 from tests.cluster.harness import create_node_cluster, wait_until
-from vantra.cluster.etcd.compaction import INTERVAL_SECONDS, Compactor, wait_for_last_release
+from vantra.cluster.etcd.compaction import (
+    INTERVAL_SECONDS,
+    RETENTION_SECONDS,
+    SAMPLE_SECONDS,
+    Compactor,
+    wait_for_last_release,
+)
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import CompactedError, Delete, Put, StoreFullError, StoreUnavailableError
 from vantra.store.leases import SENDER_LOCK_PREFIX
 from vantra.store.memory import MemoryStore
+from vantra.store.snapshot_reads import CURSOR_PIN_INTERVAL_SECONDS, PIN_PREFIX, CursorPin, pin_revisions
 
 QUOTA_BYTES = 4 * 1024**2
 VALUE = random.Random(1).randbytes(128 * 1024)
@@ -49,19 +57,63 @@ async def test_member_does_not_start_on_full_disk(tmp_path):
         assert not cluster.has_member_process(0)
 
 
-async def test_compactors_keep_retention():
-    store = MemoryStore()
-    compactors = [Compactor(store) for _ in range(3)]
-    revisions = []
-    for _ in range(10):
-        for compactor in compactors:
-            revisions.append(await store.commit([], [Put("a", b"")]))
-            await compactor.sample_revision()
+class CompactingCluster:
+    """Three nodes' compactors, and a store with one write in every `SAMPLE_SECONDS`."""
+
+    def __init__(self, stored_format=FORMAT_VALUE, used_bytes=10**6, **options):
+        self.store = MemoryStore()
+        self._compactors = [Compactor(self.store, **options) for _ in range(3)]
+        self._write, self._used_bytes, self._revisions = Put(FORMAT_KEY, stored_format), used_bytes, []
+
+    async def measure_history(self, seconds, growth_bytes):
+        """Run for `seconds`, with `growth_bytes` per write. Return the age of the oldest readable write."""
+        for _ in range(seconds // SAMPLE_SECONDS):
+            self._revisions.append(await self.store.commit([], [self._write]))
+            self._used_bytes += growth_bytes
+            for compactor in self._compactors:
+                await compactor.sample_revision(self._used_bytes)
+                with suppress(CompactedError):
+                    await compactor.compact_history()
+        while True:
             with suppress(CompactedError):
-                await compactor.compact_history(2 * INTERVAL_SECONDS)
-    assert await store.get("a", revision=revisions[-7])
-    with pytest.raises(CompactedError):
-        await store.get("a", revision=revisions[-13])
+                await self.store.get(FORMAT_KEY, revision=self._revisions[0])
+                return (len(self._revisions) - 1) * SAMPLE_SECONDS
+            del self._revisions[0]
+
+
+@pytest.mark.parametrize(
+    ("options", "growth_bytes", "min_seconds", "max_seconds"),
+    [
+        ({}, 100, 300, 330),
+        ({}, 10**5, 10, 10),
+        ({"stored_format": FIRST_FORMAT_VALUE}, 10**5, 300, 330),
+        ({"is_shared": True}, 10**5, 300, 330),
+        ({"used_bytes": 3 * 10**8}, 100, 90, 120),
+        ({"used_bytes": 3 * 10**8}, 10**6, 30, 60),
+    ],
+)
+async def test_history_is_short_only_while_it_enlarges_the_database(
+    options, growth_bytes, min_seconds, max_seconds
+):
+    assert min_seconds <= await CompactingCluster(**options).measure_history(600, growth_bytes) <= max_seconds
+
+
+async def test_pin_suspends_early_compactions_until_its_read_ends():
+    cluster = CompactingCluster()
+    await cluster.measure_history(400, 10**5)
+    async with pin_revisions(cluster.store):
+        assert await cluster.measure_history(RETENTION_SECONDS, 10**5) >= RETENTION_SECONDS
+    assert await cluster.measure_history(SAMPLE_SECONDS, 10**5) == 10
+
+
+async def test_pin_of_cursors_lasts_for_the_retention_and_then_expires():
+    cluster = CompactingCluster()
+    await cluster.measure_history(400, 10**5)
+    await CursorPin().renew(cluster.store)
+    seconds = RETENTION_SECONDS + CURSOR_PIN_INTERVAL_SECONDS
+    assert await cluster.measure_history(seconds, 10**5) >= RETENTION_SECONDS
+    assert await cluster.measure_history(INTERVAL_SECONDS, 10**5) == 10
+    assert not (await cluster.store.get_range(PIN_PREFIX)).entries
 
 
 @use_virtual_time

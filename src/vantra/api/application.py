@@ -106,7 +106,7 @@ async def _handle_request(services: Services, route: Route, request: web.Request
         arguments = await decode_arguments(route, request)
         response = await _run_handler(route, RequestContext(services, request, principal), arguments)
     except Exception as error:
-        response = _build_error_response(_convert_error(error))
+        response = _build_error_response(_convert_error(error, has_cursor="cursor" in request.query))
     seconds = time.perf_counter() - start
     services.metrics.record_request(route.method, route.path, response.status, seconds)
     if route.method != "GET" and principal is not _ANONYMOUS and route.path != PEER_PATH:
@@ -155,7 +155,7 @@ async def _authorize_request(services: Services, route: Route, principal: Princi
             raise ApiError(503, "not_ready", f"the node has no quorum: {error}") from error
 
 
-def _convert_error(error: Exception) -> ApiError:
+def _convert_error(error: Exception, *, has_cursor: bool) -> ApiError:
     match error:
         case ApiError():
             return error
@@ -163,6 +163,8 @@ def _convert_error(error: Exception) -> ApiError:
             return ApiError(error.status, "invalid_request", error.text or error.reason)
         case ConflictError():
             return ApiError(409, "conflict", str(error))
+        case CompactedError() if not has_cursor:
+            return ApiError(503, "unavailable", f"the request outlasted its snapshot: {error}")
         case CompactedError():
             return ApiError(410, "snapshot_expired", "the snapshot has expired; restart from the first page")
         case StoreFullError():

@@ -20,6 +20,7 @@ from vantra.api.metrics import WorkerMetrics
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.coordinator.node import Coordinator
 from vantra.store.interface import Store
+from vantra.store.snapshot_reads import CursorPin
 
 MAX_BODY_BYTES = 2**20
 
@@ -44,6 +45,7 @@ class Services:
     probe_member: MemberProbe | None
     loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
     admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
+    cursor_pin: CursorPin = field(default_factory=CursorPin, kw_only=True)
 
     @property
     def is_readable(self) -> bool:

@@ -7,6 +7,7 @@ A backup is a gzip stream: a header line, then frames of a 4-byte length and a M
 import gzip
 import zlib
 from collections.abc import AsyncIterator, Iterable, Iterator
+from functools import partial
 from pathlib import Path
 
 import msgspec
@@ -27,6 +28,7 @@ from vantra.store.interface import (
     Store,
     StoreUnavailableError,
 )
+from vantra.store.snapshot_reads import PIN_PREFIX, pin_revisions, retry_read
 
 _HEADERS = {value: b"vantra backup " + value + b"\n" for value in READABLE_FORMATS}
 _LENGTH_BYTES = 4
@@ -51,11 +53,16 @@ async def write_backup(store: Store, path: Path) -> int:
     # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
     with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
         stream.write(_HEADERS[stored_format])
-        async for entries in _iterate_snapshot(store):
-            pairs = [(entry.key, entry.value) for entry in entries if entry.key != FORMAT_KEY]
-            frame = msgspec.msgpack.encode(pairs)
-            stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)
-            key_count += len(pairs)
+        async with pin_revisions(store):
+            async for entries in _iterate_snapshot(store):
+                pairs = [
+                    (x.key, x.value)
+                    for x in entries
+                    if x.key != FORMAT_KEY and not x.key.startswith(PIN_PREFIX)
+                ]
+                frame = msgspec.msgpack.encode(pairs)
+                stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)
+                key_count += len(pairs)
     return key_count
 
 
@@ -101,13 +108,12 @@ async def _iterate_snapshot(store: Store) -> AsyncIterator[list[Entry]]:
     """Yield pages whose size adapts to the values, which range from bytes to megabytes."""
     start_after, revision, page_size = "", 0, _MIN_PAGE_SIZE
     while True:
+        read_page = partial(store.get_range, "", start_after=start_after, revision=revision)
         try:
-            page = await store.get_range("", start_after=start_after, limit=page_size, revision=revision)
+            page = await read_page(limit=page_size)
         except StoreUnavailableError:
-            if page_size == _MIN_PAGE_SIZE:
-                raise
             page_size = _MIN_PAGE_SIZE
-            continue
+            page = await retry_read(partial(read_page, limit=page_size))
         yield page.entries
         if not page.has_more:
             return

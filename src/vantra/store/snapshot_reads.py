@@ -1,15 +1,50 @@
-"""Reads of one revision that take many requests, and that their client cannot resume."""
+"""Long reads of one revision: exports, backups and paged queries.
+
+Each writes a pin, which suspends the early compactions of `cluster.etcd.compaction`. A pin that cannot be
+written, as on a full store, fails no read: that raises `CompactedError` only if its revision is compacted.
+"""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+import math
+import secrets
+from collections.abc import AsyncIterator, Awaitable, Callable
+from contextlib import asynccontextmanager, suppress
 from typing import TypeVar
 
-from vantra.store.interface import StoreUnavailableError
+from vantra.store.interface import Delete, Put, Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS
 
+PIN_PREFIX = "snapshot-pin/"
+CURSOR_PIN_INTERVAL_SECONDS = 10
 MAX_OUTAGE_SECONDS = 30.0  # After this much silence, `ApiClient` abandons a response.
 
 Result = TypeVar("Result")
+
+
+@asynccontextmanager
+async def pin_revisions(store: Store) -> AsyncIterator[None]:
+    """Give the revisions that the block reads the full retention."""
+    key = PIN_PREFIX + secrets.token_hex(8)
+    with suppress(StoreError):
+        await store.commit([], [Put(key, b"")])
+    try:
+        yield
+    finally:
+        with suppress(StoreError):
+            await store.commit([], [Delete(key)])
+
+
+class CursorPin:
+    """The pin that all cursors share. It expires, because no node knows when a client stops paging."""
+
+    def __init__(self) -> None:
+        self._next_time = -math.inf
+
+    async def renew(self, store: Store) -> None:
+        if (now := asyncio.get_running_loop().time()) >= self._next_time:
+            with suppress(StoreError):
+                await store.commit([], [Put(f"{PIN_PREFIX}cursors", b"")])
+                self._next_time = now + CURSOR_PIN_INTERVAL_SECONDS
 
 
 async def retry_read(

@@ -20,6 +20,7 @@ from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.protocol.views import VerdictRow, VerdictView, build_verdict_row
 from vantra.store.chunks import is_inline
 from vantra.store.interface import Entry
+from vantra.store.snapshot_reads import pin_revisions
 
 logger = logging.getLogger(__name__)
 routes = RouteTable()
@@ -56,9 +57,8 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
         raise ApiError(400, "invalid_request", "an export needs HTTP/1.1, which reveals a truncated response")
     maps = context.coordinator.maps
     if query.format != "graphml" and not (query.coupled_only or query.sweep):
-        async with aclosing(
-            encode_live_map(context.coordinator.snapshots, maps.exporter, query.format)
-        ) as records:
+        records = encode_live_map(context.coordinator.snapshots, maps.exporter, query.format)
+        async with pin_revisions(context.services.store), aclosing(records):
             chunks = await _prefetch_item(records)
             return await _send_export(context.request, query, chunks)
     loops, couplings = await maps.export_couplings(sweep_id=query.sweep)

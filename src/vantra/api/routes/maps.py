@@ -2,7 +2,7 @@
 
 import time
 from contextlib import suppress
-from typing import Annotated
+from typing import Annotated, Any, TypeVar
 
 import msgspec
 
@@ -34,6 +34,8 @@ routes = RouteTable()
 
 # Each entry loads one archived map, so on a large fleet a page ends after this long.
 _HISTORY_PAGE_SECONDS = 2.0
+
+Page = TypeVar("Page", bound=ResultPage[Any])
 
 
 class CouplingsQuery(PageQuery, frozen=True):
@@ -115,13 +117,14 @@ async def list_couplings(context: RequestContext, query: CouplingsQuery) -> Resu
 @routes.register_route("GET", "/v1/verdicts", READERS, requires_time=False)
 async def list_verdicts(context: RequestContext, query: PageQuery) -> ResultPage[VerdictRow]:
     """List each pair's newest verdict, coupled or not."""
-    return await context.coordinator.maps.list_verdicts(cursor=query.cursor, limit=query.limit)
+    page = await context.coordinator.maps.list_verdicts(cursor=query.cursor, limit=query.limit)
+    return await _pin_snapshot(context, query, page)
 
 
 @routes.register_route("GET", "/v1/pairs", READERS, requires_time=False)
 async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[PairSummary]:
     """List each candidate pair's status."""
-    return await context.coordinator.maps.list_pairs(
+    page = await context.coordinator.maps.list_pairs(
         status=query.status,
         reason=query.reason,
         loop=query.loop,
@@ -130,6 +133,7 @@ async def list_pairs(context: RequestContext, query: PairsQuery) -> ResultPage[P
         cursor=query.cursor,
         limit=query.limit,
     )
+    return await _pin_snapshot(context, query, page)
 
 
 @routes.register_route("GET", "/v1/suspects", READERS, requires_time=False)
@@ -138,9 +142,10 @@ async def list_suspects(context: RequestContext, query: SuspectsQuery) -> Result
 
     On a large fleet, a page with a `next_cursor` may be short or empty.
     """
-    return await context.coordinator.maps.list_suspects(
+    page = await context.coordinator.maps.list_suspects(
         loop=query.loop, resource=query.resource, cursor=query.cursor, limit=query.limit
     )
+    return await _pin_snapshot(context, query, page)
 
 
 @routes.register_route("GET", "/v1/coverage", READERS, requires_time=False)
@@ -191,9 +196,10 @@ async def list_changes(context: RequestContext, query: ChangesQuery) -> ChangePa
     The default is the previous completed full sweep. `kind=unconfirmed` lists the pairs
     that are no longer coupled, but have no bound below their earlier effect.
     """
-    return await context.coordinator.maps.list_changes(
+    page = await context.coordinator.maps.list_changes(
         query.since, sweep_id=query.sweep, kind=query.kind, cursor=query.cursor, limit=query.limit
     )
+    return await _pin_snapshot(context, query, page)
 
 
 @routes.register_route("GET", "/v1/loops", READERS, requires_time=False)
@@ -230,3 +236,10 @@ async def get_resource_matrix(context: RequestContext, query: ItemQuery) -> Reso
 async def search_fleet(context: RequestContext, query: SearchQuery) -> SearchResults:
     """Find loops and resources by a substring."""
     return await context.coordinator.maps.search_fleet(query.query, limit=query.limit)
+
+
+async def _pin_snapshot(context: RequestContext, query: PageQuery, page: Page) -> Page:
+    """Return `page`. If it is the first of several, the store keeps its revision for the others."""
+    if page.next_cursor and not query.cursor:
+        await context.services.cursor_pin.renew(context.services.store)
+    return page

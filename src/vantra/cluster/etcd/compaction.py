@@ -1,23 +1,34 @@
-"""Discard etcd's old revisions. Paged reads, exports and backups must finish within the retention.
+"""Discard etcd's old revisions: after the retention, or early once they have enlarged the database.
 
+Paged reads, exports and backups suspend early compactions with a pin, and must finish within the retention.
 A compaction scans the whole database, and delays every write meanwhile. So a large database is compacted
 when a round's last lease has closed.
 """
 
 import asyncio
+import math
 from collections import deque
 from contextlib import suppress
+from typing import NamedTuple
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.store.etcd_gateway import EtcdGateway
-from vantra.store.interface import Store, StoreError
+from vantra.store.format import has_current_format
+from vantra.store.interface import Compare, Delete, Store, StoreError
 from vantra.store.leases import SENDER_LOCK_PREFIX
+from vantra.store.snapshot_reads import CURSOR_PIN_INTERVAL_SECONDS, PIN_PREFIX
 
+SAMPLE_SECONDS = 5
 INTERVAL_SECONDS = 30
 RETENTION_SECONDS = 300
 LARGE_DATABASE_BYTES = 256 * 1024**2
 LARGE_DATABASE_RETENTION_SECONDS = 90
+# A database is compacted early once it exceeds its smallest size within `RETENTION_SECONDS` by this factor.
+MAX_GROWTH_FACTOR = 1.1
+# An early compaction leaves a watch or a read without a pin the time to fail over, and to read the database.
+MIN_RETENTION_SECONDS = 5
+READ_BYTES_PER_SECOND = 20e6
 LEASE_CHECK_SECONDS = 3
 MAX_DELAY_SECONDS = 300
 # Above this fraction of the quota, space matters more than latency.
@@ -26,22 +37,57 @@ URGENT_QUOTA_FRACTION = 0.5
 _PROBE_KEY = "compaction"
 
 
+class _Sample(NamedTuple):
+    revision: int
+    used_bytes: int
+
+
 class Compactor:
-    def __init__(self, store: Store) -> None:
+    def __init__(self, store: Store, *, is_shared: bool = False) -> None:
+        """An etcd that `is_shared` is never compacted early, because other applications write no pins."""
         self._store = store
-        self._revisions: deque[int] = deque(maxlen=RETENTION_SECONDS // INTERVAL_SECONDS + 2)
+        self._is_shared = is_shared
+        self._samples = deque[_Sample](maxlen=(RETENTION_SECONDS + INTERVAL_SECONDS) // SAMPLE_SECONDS + 1)
 
-    async def sample_revision(self) -> None:
-        """Call once in every `INTERVAL_SECONDS`."""
-        self._revisions.appendleft((await self._store.get_range(_PROBE_KEY, limit=1)).revision)
+    async def sample_revision(self, used_bytes: int) -> None:
+        """Call once in every `SAMPLE_SECONDS`."""
+        revision = (await self._store.get_range(_PROBE_KEY, limit=1)).revision
+        self._samples.appendleft(_Sample(revision, used_bytes))
 
-    async def compact_history(self, retention_seconds: int) -> None:
-        """Compact up to the sample that is at least `retention_seconds` old."""
-        index = retention_seconds // INTERVAL_SECONDS
-        if len(self._revisions) > index + 1:
-            # If another node has compacted within the last interval, this read raises `CompactedError`.
-            await self._store.get(_PROBE_KEY, revision=self._revisions[index + 1])
-            await self._store.compact(self._revisions[index])
+    async def compact_history(self) -> None:
+        """Raise `CompactedError` if any node has compacted within the interval between compactions."""
+        samples = list(self._samples)  # All precede the read of the pins.
+        used_bytes = samples[0].used_bytes
+        is_large = used_bytes > LARGE_DATABASE_BYTES
+        retention_seconds: float = LARGE_DATABASE_RETENTION_SECONDS if is_large else RETENTION_SECONDS
+        interval_seconds: float = INTERVAL_SECONDS
+        has_grown = used_bytes > MAX_GROWTH_FACTOR * min(sample.used_bytes for sample in samples)
+        if has_grown and await self._may_compact_early(retention_seconds):
+            read_seconds = used_bytes / READ_BYTES_PER_SECOND
+            retention_seconds = min(retention_seconds, MIN_RETENTION_SECONDS + read_seconds)
+            # Compactions then take the same fraction of the time at any size.
+            interval_seconds *= min(1, used_bytes / LARGE_DATABASE_BYTES)
+        index = _count_samples(retention_seconds)
+        if (previous_index := index + _count_samples(interval_seconds)) < len(samples):
+            await self._store.get(_PROBE_KEY, revision=samples[previous_index].revision)
+            await self._store.compact(samples[index].revision)
+
+    async def _may_compact_early(self, retention_seconds: float) -> bool:
+        """Also delete the pins that have expired. A node of format 1 writes none."""
+        if self._is_shared or not await has_current_format(self._store):
+            return False
+        index = _count_samples(retention_seconds + CURSOR_PIN_INTERVAL_SECONDS)
+        expired_revision = self._samples[index].revision if index < len(self._samples) else 0
+        for pin in (await self._store.get_range(PIN_PREFIX)).entries:
+            if pin.revision > expired_revision or not await self._store.commit(
+                [Compare(pin.key, pin.revision)], [Delete(pin.key)]
+            ):
+                return False
+        return True
+
+
+def _count_samples(seconds: float) -> int:
+    return math.ceil(seconds / SAMPLE_SECONDS)
 
 
 async def wait_for_last_release(store: Store) -> None:
@@ -56,26 +102,25 @@ async def compact_periodically(config: NodeConfig) -> None:
     store = config.open_store()
     gateway = EtcdGateway(config.create_etcd_context())
     clients = [MemberClient(gateway, endpoint) for endpoint in config.etcd_endpoints]
-    compactor = Compactor(store)
+    compactor = Compactor(store, is_shared=config.cluster.external_etcd is not None)
     deferred: asyncio.Task[None] | None = None
 
     async def compact_after_round() -> None:
         with suppress(TimeoutError, StoreError):
             await asyncio.wait_for(wait_for_last_release(store), MAX_DELAY_SECONDS)
         with suppress(StoreError):
-            await compactor.compact_history(LARGE_DATABASE_RETENTION_SECONDS)
+            await compactor.compact_history()
 
     try:
         while True:
-            await asyncio.sleep(INTERVAL_SECONDS)
+            await asyncio.sleep(SAMPLE_SECONDS)
             with suppress(StoreError):
                 if client := await find_quorum_member(clients):
                     used_bytes = (await client.get_status()).db_size_in_use
-                    await compactor.sample_revision()
-                    if used_bytes <= LARGE_DATABASE_BYTES:
-                        await compactor.compact_history(RETENTION_SECONDS)
-                    elif used_bytes > URGENT_QUOTA_FRACTION * config.cluster.quota_bytes:
-                        await compactor.compact_history(LARGE_DATABASE_RETENTION_SECONDS)
+                    await compactor.sample_revision(used_bytes)
+                    is_urgent = used_bytes > URGENT_QUOTA_FRACTION * config.cluster.quota_bytes
+                    if used_bytes <= LARGE_DATABASE_BYTES or is_urgent:
+                        await compactor.compact_history()
                     elif deferred is None or deferred.done():
                         deferred = asyncio.create_task(compact_after_round())
     finally:
