@@ -26,7 +26,7 @@ from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import Verdict
 from vantra.simulation.generator import GeneratorOptions, generate_scenario
-from vantra.store.receivers import ReceiverRepository, StoredReceiver
+from vantra.store.receivers import ReceiverRepository
 
 READER_COUNT = 100
 THINK_SECONDS = 0.1
@@ -54,7 +54,7 @@ async def save_map(store, topology):
             verdicts = tuple(generate_verdict(rng, sender, loop) for sender in topology.list_senders(loop.id))
             state = msgspec.structs.replace(open_pairs(topology, loop.id, None, 0, ()), verdicts=verdicts)
             demand = summarize_demand(topology, state)  # A cancellation rewrites each receiver without one.
-            assert await repository.save_receiver(StoredReceiver(loop.id, None, 0), state, demand)
+            assert await repository.save_receiver(await repository.load_receiver(loop.id), state, demand)
             count += len(verdicts)
         return count
 

@@ -82,7 +82,7 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
                 state = sweep.states[observation.loop]
                 expected = analyze_hold(state, observation, context)
                 assert analysis.write == prepare_write(
-                    state, expected.state, expected.demand, expected.traces, encode_state(state).bundle
+                    state, expected.state, expected.demand, expected.traces, encode_state(state)
                 )
                 assert analysis.voids == expected.voids
                 assert analysis.new_verdict_count == len(expected.new_verdicts)

@@ -6,12 +6,21 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_records import build_state, build_verdict
-from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
+from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverState, UndecidedReason
+from vantra.store.chunks import load_chunked
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Put, StoreUnavailableError
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
+from vantra.store.interface import MAX_REQUEST_BYTES, Compare, Delete, Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.pair_codes import compute_pair_codes
-from vantra.store.receivers import ReceiverRepository, VerdictOrderError
+from vantra.store.receivers import (
+    DEMAND_CODEC,
+    VERDICTS_PREFIX,
+    ReceiverRepository,
+    VerdictOrderError,
+    decode_demand,
+)
+from vantra.store.verdict_parts import MAX_TOTAL_BYTES
 
 
 class DelayingStore(MemoryStore):
@@ -110,3 +119,69 @@ async def test_trace_of_any_size_does_not_prevent_a_save():
     trace = EvidenceTrace("a", "b", "c", 1, [], [rng.random() for _ in range(MAX_REQUEST_BYTES // 5)], [])
     assert await save_state(repository, state, traces=[trace])
     assert (await repository.load_receiver("b")).state == state
+
+
+async def create_repository(stored_format=FORMAT_VALUE):
+    store = MemoryStore()
+    await store.commit([], [Put(FORMAT_KEY, stored_format)])
+    return ReceiverRepository(store)
+
+
+async def test_save_rewrites_only_the_part_whose_verdicts_changed():
+    repository, verdicts = await create_repository(), {}
+
+    async def list_written_parts(senders, version):
+        verdicts.update({x: build_verdict(x, "b", version=version) for x in senders})
+        state = replace(build_state("b", [verdicts[x] for x in sorted(verdicts)]), open_senders=tuple("wxyz"))
+        revision = await save_state(repository, state)
+        entries = (await repository.store.get_range(VERDICTS_PREFIX)).entries
+        return [entry.key for entry in entries if entry.revision == revision]
+
+    assert await list_written_parts("xz", 1) == ["verdicts/b/0"]
+    assert await list_written_parts("", 2) == []
+    assert await list_written_parts("w", 3) == ["verdicts/b/1"]
+    assert await list_written_parts("z", 4) == ["verdicts/b/0"]
+
+
+async def test_every_revision_has_the_verdicts_that_were_saved():
+    repository, rng, verdicts, saved = await create_repository(FIRST_FORMAT_VALUE), random.Random(1), {}, {}
+    for version in range(1, 100):
+        if version == 10:
+            await repository.store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
+        verdicts = {x: verdict for x, verdict in verdicts.items() if rng.random() < 0.8 and version % 25}
+        for sender in rng.sample("cdefghijk", rng.randrange(4)):
+            channel = rng.randbytes(MAX_TOTAL_BYTES if rng.random() < 0.03 else 1).hex()
+            verdicts[sender] = replace(build_verdict(sender, "b", version=version), channel=channel)
+        state = build_state("b", [verdicts[x] for x in sorted(verdicts, reverse=rng.random() < 0.1)])
+        saved[await save_state(repository, state)] = state
+        assert (await repository.load_receiver("b")).state == state
+    for revision, state in saved.items():
+        assert await repository.load_map_states(["absent", "b"], revision=revision) == [state]
+    await save_state(repository, build_state("b"))
+    assert not (await repository.store.get_range(VERDICTS_PREFIX)).entries
+
+
+async def test_release_of_format_1_reads_all_verdicts_until_the_switch_and_then_refuses_the_record():
+    repository = await create_repository(FIRST_FORMAT_VALUE)
+    store, state = repository.store, build_state("b", [build_verdict("a", "b")])
+    demand = ReceiverDemand("b", 1, 1, 0, 1, 0, 0, bytes(1000))
+    for _ in range(2):
+        await repository.save_receiver(await repository.load_receiver("b"), state, demand)
+    assert Codec(ReceiverState).decode((await load_chunked(store, "receiver/b")).value) == state
+    assert DEMAND_CODEC.decode((await store.get("demand/b")).value) == demand
+
+    await store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
+    await repository.save_receiver(await repository.load_receiver("b"), state, demand)
+    with pytest.raises(StoredFormatError):
+        Codec(ReceiverState).decode((await load_chunked(store, "receiver/b")).value)
+    value = (await store.get("demand/b")).value
+    assert decode_demand(value) == demand
+    assert len(value) < 100
+
+
+async def test_record_whose_part_is_absent_is_refused():
+    repository = await create_repository()
+    await save_state(repository, build_state("b", [build_verdict(x, "b") for x in "ac"]))
+    await repository.store.commit([], [Delete("verdicts/b/1")])
+    with pytest.raises(StoredFormatError, match="verdicts of receiver 'b'"):
+        await repository.load_receiver("b")

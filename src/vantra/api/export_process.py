@@ -9,11 +9,13 @@ import logging
 import multiprocessing
 import os
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
+from itertools import starmap
 
 from vantra.api.export_formats import ROW_ENCODERS
 from vantra.coordinator.child_process import bind_to_parent
 from vantra.protocol.views import build_verdict_row
 from vantra.store.map_states import decode_inline_state
+from vantra.store.verdict_parts import VerdictParts
 
 logger = logging.getLogger(__name__)
 
@@ -29,8 +31,8 @@ class EncoderPool:
         self._executor: ProcessPoolExecutor | None = None
         self._has_failed = False
 
-    async def encode_states(self, manifests: list[bytes]) -> bytes | None:
-        """Return the records of the inline `manifests`, or None once a child has failed."""
+    async def encode_states(self, values: list[tuple[bytes, VerdictParts]]) -> bytes | None:
+        """Return the records of each inline manifest and its verdicts, or None once a child has failed."""
         if self._has_failed:
             return None
         try:
@@ -38,7 +40,7 @@ class EncoderPool:
                 POOL_SIZE, multiprocessing.get_context("spawn"), _initialize_child
             )
             return await asyncio.wrap_future(
-                self._executor.submit(_encode_states, self._export_format, manifests)
+                self._executor.submit(_encode_states, self._export_format, values)
             )
         except (OSError, BrokenExecutor) as error:
             logger.warning("An export process failed: %r", error)
@@ -56,6 +58,6 @@ def _initialize_child() -> None:
     os.nice(NICENESS)
 
 
-def _encode_states(export_format: str, manifests: list[bytes]) -> bytes:
-    encode_rows, states = ROW_ENCODERS[export_format], map(decode_inline_state, manifests)
+def _encode_states(export_format: str, values: list[tuple[bytes, VerdictParts]]) -> bytes:
+    encode_rows, states = ROW_ENCODERS[export_format], starmap(decode_inline_state, values)
     return b"".join([encode_rows(list(map(build_verdict_row, state.verdicts))) for state in states])

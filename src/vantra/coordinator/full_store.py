@@ -9,7 +9,7 @@ from vantra.store.format import has_current_format
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
 from vantra.store.receiver_states import get_root_key
-from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
+from vantra.store.receivers import DEMAND_PREFIX, decode_demand
 from vantra.store.sweeps import SweepRepository
 
 CHECK_INTERVAL_HEARTBEATS = 4
@@ -31,7 +31,7 @@ async def _delete_open_work(store: Store) -> None:
     control, guard = await SweepRepository(store).load_control()
     if control.sweep and control.sweep.state is SweepState.CANCELLING and not control.sweep.diagnosis:
         async for page in iterate_pages(store, DEMAND_PREFIX, page_size=MAX_TRANSACTION_OPERATIONS // 2):
-            if entries := [x for x in page.entries if DEMAND_CODEC.decode(x.value).open_count]:
+            if entries := [x for x in page.entries if decode_demand(x.value).open_count]:
                 keys = [
                     key for x in entries for key in (x.key, get_root_key(x.key.removeprefix(DEMAND_PREFIX)))
                 ]

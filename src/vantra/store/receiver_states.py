@@ -2,6 +2,7 @@
 
 The record has the verdicts, the durable part of the evidence and the root of the bundle. A node of format 1
 reads it as a state with budgets and no channel, and drops the root when it saves.
+In format 2 the verdicts move to `verdict_parts`.
 """
 
 import zlib
@@ -14,7 +15,7 @@ from vantra.protocol.verdicts import ReceiverState
 from vantra.store.chunks import compress_value
 from vantra.store.codec import Codec
 from vantra.store.items import Bundle, build_bundle
-from vantra.store.map_states import STATE_CODEC
+from vantra.store.verdict_parts import EMPTY_PARTS, VerdictParts, decode_record, encode_parts, encode_record
 
 # By receiver, the root of its bundle. Garbage collection reads these keys instead of the states.
 ROOT_PREFIX = "evidence-root/"
@@ -28,7 +29,11 @@ class _StateRecord(ReceiverState, frozen=True):
 class EncodedState(msgspec.Struct, frozen=True, array_like=True):
     compressed_record: bytes
     bundle: Bundle | None  # None if the state has no evidence, or if that is lost.
+    verdict_parts: VerdictParts = EMPTY_PARTS
+    has_current_format: bool = False  # Of the store.
 
+
+ABSENT_STATE = EncodedState(b"", None)
 
 _RECORD_CODEC = Codec(_StateRecord)
 
@@ -37,19 +42,24 @@ def get_root_key(receiver_id: str) -> str:
     return ROOT_PREFIX + receiver_id
 
 
-def encode_state(state: ReceiverState) -> EncodedState:
-    if not state.evidence:
-        return EncodedState(compress_value(STATE_CODEC.encode(state)), None)
-    bundle = build_bundle(get_root_key(state.receiver), [state.evidence, *state.hold_evidence])
-    durable = extract_durable_evidence(state)
-    fields = asdict(replace(state, evidence=durable.budgets, hold_evidence=()))
-    record = _StateRecord(**fields, evidence_root=bundle.root, durable_channels=durable.channels)
-    return EncodedState(compress_value(_RECORD_CODEC.encode(record)), bundle)
+def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> EncodedState:
+    """Encode `state` as the replacement of `old`."""
+    fields, bundle = asdict(state), None
+    parts = encode_parts(state, old.verdict_parts) if old.has_current_format else EMPTY_PARTS
+    if state.evidence:
+        bundle = build_bundle(get_root_key(state.receiver), [state.evidence, *state.hold_evidence])
+        budgets, channels = extract_durable_evidence(state)
+        fields.update(
+            evidence=budgets, hold_evidence=(), evidence_root=bundle.root, durable_channels=channels
+        )
+    record = compress_value(encode_record(_RECORD_CODEC, _StateRecord(**fields), parts))
+    return EncodedState(record, bundle, parts, old.has_current_format)
 
 
 def decode_state(encoded: EncodedState) -> ReceiverState:
     """Without the bundle that the record names, return a state whose open tests start again."""
-    record, bundle = _RECORD_CODEC.decode(zlib.decompress(encoded.compressed_record)), encoded.bundle
+    data, bundle = zlib.decompress(encoded.compressed_record), encoded.bundle
+    record = decode_record(_RECORD_CODEC, data, encoded.verdict_parts)
     state = ReceiverState(**{name: getattr(record, name) for name in ReceiverState.__struct_fields__})
     if bundle and bundle.root == record.evidence_root:
         evidence, *hold_evidence = bundle.list_items()

@@ -22,7 +22,8 @@ from vantra.store.chunks import (
     resolve_compressed,
     save_compressed,
 )
-from vantra.store.codec import Codec
+from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -36,13 +37,16 @@ from vantra.store.items import Bundle, BundleName, BundleStore, BundleWrite
 from vantra.store.map_states import decode_map_state
 from vantra.store.pair_codes import compute_pair_codes
 from vantra.store.receiver_states import (
+    ABSENT_STATE,
     EncodedState,
     decode_state,
     encode_state,
     get_root_key,
 )
+from vantra.store.verdict_parts import EMPTY_PARTS, PART_COUNT, VerdictParts
 
 RECEIVER_PREFIX = "receiver/"
+VERDICTS_PREFIX = "verdicts/"
 DEMAND_PREFIX = "demand/"
 COUPLING_PREFIX = "coupling/"
 # Written with every change below `COUPLING_PREFIX`. A mirror that has its revision is current.
@@ -55,6 +59,7 @@ _TRACE_PREFIX = "trace/"
 _COUPLINGS_CODEC = Codec(list[Verdict])
 _CODES_CODEC = Codec(dict[str, int])
 _TRACE_CODEC = Codec(EvidenceTrace)
+_ZLIB_HEADER = b"\x78"
 _MANIFEST_OPERATION_COUNT = 3
 _KEY_BYTES = 300  # Upper bound for one operation.
 
@@ -76,6 +81,7 @@ class StoredReceiver(msgspec.Struct, frozen=True):
     state: ReceiverState | None
     revision: int  # 0 if `state` is None.
     base: SaveBase = SaveBase()
+    encoded: EncodedState = ABSENT_STATE
 
 
 class EncodedReceiver(msgspec.Struct, frozen=True):
@@ -84,17 +90,32 @@ class EncodedReceiver(msgspec.Struct, frozen=True):
     base: SaveBase
 
 
+class MapEntry(msgspec.Struct, frozen=True, gc=False):
+    """A receiver's stored values at one revision."""
+
+    record: Entry
+    verdict_parts: VerdictParts
+
+
 class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
     """The encoded values of one save, by key. None deletes the key."""
 
     receiver: str
-    state: EncodedState  # Its bundle omits the items of the bundle that it replaces.
+    state: EncodedState  # Without `verdict_parts`, and without the items of the bundle that it replaces.
     records: dict[str, bytes | None]
     traces: dict[str, bytes | None]
 
 
 def decode_couplings(value: bytes) -> list[Verdict]:
     return _COUPLINGS_CODEC.decode(zlib.decompress(value))
+
+
+def decode_demand(value: bytes) -> ReceiverDemand:
+    """Format 2 compresses a demand."""
+    try:
+        return DEMAND_CODEC.decode(zlib.decompress(value) if value.startswith(_ZLIB_HEADER) else value)
+    except zlib.error as error:
+        raise StoredFormatError(f"a stored demand is corrupt: {error}") from error
 
 
 def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
@@ -114,11 +135,14 @@ def prepare_write(
     state: ReceiverState,
     demand: ReceiverDemand | None,
     traces: Sequence[EvidenceTrace] = (),
-    old_bundle: Bundle | None = None,
+    old: EncodedState = ABSENT_STATE,
 ) -> ReceiverWrite:
-    """Encode `state`, and those records derived from it that differ from `old_state`."""
+    """Encode `state`, and the derived records that differ from `old_state`, which is `old` decoded."""
     receiver, old_verdicts = state.receiver, old_state.verdicts if old_state else ()
-    records = {DEMAND_PREFIX + receiver: DEMAND_CODEC.encode(demand) if demand else None}
+    demand_value = DEMAND_CODEC.encode(demand) if demand else None
+    if demand_value and old.has_current_format:
+        demand_value = compress_value(demand_value)
+    records = {DEMAND_PREFIX + receiver: demand_value}
     trace_records: dict[str, bytes | None] = {
         _get_trace_key(receiver, trace.sender): compress_value(_TRACE_CODEC.encode(trace)) for trace in traces
     }
@@ -138,14 +162,19 @@ def prepare_write(
         or (old_state.open_senders, old_state.undecided) != (state.open_senders, state.undecided)
     ):
         records[_STATUS_PREFIX + receiver] = compress_value(_CODES_CODEC.encode(compute_pair_codes(state)))
-    encoded = encode_state(state)
+    encoded = encode_state(state, old)
+    for key, part, old_part in zip(
+        _list_part_keys(receiver), encoded.verdict_parts, old.verdict_parts, strict=True
+    ):
+        if part != old_part:
+            records[key] = part or None
     records[get_root_key(receiver)] = encoded.bundle.root if encoded.bundle else b""
-    if encoded.bundle and old_bundle:
-        items = {digest: x for digest, x in encoded.bundle.items.items() if digest not in old_bundle.items}
+    if encoded.bundle and old.bundle:
+        items = {digest: x for digest, x in encoded.bundle.items.items() if digest not in old.bundle.items}
         encoded = replace(encoded, bundle=replace(encoded.bundle, items=items))
     return ReceiverWrite(
         receiver,
-        encoded,
+        replace(encoded, verdict_parts=EMPTY_PARTS),
         records,
         # A trace that fits no transaction is left out.
         {
@@ -165,31 +194,49 @@ class ReceiverRepository:
         return (await self.load_receivers([receiver_id]))[0]
 
     async def load_receivers(self, receiver_ids: Sequence[str]) -> list[StoredReceiver]:
+        receivers, has_current_format = await self._load_with_format(receiver_ids)
+        absent = replace(ABSENT_STATE, has_current_format=has_current_format)
         return [
-            StoredReceiver(name, decode_state(x.state), x.revision, x.base)
+            StoredReceiver(name, decode_state(x.state), x.revision, x.base, x.state)
             if x
-            else StoredReceiver(name, None, 0)
-            for name, x in zip(receiver_ids, await self.load_encoded_receivers(receiver_ids), strict=True)
+            else StoredReceiver(name, None, 0, encoded=absent)
+            for name, x in zip(receiver_ids, receivers, strict=True)
         ]
 
     async def load_encoded_receivers(self, receiver_ids: Sequence[str]) -> list[EncodedReceiver | None]:
         """A concurrent save may delete the evidence first. A save from the result then fails its compare."""
-        keys = [key for name in receiver_ids for key in (RECEIVER_PREFIX + name, get_root_key(name))]
-        entries = await self.store.get_many(keys)
-        bases = await asyncio.gather(*map(self._load_base, entries[1::2]))
+        return (await self._load_with_format(receiver_ids))[0]
+
+    async def _load_with_format(
+        self, receiver_ids: Sequence[str]
+    ) -> tuple[list[EncodedReceiver | None], bool]:
+        """Also return whether the store has the current format."""
+        keys = [key for name in receiver_ids for key in (*_list_map_keys(name), get_root_key(name))]
+        entries = await self._load_entries([*keys, FORMAT_KEY])
+        has_current_format = FORMAT_KEY in entries and entries[FORMAT_KEY].value == FORMAT_VALUE
+        bases = await asyncio.gather(*(self._load_base(entries.get(get_root_key(x))) for x in receiver_ids))
         return [
-            await self._resolve_receiver(entry, base) if entry else None
-            for entry, base in zip(entries[::2], bases, strict=True)
-        ]
+            await self._resolve_receiver(entry, base, has_current_format)
+            if (entry := _build_map_entry(entries, name))
+            else None
+            for name, base in zip(receiver_ids, bases, strict=True)
+        ], has_current_format
+
+    async def load_map_entries(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[MapEntry]:
+        """Return the entries that exist."""
+        keys = [key for name in receiver_ids for key in _list_map_keys(name)]
+        entries = await self._load_entries(keys, revision)
+        return [entry for name in receiver_ids if (entry := _build_map_entry(entries, name))]
 
     async def load_map_states(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[ReceiverState]:
         """Return the states that exist, without their evidence."""
-        entries = await self.store.get_many([RECEIVER_PREFIX + x for x in receiver_ids], revision=revision)
-        return [await self.resolve_state(entry, revision or entry.revision) for entry in entries if entry]
+        entries = await self.load_map_entries(receiver_ids, revision=revision)
+        return [await self.resolve_state(entry, revision or entry.record.revision) for entry in entries]
 
-    async def resolve_state(self, entry: Entry, revision: int) -> ReceiverState:
-        """Decode an entry below `RECEIVER_PREFIX` that was read at `revision`, without its evidence."""
-        return decode_map_state(await resolve_chunked(self.store, entry.key, entry.value, revision))
+    async def resolve_state(self, entry: MapEntry, revision: int) -> ReceiverState:
+        """Decode an entry that was read at `revision`, without its evidence."""
+        data = await resolve_chunked(self.store, entry.record.key, entry.record.value, revision)
+        return decode_map_state(data, entry.verdict_parts)
 
     async def load_pair_codes(
         self, receiver_ids: Sequence[str], *, revision: int = 0
@@ -222,7 +269,7 @@ class ReceiverRepository:
 
         `demand` is None for a loop that has left the fleet.
         """
-        write = prepare_write(stored.state, state, demand, traces, stored.base.bundle)
+        write = prepare_write(stored.state, state, demand, traces, stored.encoded)
         await self.save_evidence(write, stored.base)
         return await self.commit_write(write, stored.revision, compares, operations)
 
@@ -253,9 +300,16 @@ class ReceiverRepository:
                 await self.store.commit([Compare(key, revision)], batch)
         return revision
 
-    async def _resolve_receiver(self, entry: Entry, base: SaveBase) -> EncodedReceiver:
-        record = await resolve_compressed(self.store, entry.key, entry.value, entry.revision)
-        return EncodedReceiver(EncodedState(record, base.bundle), entry.revision, base)
+    async def _load_entries(self, keys: Sequence[str], revision: int = 0) -> dict[str, Entry]:
+        return {entry.key: entry for entry in await self.store.get_many(keys, revision=revision) if entry}
+
+    async def _resolve_receiver(
+        self, entry: MapEntry, base: SaveBase, has_current_format: bool
+    ) -> EncodedReceiver:
+        revision = entry.record.revision
+        record = await resolve_compressed(self.store, entry.record.key, entry.record.value, revision)
+        state = EncodedState(record, base.bundle, entry.verdict_parts, has_current_format)
+        return EncodedReceiver(state, revision, base)
 
     async def _load_base(self, root: Entry | None) -> SaveBase:
         if root is None:
@@ -263,6 +317,19 @@ class ReceiverRepository:
         name = BundleName(root.key, root.value)
         bundle = await self._bundles.load_bundle(name) if self._bundles and root.value else None
         return SaveBase(root.revision, root.value, bundle)
+
+
+def _list_part_keys(receiver: str) -> list[str]:
+    return [f"{VERDICTS_PREFIX}{receiver}/{index}" for index in range(PART_COUNT)]
+
+
+def _list_map_keys(receiver: str) -> list[str]:
+    return [RECEIVER_PREFIX + receiver, *_list_part_keys(receiver)]
+
+
+def _build_map_entry(entries: dict[str, Entry], receiver: str) -> MapEntry | None:
+    record, *parts = map(entries.get, _list_map_keys(receiver))
+    return MapEntry(record, tuple(part.value if part else b"" for part in parts)) if record else None
 
 
 def _split_writes(required: list[Put | Delete], optional: list[Put | Delete]) -> list[list[Put | Delete]]:

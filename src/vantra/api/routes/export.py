@@ -19,7 +19,7 @@ from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.protocol.views import VerdictRow, VerdictView, build_verdict_row
 from vantra.store.chunks import is_inline
-from vantra.store.interface import Entry
+from vantra.store.receivers import MapEntry
 from vantra.store.snapshot_reads import pin_revisions
 
 logger = logging.getLogger(__name__)
@@ -75,10 +75,9 @@ async def encode_live_map(
     uses_pool = len(snapshot.fleet.topology.loops) >= min_pool_loops and exporter.active_count < _MAX_POOLS
     pool = EncoderPool(export_format)
 
-    async def encode_entries(entries: list[Entry]) -> bytes:
-        manifests = [entry.value for entry in entries]
-        if uses_pool and all(map(is_inline, manifests)):
-            records = await pool.encode_states(manifests)
+    async def encode_entries(entries: list[MapEntry]) -> bytes:
+        if uses_pool and all(is_inline(x.record.value) for x in entries):
+            records = await pool.encode_states([(x.record.value, x.verdict_parts) for x in entries])
             if records is not None:
                 return records
         parts = []

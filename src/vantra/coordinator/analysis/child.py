@@ -69,7 +69,7 @@ def analyze_stored_hold(
     analysis = analyze_hold(state, observation, context)
     if analysis.state == state:
         return EncodedAnalysis(None, {}, 0)
-    write = prepare_write(state, analysis.state, analysis.demand, analysis.traces, encoded.bundle)
+    write = prepare_write(state, analysis.state, analysis.demand, analysis.traces, encoded)
     return EncodedAnalysis(write, analysis.voids, len(analysis.new_verdicts))
 
 

@@ -10,12 +10,13 @@ from typing import Any, TypeVar
 from vantra.coordinator.maps.snapshots import MapSnapshot
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
-from vantra.store.interface import Entry, Store
-from vantra.store.receivers import RECEIVER_PREFIX
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Store
+from vantra.store.receivers import MapEntry, ReceiverRepository
 from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, retry_read
+from vantra.store.verdict_parts import PART_COUNT
 
 ROWS_PER_BATCH = 200  # The consumer can yield to the event loop only between batches.
-STATES_PER_READ = 64
+STATES_PER_READ = MAX_TRANSACTION_OPERATIONS // (1 + PART_COUNT)
 CONCURRENT_READS = 4
 MAX_BUFFERED_BYTES = 384 * 2**20  # For all exports of one process.
 
@@ -55,7 +56,7 @@ class MapExporter:
     ) -> None:
         self.buffered_bytes = 0
         self.active_count = 0
-        self._store = store
+        self._receivers = ReceiverRepository(store)
         self._max_buffered_bytes = max_buffered_bytes
         self._max_outage_seconds = max_outage_seconds
 
@@ -72,9 +73,9 @@ class MapExporter:
         if batch:
             yield batch
 
-    async def iterate_entries(self, snapshot: MapSnapshot) -> AsyncGenerator[list[Entry], None]:
+    async def iterate_entries(self, snapshot: MapSnapshot) -> AsyncGenerator[list[MapEntry], None]:
         """Yield the stored states of the live map's receivers, in batches."""
-        queue = asyncio.Queue[list[Entry] | None]()
+        queue = asyncio.Queue[list[MapEntry] | None]()
         reader = asyncio.create_task(self._read_entries(queue, snapshot))
         self.active_count += 1
         try:
@@ -102,20 +103,22 @@ class MapExporter:
                 for entry in entries:
                     yield (await snapshot.receivers.resolve_state(entry, snapshot.revision)).verdicts
 
-    async def _read_entries(self, queue: asyncio.Queue[list[Entry] | None], snapshot: MapSnapshot) -> None:
+    async def _read_entries(self, queue: asyncio.Queue[list[MapEntry] | None], snapshot: MapSnapshot) -> None:
         """Fill `queue` while earlier entries are encoded. None marks the end, also after a failure."""
 
-        async def iterate_keys() -> AsyncGenerator[list[str], None]:
+        async def iterate_receivers() -> AsyncGenerator[list[str], None]:
             loop_ids = list(snapshot.fleet.topology.loops)
             for start in range(0, len(loop_ids), STATES_PER_READ):
-                yield [RECEIVER_PREFIX + loop_id for loop_id in loop_ids[start : start + STATES_PER_READ]]
+                yield loop_ids[start : start + STATES_PER_READ]
 
-        async def read_keys(keys: list[str]) -> list[Entry]:
-            read = partial(self._store.get_many, keys, revision=snapshot.revision)
-            return [entry for entry in await retry_read(read, self._max_outage_seconds) if entry]
+        async def read_receivers(receiver_ids: list[str]) -> list[MapEntry]:
+            read = partial(self._receivers.load_map_entries, receiver_ids, revision=snapshot.revision)
+            return await retry_read(read, self._max_outage_seconds)
 
         try:
-            async with aclosing(map_in_order(read_keys, iterate_keys(), CONCURRENT_READS)) as batches:
+            async with aclosing(
+                map_in_order(read_receivers, iterate_receivers(), CONCURRENT_READS)
+            ) as batches:
                 async for entries in batches:
                     if entries:
                         self.buffered_bytes += _count_bytes(entries)
@@ -126,5 +129,5 @@ class MapExporter:
             queue.put_nowait(None)
 
 
-def _count_bytes(entries: list[Entry]) -> int:
-    return sum(len(entry.value) for entry in entries)
+def _count_bytes(entries: list[MapEntry]) -> int:
+    return sum(len(entry.record.value) + sum(map(len, entry.verdict_parts)) for entry in entries)

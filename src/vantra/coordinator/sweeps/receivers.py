@@ -21,7 +21,7 @@ from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedRea
 from vantra.store.interface import Compare
 from vantra.store.mirror import Mirror
 from vantra.store.pair_codes import decode_pair_code
-from vantra.store.receivers import DEMAND_CODEC, DEMAND_PREFIX
+from vantra.store.receivers import DEMAND_PREFIX, decode_demand
 from vantra.store.sweeps import require_commit
 
 RECEIVERS_PER_READ = 128
@@ -33,7 +33,7 @@ class SweepReceivers:
         self._cluster = cluster
         self._fence = fence
         self._updater = ReceiverUpdater(cluster.receivers, [fence])
-        self._mirror = Mirror(cluster.store, DEMAND_PREFIX, DEMAND_CODEC.decode, self._count_change)
+        self._mirror = Mirror(cluster.store, DEMAND_PREFIX, decode_demand, self._count_change)
         self.demands = self._mirror.values
         self._lag_totals: LagTotals = {}
         # By sweep id: the open, coupled, uncoupled and undecided pairs.
