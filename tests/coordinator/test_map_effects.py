@@ -15,6 +15,7 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import ChannelBound, Effect, PairEstimate, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
+from vantra.store.interface import Compare
 
 CHANNELS = (Channel("draw", ("feed",), "minimize"), Channel("flow", ("water",), "maximize"))
 MIXED_FLEET = build_fleet(
@@ -111,6 +112,19 @@ async def test_archives_keep_the_bound_of_a_formerly_coupled_pair(node, bound, e
         assert (page.kind_counts, page.total_count) == ({expected_kind: 1}, int(expected_kind == "resolved"))
     assert (await node.maps.list_changes(sweep_id=3)).since == 2
     assert (await node.maps.get_pair("A", "B", sweep_id=3)).verdict.bounds[0].ruled_out_effect == bound
+
+
+async def test_archives_drop_a_bound_once_no_retained_map_has_the_coupling(node, monkeypatch):
+    monkeypatch.setattr("vantra.store.history.RETAINED_FULL_SWEEPS", 2)
+    await save_row(node, "b", build_verdict("a", "b", 5.0))
+    verdicts = []
+    for sweep_id in range(1, 7):
+        if sweep_id == 3:
+            await save_row(node, "b", build_clearance(2.0, version=2))
+        await archive_map(node, sweep_id)
+        await node.history.delete_expired_sweeps(Compare("absent", 0))
+        verdicts.append((await node.maps.get_pair("a", "b", sweep_id=sweep_id)).verdict)
+    assert [verdict and verdict.coupled for verdict in verdicts] == [True, True, False, False, None, None]
 
 
 @pytest.mark.parametrize(

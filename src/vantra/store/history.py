@@ -5,6 +5,7 @@ A map is saved in shards, so that one pair is read without the others and no dec
 
 from bisect import bisect_left
 from collections.abc import Sequence
+from itertools import repeat
 
 import msgspec
 
@@ -18,7 +19,8 @@ from vantra.store.mirror import load_prefix
 
 RETAINED_FULL_SWEEPS = 52
 RETAINED_OTHER_SWEEPS = 8
-MAX_HISTORY_BYTES = 2 * 2**30  # Before compression.
+# Before compression. It fits 52 maps of 40,000 loops, each with the clearances of a year's false alarms.
+MAX_HISTORY_BYTES = 3 * 2**30
 LOOPS_PER_SHARD = 1000
 MAX_SHARD_COUNT = 48  # One transaction deletes all shards of a map.
 
@@ -34,6 +36,8 @@ class ArchivedMap(msgspec.Struct, frozen=True):
     couplings: list[Verdict]
     # The uncoupled verdicts of pairs that an earlier map has as coupled. None in format 1.
     clearances: list[Verdict] | None = None
+    # For each clearance, the last sweep whose map has its pair as coupled. Empty if not recorded.
+    coupled_sweep_ids: tuple[int, ...] = ()
 
 
 class HistoryRecord(msgspec.Struct, frozen=True):
@@ -109,13 +113,19 @@ class HistoryRepository:
             raise _build_missing_error(sweep_id)
         return ARCHIVE_CODEC.decode(entry.value)
 
-    async def load_formerly_coupled_pairs(self) -> set[tuple[str, str]]:
-        """Return the sender and receiver of every pair that is coupled in any archived map."""
-        pairs: set[tuple[str, str]] = set()
-        for record in reversed(await self.list_records()):
+    async def load_formerly_coupled_pairs(self) -> dict[tuple[str, str], int]:
+        """Return, for each pair that may be coupled in a retained map, the last sweep in which it was."""
+        pairs: dict[tuple[str, str], int] = {}
+        records = await self.list_records()
+        for record in reversed(records):
             for shard_index in range(record.shard_count):
-                shard = await self.load_shard(record.sweep.id, shard_index)
-                pairs.update((x.sender, x.receiver) for x in (*shard.couplings, *(shard.clearances or ())))
+                shard, own_ids = await self.load_shard(record.sweep.id, shard_index), repeat(record.sweep.id)
+                for verdict, sweep_id in (
+                    *zip(shard.couplings, own_ids, strict=False),
+                    *zip(shard.clearances or (), shard.coupled_sweep_ids or own_ids, strict=False),
+                ):
+                    if sweep_id >= records[0].sweep.id:
+                        pairs.setdefault((verdict.sender, verdict.receiver), sweep_id)
             if shard.clearances is not None:  # They cover all earlier maps.
                 break
         return pairs

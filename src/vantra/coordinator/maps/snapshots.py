@@ -181,7 +181,10 @@ class MapSnapshots:
             shard_clearances = [
                 verdict for verdict in clearances.values() if verdict.receiver in receiver_set
             ]
-            shards.append(ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings, shard_clearances)))
+            sweep_ids = tuple(pairs[x.sender, x.receiver] for x in shard_clearances)
+            shards.append(
+                ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings, shard_clearances, sweep_ids))
+            )
         return shards
 
     async def _load_index(self) -> int:
