@@ -1,0 +1,112 @@
+"""Repeats the writes of simulated sweeps on a real etcd member, and reports its peak of pages in use.
+
+The product's compactor runs at the times that `--speed` gives it, so a sweep of days takes minutes.
+The figures include the maps that earlier sweeps have archived.
+"""
+
+import argparse
+import asyncio
+import json
+import tempfile
+from contextlib import suppress
+from itertools import groupby
+from pathlib import Path
+from unittest.mock import patch
+
+from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.compaction import SAMPLE_SECONDS, Compactor
+from vantra.cluster.local import LocalCluster
+from vantra.simulation.scenario import load_scenario
+from vantra.simulation.virtual.deployment import Deployment
+from vantra.simulation.virtual.runner import MAX_SWEEP_SECONDS, run_strictly
+from vantra.store.etcd_gateway import EtcdGateway
+from vantra.store.interface import CompactedError
+from vantra.store.limits import validate_transaction
+from vantra.store.memory import MemoryStore
+from vantra.store.snapshot_reads import CursorPin
+
+IDLE_SECONDS = 3600  # After each sweep, in plant time.
+
+
+def record_sweeps(scenario, seed, sweep_count):
+    """Return, for each sweep, the plant time and the operations of every committed transaction."""
+    sweeps, commit, deployment = [[]], MemoryStore.commit, Deployment(scenario, seed)
+
+    async def commit_and_record(store, compares, operations):
+        if revision := await commit(store, compares, operations):
+            sweeps[-1].append((asyncio.get_running_loop().time(), operations))
+        return revision
+
+    async def run_sweeps():
+        await deployment.start_hosts()
+        for _ in range(sweep_count):
+            await deployment.wait_for_sweep(await deployment.start_sweep(), MAX_SWEEP_SECONDS)
+            await asyncio.sleep(IDLE_SECONDS)
+            sweeps.append([])
+
+    with patch.object(MemoryStore, "commit", commit_and_record):
+        run_strictly(deployment.event_loop, run_sweeps())
+    return sweeps[:-1]
+
+
+async def commit_in_order(store, transactions):
+    """Merge consecutive transactions, which leaves the order of etcd's entries unchanged."""
+    pending = []
+    for _, operations in transactions:
+        try:
+            validate_transaction([], [*pending, *operations])
+        except ValueError:
+            await store.commit([], pending)
+            pending = []
+        pending += operations
+    await store.commit([], pending)
+
+
+async def replay_sweeps(cluster, sweeps, loop_count, arguments):
+    store, endpoint = cluster.open_store(), cluster.configs[0].etcd_endpoints[0]
+    gateway = EtcdGateway(cluster.configs[0].create_etcd_context())
+
+    async def compact_and_wait(revision):
+        await gateway.send_request(
+            endpoint, "kv/compaction", {"revision": revision, "physical": True}, dict, 60
+        )
+
+    store.compact, compactor = compact_and_wait, Compactor(store)
+    for transactions in sweeps:
+        sizes = []
+        for _, group in groupby(transactions, lambda x: x[0] // (SAMPLE_SECONDS * arguments.speed)):
+            await commit_in_order(store, group)
+            if arguments.cursors:
+                await CursorPin().renew(store)
+            await gateway.send_request(endpoint, "maintenance/hash", {}, dict, 60)  # This commits the pages.
+            sizes.append((await MemberClient(gateway, endpoint).get_status()).db_size_in_use)
+            await compactor.sample_revision(sizes[-1])
+            with suppress(CompactedError):
+                await compactor.compact_history()
+        row = {"peak": max(sizes), "median": sorted(sizes)[len(sizes) // 2], "last": sizes[-1]}
+        print(json.dumps({f"{name}_bytes_per_loop": x // loop_count for name, x in row.items()}), flush=True)
+    await gateway.close()
+
+
+async def run_benchmark(directory, *arguments):
+    with patch("vantra.cluster.local.compact_periodically"):
+        async with LocalCluster(directory, node_count=1, worker_count=0) as cluster:
+            await replay_sweeps(cluster, *arguments)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", type=Path, help="A scenario directory.")
+    parser.add_argument("--seed", type=int, default=1)
+    parser.add_argument("--sweeps", type=int, default=2)
+    parser.add_argument("--speed", type=float, default=40)
+    parser.add_argument("--cursors", action="store_true", help="A paged read is always in progress.")
+    arguments = parser.parse_args()
+    scenario = load_scenario(arguments.scenario)
+    sweeps = record_sweeps(scenario, arguments.seed, arguments.sweeps)
+    with tempfile.TemporaryDirectory() as directory:
+        asyncio.run(run_benchmark(Path(directory), sweeps, len(scenario.fleet.loops), arguments))
+
+
+if __name__ == "__main__":
+    main()
