@@ -93,6 +93,8 @@ class _HoldAnalyzer:
             pair = ledger.pairs[sender]
             pair.experiment_count += 1
             pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0
+        for sender in self.empty_senders & waiting:
+            ledger.pairs[sender].empty_count = max(ledger.pairs[sender].empty_count, 1)
         self.decisions.update_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
 

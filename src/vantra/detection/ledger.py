@@ -100,7 +100,9 @@ class Ledger:
 
     def mark_screened_tests(self, channel: ChannelState, is_coupled: NDArray[np.bool_]) -> NDArray[np.bool_]:
         """Mark the tests that need more pulses. A visible effect of a sender in `is_coupled` needs none."""
-        is_open = self.is_open[channel.tests["sender"]]
+        # A train waits for its sender's other requests, which never end on a channel without usable readings.
+        is_deferred = is_coupled & np.array([x.empty_count and not x.is_confirmed for x in self.pairs], bool)
+        is_open = (self.is_open & ~is_deferred)[channel.tests["sender"]]
         is_needed = channel.mark_unresolved(channel.planned_ranges, is_coupled)
         if not channel.is_calibrated and not (is_open & is_needed).any():
             is_needed = channel.mark_waiting(

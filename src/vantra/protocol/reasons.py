@@ -30,7 +30,10 @@ _TEXTS = {
     "too_slow_for_cap": ("The channel responds too slowly for the hold cap.", "Raise max_hold_seconds."),
     "held_fraction": ("The required loops may not hold together.", "Raise max_held_fraction."),
     "push_limit": ("The sender reached its limit on pushes.", "Raise its max_pushes_per_day."),
-    "stuck_sensor": ("The receiver's sensor appears to be stuck.", "Repair it or remove the channel."),
+    "stuck_sensor": (
+        "The receiver's sensor appears to be stuck.",
+        "Repair it or remove the channel. A count that never changes looks the same.",
+    ),
     "missing_readings": (
         "Too many of the receiver's readings were missing.",
         "Have its tuner report every channel in each trial.",

@@ -65,8 +65,11 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: R
     sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
     floor = max(compute_min_scale(channel), MIN_RELATIVE_NOISE * max(sizes))
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
-    noise.spectrum = add_white_noise(spectrum, 1 - (scale / noise.scale) ** 2)[:-1].tolist()
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))
+    if sensor_model.rest_value is not None:
+        # An effect on a count brings its own Poisson variance, and those events must not pass for spikes.
+        noise.scale = math.sqrt(noise.scale**2 + sensor_model.quantum * channel.min_effect)
+    noise.spectrum = add_white_noise(spectrum, 1 - (scale / noise.scale) ** 2)[:-1].tolist()
     noise.disturbance_rate = float(sum(fit.disturbance_count for fit in fits) / counts.sum())
     is_visible = np.concatenate(
         [

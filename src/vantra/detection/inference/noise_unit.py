@@ -232,6 +232,11 @@ def _collect_differences(
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
+        if (
+            channel.model.sensor.rest_value is not None
+        ):  # A response of a count adds noise, however weak it is.
+            is_pushed = design.own_lag_responses.sum(axis=1) > NEUTRAL_FRACTION
+            is_usable &= ~(is_pushed[1:] | is_pushed[:-1])
         activities = _compute_activity(channel, fit)[1:]
         is_usable &= ~_mark_outlying_misfits(fit, activities, max_scale) & ~_mark_spread_changes(channel, fit)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.

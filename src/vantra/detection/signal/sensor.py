@@ -20,6 +20,8 @@ _DITHERS = np.array([0.02, 0.05, 0.1, 0.14, 0.18, 0.22, 0.26, 0.3, 0.35, 0.45])
 _LEVELS = np.linspace(-0.5, 0.5, 41)
 _STEPS = np.arange(-2, 3)
 _DIVISORS = np.arange(1.0, 201.0)[:, None]
+# An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
+_BOUNDS = ((0.0, 1), (1.0, -1))
 
 
 class Sensor(msgspec.Struct, array_like=True):
@@ -32,16 +34,28 @@ class Sensor(msgspec.Struct, array_like=True):
     period_seconds: float = 0.0  # The usual time between readings.
     reading_count: int = 0
     sampled_seconds: float = 0.0  # In which these readings were taken.
+    # For each of `_BOUNDS`, the readings that returned to it less all others; -inf after a reading beyond it.
+    bound_balances: tuple[float, ...] = (0.0,) * len(_BOUNDS)
+
+    @property
+    def rest_value(self) -> float | None:
+        """The reading without events, if the channel counts rare events. It then hides no rounded level."""
+        balance, (bound, _) = max(zip(self.bound_balances, _BOUNDS, strict=True))
+        return bound if self.quantum and balance > 0 else None
+
+    @property
+    def is_rounded(self) -> bool:
+        return bool(self.quantum) and self.rest_value is None
 
     @property
     def is_often_stuck(self) -> bool:
         """Short stuck runs cannot be told from chance, but together they make consecutive readings agree."""
         near, far = self.change_counts
-        return bool(self.quantum) and self.dither > 0.2 and near < 0.9 * far - math.sqrt(far)
+        return self.is_rounded and self.dither > 0.2 and near < 0.9 * far - math.sqrt(far)
 
     @property
     def is_coarse(self) -> bool:
-        return bool(self.quantum and self.dither < _DITHERS[-1])
+        return bool(self.is_rounded and self.dither < _DITHERS[-1])
 
 
 def _find_lattice(gaps: FloatArray) -> float:
@@ -76,6 +90,12 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     run_values, counts = np.unique(values[_find_run_starts(values)], return_counts=True)
     if counts.max() > 1:
         sensor.idle_value = float(run_values[counts.argmax()])
+    balances = []
+    for balance, (bound, direction) in zip(sensor.bound_balances, _BOUNDS, strict=True):
+        has_returned = counts[run_values == bound].sum() > 1  # A sensor that fails to a bound stays there.
+        balance += float(has_returned * (values == bound).sum() - (values != bound).sum())
+        balances.append(balance if (direction * (values - bound)).min() >= 0 else -math.inf)
+    sensor.bound_balances = tuple(balances)
 
 
 def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]:
@@ -88,6 +108,7 @@ def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]
         # Noise repeats a reading most often at a level midway between two boundaries.
         probability = math.erf(0.5 / math.sqrt(2) / max(sensor.dither, 1e-3))
         is_stuck = probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
+        is_stuck &= values[starts] != sensor.rest_value
     else:
         is_stuck = values[starts] != sensor.idle_value
     is_repeated = np.repeat(is_stuck, lengths)
