@@ -58,6 +58,15 @@ cut between two records parses. The server therefore withholds the last 4 bytes 
 leaves an unterminated record. In CSV that needs a quoted last cell: reordering the columns broke this once, and the
 test caught it.
 
+## A store outage during an export
+
+At `9720fa6`, a GraphML export of 40,000 loops ended after 41 MB, while another read of that node timed out. The node's log was not kept, and a
+second run passed, so we do not know what stalled. Pausing etcd for 8 s gives the same failure: an export of couplings was a paged query, with
+one read of the store per 250 rows, and any read that failed ended a stream that its client cannot resume. Its loops and couplings were also of two revisions.
+
+It now copies the rows of one revision from memory, and needs no store after its first byte. With the same pause it is complete. A full export and a backup must
+read the store, so they repeat a read for 30 s.
+
 ## Reads beside exports, at 95919d8
 
 `python benchmarks/api_reads.py`: 40,000 loops, 2.68 million synthetic verdicts, 3 nodes of one worker each with

@@ -248,8 +248,8 @@ Both had stopped finishing. They were compared with `e847266` at 3,000 and 4,000
 | Opening a sweep takes 3.2 CPU ms a receiver instead of 2.3 | A regression without one large cause. Computing the state, demand and records takes 28% longer, and the bundle goes to two replicas. | None. All workers of a cluster share that work. |
 
 At 40,000 loops, `map_storage.py` then finished within 45 minutes at a load average of about 50. Its openings took 90 and 142 CPU seconds, and the first completion,
-which applies a lag policy to every receiver, 362. Its 52 archived maps took 891 MB, against 461 MB at `95919d8`; the cause was not examined.
+which applies a lag policy to every receiver, 362. Its 52 archived maps took 891 MB, against 461 MB at `95919d8`, for [reasons found later](stored-map.md#bounds-of-formerly-coupled-pairs).
 
 One run of `api_reads.py` at 40,000 loops and `9720fa6` completed its reads and two exports, and **then failed**. The GraphML stream ended early, after 41 MB, and
 a reader of the same node got "no earlier read has finished within 4 s". The host withheld 144 CPU seconds during that run, which may have stalled the node.
-The cause is not established, and the run was not repeated. At 4,000 loops every step completes.
+[api-export.md](api-export.md#a-store-outage-during-an-export) has the fix.

@@ -42,6 +42,17 @@ The rows are single runs of `benchmarks/map_storage.py` on a shared machine, not
 layout is read as one shard. A map of an earlier fleet version still loads that whole version, so the history of a
 fleet that changes every week gains less.
 
+### Bounds of formerly coupled pairs
+
+Since 0f04e0b, `map_storage.py` reports 891 MB instead of 461. An archive also keeps the uncoupled verdict of each formerly coupled pair, because only its
+bound resolves the coupling. The benchmark draws new couplings in its second sweep, so each of its maps has as many of these as couplings. That is intended.
+
+But each archive passed all such pairs on to the next, for ever. A real coupled verdict has 355 bytes before compression, and an uncoupled one 235.
+At 40,000 loops and the default false-alarm rate, a map of 26 MB so grew by up to 0.56 MB a week. After about a year, 52 maps would have exceeded the limit of 2 GiB (calculated).
+A pair is now dropped once its last coupled map is older than every retained map. That bounds a map at 55 MB, so the limit is now 3 GiB.
+
+We first stored a range of sweeps per pair, to drop it sooner. A pair that is coupled in a full sweep and in a retest then lost its bound when the retest's map expired.
+
 ## Saving an observation
 
 An observation's result is one transaction: the receiver's state, the derived records and the hold's report.

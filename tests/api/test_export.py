@@ -4,7 +4,7 @@ import asyncio
 import csv
 import io
 import json
-from contextlib import closing
+from contextlib import aclosing, closing
 from http.client import HTTPConnection, IncompleteRead
 from itertools import permutations
 from xml.etree.ElementTree import ParseError
@@ -29,6 +29,7 @@ from vantra.api.errors import ApiError
 from vantra.api.routes.export import INCOMPLETE_MARKER, write_chunks
 from vantra.coordinator.maps.export import CONCURRENT_READS, STATES_PER_READ, MapExporter
 from vantra.store.interface import StoreUnavailableError
+from vantra.store.snapshot_reads import PIN_PREFIX
 
 PARSERS = {
     "csv": lambda data: list(csv.DictReader(io.StringIO(data.decode(), newline=""), strict=True)),
@@ -112,6 +113,20 @@ async def test_started_export_of_couplings_needs_no_store(empty_server, monkeypa
 
     monkeypatch.setattr("vantra.api.routes.export.write_chunks", write_during_outage)
     assert await download_export(server, format=export_format, coupled_only=True) == expected
+
+
+async def test_full_export_pins_its_revision_until_it_ends(server, store, monkeypatch):
+    pins = []
+
+    async def record_pins(*arguments):
+        pins.extend((await store.get_range(PIN_PREFIX)).entries)
+        await write_chunks(*arguments)
+
+    monkeypatch.setattr("vantra.api.routes.export.write_chunks", record_pins)
+    await download_export(server)
+    [pin] = pins
+    async with aclosing(store.watch(PIN_PREFIX, pin.revision)) as changes:
+        assert [(change.key, change.value) for change in await anext(changes)] == [(pin.key, None)]
 
 
 async def save_large_map(server):

@@ -13,6 +13,7 @@ from tests.api.sample_map import EFFECTS, FLEET, TOKEN, archive_map, build_loop,
 from vantra.api.application import routes
 from vantra.api.errors import ApiError
 from vantra.api.routing import MAX_BODY_BYTES
+from vantra.store.interface import CompactedError
 from vantra.store.snapshot_reads import PIN_PREFIX
 
 
@@ -54,6 +55,16 @@ async def test_expired_snapshot_is_refused(server, store):
     with pytest.raises(ApiError) as error:
         await server.operator.get("/v1/verdicts", cursor=first["next_cursor"])
     assert (error.value.status, error.value.code) == (410, "snapshot_expired")
+
+
+async def test_read_without_a_cursor_that_outlasts_its_revision_can_be_repeated(server, monkeypatch):
+    async def fail_read(**_):
+        raise CompactedError("revision 1 was compacted")
+
+    monkeypatch.setattr(server.coordinator.maps, "list_verdicts", fail_read)
+    with pytest.raises(ApiError) as error:
+        await server.operator.get("/v1/verdicts")
+    assert (error.value.status, error.value.code) == (503, "unavailable")
 
 
 @pytest.mark.parametrize("path", ["/v1/verdicts", "/v1/pairs"])

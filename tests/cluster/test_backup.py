@@ -16,8 +16,9 @@ from vantra.cluster.store_format import READABLE_FORMATS, RESTORING, read_format
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
 from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY
-from vantra.store.interface import Put
+from vantra.store.interface import Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
+from vantra.store.snapshot_reads import PIN_PREFIX
 
 UNIX_TIME = 1_800_000_000
 LARGE_VALUE = random.Random(1).randbytes(2 * CHUNK_BYTES)
@@ -147,3 +148,20 @@ async def test_no_node_accepts_credentials_that_a_restore_replaced(cluster, tmp_
             await client.get("/v1/identity")
     async with ApiClient(url, issue_credential(source.read_signing_key(), Role.OPERATOR, "new")) as client:
         assert (await client.get("/v1/identity"))["subject"] == "new"
+
+
+async def test_backup_pins_its_revision_and_outlasts_a_store_outage(tmp_path):
+    pin_counts = []
+
+    class FailingStore(MemoryStore):
+        async def get_range(self, prefix, **options):
+            if not prefix and len(pin_counts) < 2:
+                pin_counts.append(len((await super().get_range(PIN_PREFIX)).entries))
+                raise StoreUnavailableError("no etcd member has a quorum")
+            return await super().get_range(prefix, **options)
+
+    store = FailingStore()
+    await store.commit([], [Put("a", b"")])
+    assert await write_backup(store, tmp_path / "backup") == verify_backup(tmp_path / "backup") == 1
+    assert pin_counts == [1, 1]
+    assert not (await store.get_range(PIN_PREFIX)).entries
