@@ -1,6 +1,6 @@
-"""Measure grants, saves and voids in a sweep's first round, while the etcd leader's node is paused twice.
+"""Measure latencies, voids and memory in a sweep's first rounds, while the etcd leader's node is paused.
 
-It runs three nodes, each on its own cores, and the load on the remaining cores of this machine. It measures
+It runs the nodes, each on its own cores, and the load on the remaining cores of this machine. It measures
 the version that this interpreter imports, from e847266 on, and prints one JSON line.
 """
 
@@ -9,6 +9,7 @@ import asyncio
 import json
 import os
 import shlex
+import statistics
 import subprocess
 import sys
 import time
@@ -17,7 +18,7 @@ from pathlib import Path
 from typing import Any
 
 import psutil
-from measure_service import SCRAPE_TIMEOUT_SECONDS, Buckets, scrape_buckets, summarize_buckets
+from measure_service import READ_PATH, SCRAPE_TIMEOUT_SECONDS, Buckets, scrape_buckets, summarize_buckets
 
 from vantra.agent.endpoints import parse_endpoints
 from vantra.api.client import ApiClient
@@ -29,7 +30,6 @@ from vantra.simulation.live.sweep import LiveSweep
 
 SCRIPT_DIRECTORY = Path(__file__).resolve().parent
 HOST = "127.0.0.1"
-NODE_COUNT = 3
 PLANT_PORT_OFFSET = 100
 POLL_SECONDS = 2.0
 RECOVERY_SECONDS = 10.0  # A pause's interval includes this much of the node's return.
@@ -76,8 +76,8 @@ class Processes:
                 process.wait()
 
 
-def read_output(name: str) -> list[dict[str, Any]]:
-    return [json.loads(line) for line in Path(f"{name}.out").read_text().splitlines()]
+def read_output(pattern: str) -> list[dict[str, Any]]:
+    return [json.loads(x) for path in Path().glob(f"{pattern}.out") for x in path.read_text().splitlines()]
 
 
 def load_environment(role: str) -> None:
@@ -87,17 +87,19 @@ def load_environment(role: str) -> None:
 
 async def start_cluster(processes: Processes, arguments: argparse.Namespace) -> None:
     cores, count = sorted(os.sched_getaffinity(0)), arguments.node_cores
-    if len(cores) <= NODE_COUNT * count:
+    if len(cores) <= arguments.nodes * count:
         raise SystemExit(f"--node-cores is {count}, which leaves none of {len(cores)} cores for the load")
-    os.sched_setaffinity(0, cores[NODE_COUNT * count :])
-    processes.run_process("init", f"vantra init cluster --speed {arguments.speed} --port {arguments.port}")
+    os.sched_setaffinity(0, cores[arguments.nodes * count :])
+    options = f"--speed {arguments.speed} --port {arguments.port}"
+    options += f" --host {arguments.host}" * arguments.nodes
+    processes.run_process("init", f"vantra init cluster {options}")
     process_ids = [
         processes.start_process(
             f"node-{index}",
             f"vantra node cluster/node-{index} --workers {arguments.workers}",
             cores[index * count : (index + 1) * count],
         )
-        for index in range(NODE_COUNT)
+        for index in range(arguments.nodes)
     ]
     load_environment("operator")
     for endpoint in parse_endpoints(()):
@@ -110,8 +112,10 @@ async def start_cluster(processes: Processes, arguments: argparse.Namespace) -> 
                     break
     delays = " ".join(map(str, arguments.delays))
     for index, process_id in enumerate(process_ids):
-        command = f"pause_leader.py cluster/node-{index} {process_id} --delays {delays}"
-        processes.start_process(f"pause-{index}", command)
+        processes.start_process(f"usage-{index}", f"monitor_processes.py {process_id} --interval-seconds 2")
+        if delays:
+            command = f"pause_leader.py cluster/node-{index} {process_id} --delays {delays}"
+            processes.start_process(f"pause-{index}", command)
 
 
 async def start_sweep(processes: Processes, arguments: argparse.Namespace) -> float:
@@ -132,15 +136,22 @@ async def start_sweep(processes: Processes, arguments: argparse.Namespace) -> fl
             await sweep.wait_for_agents()
             await sweep.start_sweep()
     load_environment("reader")
-    processes.start_process("readers", f"measure_service.py --readers {arguments.readers} --processes 1")
+    options = f"--readers {arguments.readers} --processes {arguments.reader_processes}"
+    processes.start_process("readers", f"measure_service.py {options} --path {arguments.path}")
     processes.start_process("rounds", "monitor_store.py rounds cluster/node-0")
     with closing(await ClientConnection.connect((HOST, plant_port), POLL_SECONDS)) as connection:
         reply = await connection.send_request(GetTime(), Time)
     return time.time() - reply.time / arguments.speed
 
 
-async def sample_histograms(processes: Processes) -> dict[float, Buckets]:
-    """Return the nodes' histograms by Unix time, until the first round has finished."""
+def is_finished(arguments: argparse.Namespace) -> bool:
+    pause_count = sum(row["end"] + RECOVERY_SECONDS < time.time() for row in read_output("pause-*"))
+    round_count = len(read_output("rounds"))
+    return bool(round_count >= arguments.rounds if arguments.rounds else pause_count >= len(arguments.delays))
+
+
+async def sample_histograms(processes: Processes, arguments: argparse.Namespace) -> dict[float, Buckets]:
+    """Return the nodes' histograms by Unix time, until the measurement has finished."""
     samples: dict[float, Buckets] = {}
     buckets: Buckets = {}
     async with AsyncExitStack() as resources:
@@ -148,7 +159,7 @@ async def sample_histograms(processes: Processes) -> dict[float, Buckets]:
             await resources.enter_async_context(ApiClient([url], timeout_seconds=SCRAPE_TIMEOUT_SECONDS))
             for url in parse_endpoints(())
         ]
-        while not read_output("rounds"):
+        while not is_finished(arguments):
             await asyncio.sleep(POLL_SECONDS)
             processes.check_exit_codes()
             buckets = buckets | await scrape_buckets(clients)
@@ -162,21 +173,37 @@ def summarize_saves(samples: dict[float, Buckets], start: float, end: float) -> 
     return summarize_buckets(samples[first_time], samples[last_time])["verdict_save"]
 
 
-async def measure_round(processes: Processes, arguments: argparse.Namespace) -> dict[str, Any]:
+def summarize_intervals(rows: list[dict[str, Any]]) -> dict[str, dict[str, float]]:
+    """Return the medians over those intervals of measure_service.py that have samples."""
+    return {
+        name: {key: statistics.median(x[key] for x in intervals) for key in ("count", "p50_ms", "p99_ms")}
+        for name in ("lease_grant", "verdict_save", "read")
+        if (intervals := [row[name] for row in rows if name in row and row[name]["count"]])
+    }
+
+
+def summarize_memory(rows: list[dict[str, Any]]) -> dict[str, int]:
+    """Return the largest sample of any node, by role and in total, and the largest anonymous memory."""
+    by_role: dict[str, int] = max((row["megabytes"] for row in rows), key=lambda x: sum(x.values()))
+    return by_role | {
+        "total": sum(by_role.values()),
+        "anonymous": max(x["anonymous_megabytes"] for x in rows),
+    }
+
+
+async def measure_rounds(processes: Processes, arguments: argparse.Namespace) -> dict[str, Any]:
     async with asyncio.timeout(arguments.timeout_seconds):
         await start_cluster(processes, arguments)
         plant_epoch = await start_sweep(processes, arguments)
         started_at = time.time()
-        samples = await sample_histograms(processes)
+        samples = await sample_histograms(processes, arguments)
     processes.close()
-    pauses = sorted(
-        (row["start"], row["end"] + RECOVERY_SECONDS)
-        for index in range(NODE_COUNT)
-        for row in read_output(f"pause-{index}")
-    )
+    pauses = sorted((row["start"], row["end"] + RECOVERY_SECONDS) for row in read_output("pause-*"))
     intervals = {f"pause_{index + 1}": pause for index, pause in enumerate(pauses)}
-    usage = read_output("rounds")[0]
-    result = {key: usage[key] for key in ("experiments", "void_percent", "voids")}
+    rounds = read_output("rounds")
+    result: dict[str, Any] = {
+        key: [x[key] for x in rounds] for key in ("experiments", "void_percent", "voids")
+    }
     logs = " ".join(map(str, Path("load").glob("*.messages.jsonl")))
     for name, (start, end) in (intervals | {"round": (started_at, max(samples))}).items():
         plant_start, plant_end = ((x - plant_epoch) * arguments.speed for x in (start, end))
@@ -190,7 +217,12 @@ async def measure_round(processes: Processes, arguments: argparse.Namespace) -> 
             **{key: summary[key] for key in ("lease_grant", "lease_release", "unanswered") if key in summary},
             "verdict_save": summarize_saves(samples, start, end),
         }
-    return result
+    first_request_time = plant_epoch + summary["first_request_time"] / arguments.speed
+    return result | {
+        "first_lease_seconds": round(first_request_time - started_at, 1),
+        "median_interval": summarize_intervals(read_output("readers")),
+        "peak_megabytes": summarize_memory(read_output("usage-*")),
+    }
 
 
 def main() -> None:
@@ -200,20 +232,25 @@ def main() -> None:
     parser.add_argument("--seed", type=int, default=840, help="Of the scenario.")
     parser.add_argument("--speed", type=float, default=40.0)
     parser.add_argument("--readers", type=int, default=30)
+    parser.add_argument("--reader-processes", type=int, default=1)
+    parser.add_argument("--path", default=READ_PATH, help="The readers' route.")
+    parser.add_argument("--rounds", type=int, default=1, help="With 0, end after the last pause.")
+    parser.add_argument("--nodes", type=int, default=3)
+    parser.add_argument("--host", default=HOST, help="With this machine's name, the agents use TLS.")
     parser.add_argument("--node-cores", type=int, default=4, help="Of each node.")
     parser.add_argument("--workers", type=int, default=2, help="Of each node.")
     parser.add_argument("--plants", type=int, default=4)
     parser.add_argument("--hosts-per-plant", type=int, default=4)
     parser.add_argument("--port", type=int, default=7400, help="Of the first node.")
     parser.add_argument(
-        "--delays", type=float, nargs="+", default=[10.0, 60.0], help="Of the pauses, after the first lease."
+        "--delays", type=float, nargs="*", default=[10.0, 60.0], help="Of the pauses, after the first lease."
     )
     parser.add_argument("--timeout-seconds", type=float, default=600.0)
     arguments = parser.parse_args()
     arguments.output_directory.mkdir(parents=True)
     os.chdir(arguments.output_directory)
     with closing(Processes()) as processes:
-        print(json.dumps(asyncio.run(measure_round(processes, arguments))))
+        print(json.dumps(asyncio.run(measure_rounds(processes, arguments))))
 
 
 if __name__ == "__main__":

@@ -45,11 +45,13 @@ def main() -> None:
     arguments = parser.parse_args()
     latencies: dict[str, list[float]] = defaultdict(list)
     pending: dict[tuple[str, str, str], float] = {}
-    last_outage_end = None
+    last_outage_end, first_request_time = None, None
     for row in (row for path in arguments.logs for row in read_rows(path, Row)):
         name = "outage" if row.event == "closed" else REQUESTS.get(row.message.type)
         if name and arguments.start <= row.time < arguments.end:
             pending.setdefault((name, row.loop, row.message.experiment_id), row.time)
+            if name == "lease_grant":
+                first_request_time = min(first_request_time or math.inf, row.time)
         for name in ANSWERS.get(row.message.type, ()):
             if (started_at := pending.pop((name, row.loop, row.message.experiment_id), None)) is not None:
                 latencies[name].append((row.time - started_at) / arguments.speed)
@@ -57,7 +59,8 @@ def main() -> None:
                     last_outage_end = max(last_outage_end or 0.0, row.time)
     summary = {name: summarize_latencies(seconds) for name, seconds in latencies.items()}
     unanswered = Counter(name for name, _, _ in pending)
-    print(json.dumps({**summary, "unanswered": unanswered, "last_outage_end": last_outage_end}))
+    times = {"first_request_time": first_request_time, "last_outage_end": last_outage_end}
+    print(json.dumps({**summary, "unanswered": unanswered, **times}))
 
 
 if __name__ == "__main__":
