@@ -5,27 +5,35 @@ and the leader finally opens whatever is left, so a node may fail after its clai
 """
 
 import asyncio
-from collections.abc import Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import aclosing
-from dataclasses import dataclass, replace
+from dataclasses import dataclass
+from typing import TypeVar
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import ReceiverState
+from vantra.store.batching import BATCH_SIZE, BatchingStore
 from vantra.store.interface import Compare, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
-from vantra.store.receivers import ReceiverRepository, StoredReceiver
+from vantra.store.receivers import ReceiverRepository, ReceiverWrite, StoredReceiver, prepare_write
 from vantra.store.sweeps import CONTROL_KEY, SweepRepository, require_commit
 
 SHARD_SIZE = 256
-BATCH_SIZE = 16
-CONCURRENT_BATCHES = 16
-CONCURRENT_SHARD_BATCHES = 2  # All nodes open shards at once, so more would only queue in the store.
+CONCURRENT_BATCHES = 2  # One is transformed while the other is saved.
 
 # Maps a receiver's id and state to its new state, or to None for no change.
 Transform = Callable[[str, ReceiverState | None], ReceiverState | None]
+_Result = TypeVar("_Result")
+
+
+async def _gather_results(calls: Iterable[Awaitable[_Result]]) -> list[_Result]:
+    """Like `asyncio.gather`, but raise the first error only after every call has finished."""
+    futures = [asyncio.ensure_future(call) for call in calls]
+    await asyncio.gather(*futures, return_exceptions=True)
+    return [future.result() for future in futures]
 
 
 @dataclass(frozen=True)
@@ -34,13 +42,12 @@ class ReceiverUpdater:
 
     receivers: ReceiverRepository
     compares: Sequence[Compare]
-    concurrency: int = CONCURRENT_BATCHES
 
     async def open_unclaimed_shards(self, topology: Topology, sweep: Sweep) -> None:
-        loop_ids, updater = list(topology.loops), replace(self, concurrency=CONCURRENT_SHARD_BATCHES)
+        loop_ids = list(topology.loops)
         for start in range(0, len(loop_ids), SHARD_SIZE):
             if await SweepRepository(self.receivers.store).claim_shard(start, self.compares):
-                await updater.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep)
+                await self.open_receivers(topology, loop_ids[start : start + SHARD_SIZE], sweep)
 
     async def open_receivers(self, topology: Topology, receiver_ids: Sequence[str], sweep: Sweep) -> None:
         def open_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
@@ -56,33 +63,43 @@ class ReceiverUpdater:
     ) -> None:
         """`transform` may be applied twice to a receiver, after a write with an unknown outcome."""
         starts = iter(range(0, len(receiver_ids), BATCH_SIZE))
+        store = BatchingStore(self.receivers.store)
 
         async def update_batches() -> None:
             for start in starts:
-                remaining = list(receiver_ids[start : start + BATCH_SIZE])
+                remaining = receiver_ids[start : start + BATCH_SIZE]
                 while remaining:
                     try:
-                        for stored in await self.receivers.load_receivers(remaining):
-                            if await self._update_receiver(topology, stored, transform):
-                                remaining.remove(stored.receiver)
+                        remaining = await self._update_batch(topology, remaining, transform, store)
                     except StoreUnavailableError:
                         await asyncio.sleep(RETRY_SECONDS)
 
         async with asyncio.TaskGroup() as group:
-            for _ in range(self.concurrency):
-                group.create_task(update_batches())
+            merging = group.create_task(store.run())
+            await asyncio.wait([group.create_task(update_batches()) for _ in range(CONCURRENT_BATCHES)])
+            merging.cancel()
 
-    async def _update_receiver(
-        self, topology: Topology, stored: StoredReceiver, transform: Transform
-    ) -> bool:
-        """Return False if `stored` is outdated."""
-        if (state := transform(stored.receiver, stored.state)) is None:
-            return True
-        demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
-        if await self.receivers.save_receiver(stored, state, demand, compares=self.compares):
-            return True
-        require_commit(await self.receivers.store.commit(self.compares, []))
-        return False
+    async def _update_batch(
+        self, topology: Topology, receiver_ids: Sequence[str], transform: Transform, store: BatchingStore
+    ) -> list[str]:
+        """Return the receivers whose state has changed meanwhile.
+
+        A request costs more than a transform, so all saves take each step together, and share its requests.
+        """
+        writes: list[tuple[StoredReceiver, ReceiverWrite]] = []
+        for stored in await self.receivers.load_receivers(receiver_ids):
+            if (state := transform(stored.receiver, stored.state)) is not None:
+                demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
+                writes.append((stored, prepare_write(stored.state, state, demand, (), stored.encoded)))
+                await asyncio.sleep(0)
+        await _gather_results(self.receivers.save_evidence(write, stored.base) for stored, write in writes)
+        revisions = await _gather_results(
+            ReceiverRepository(store).commit_write(write, stored.revision, self.compares, ())
+            for stored, write in writes
+        )
+        if None in revisions:
+            require_commit(await self.receivers.store.commit(self.compares, []))
+        return [x.receiver for (x, _), revision in zip(writes, revisions, strict=True) if revision is None]
 
 
 async def share_sweep_opening(receivers: ReceiverRepository, fleets: FleetRegistry) -> None:

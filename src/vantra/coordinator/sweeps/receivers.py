@@ -8,7 +8,7 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
-from vantra.coordinator.sweeps.opening import BATCH_SIZE, ReceiverUpdater, Transform
+from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
 from vantra.detection.carry_over import expire_evidence
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
 from vantra.fleet.difference import compute_difference
@@ -18,6 +18,7 @@ from vantra.planning.sweeps.returns import ReturnedLoops
 from vantra.planning.sweeps.scope import expand_scope, list_changed_pairs
 from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState, UndecidedReason
+from vantra.store.batching import BATCH_SIZE
 from vantra.store.interface import Compare
 from vantra.store.mirror import Mirror
 from vantra.store.pair_codes import decode_pair_code
