@@ -8,6 +8,7 @@ from typing import TypeVar
 import aiohttp
 import msgspec
 
+from vantra.store.etcd_connector import PacedConnector
 from vantra.store.interface import (
     CompactedError,
     FutureRevisionError,
@@ -101,7 +102,7 @@ class EtcdGateway:
     ) -> aiohttp.ClientResponse:
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0, keepalive_timeout=60),
+                connector=PacedConnector(self._ssl_context),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 read_bufsize=1 << 20,
             )
