@@ -36,7 +36,9 @@ MIN_RESTART_SECONDS, MAX_RESTART_SECONDS = 0.2, 10.0
 STABLE_UPTIME_SECONDS = 60.0
 MAX_WORKER_DELAY_SECONDS = 4.0
 MAX_DEFAULT_WORKER_COUNT = 4
-MIN_WORKERS_WITH_PLANNER = 3  # From this count on, the node also runs a separate planner process.
+# From this count on, the node also runs a separate planner process. A worker that becomes the leader
+# delays its own grants by up to a second while it loads a large sweep.
+MIN_WORKERS_WITH_PLANNER = 2
 
 logger = logging.getLogger(__name__)
 
