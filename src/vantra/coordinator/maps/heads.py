@@ -9,7 +9,7 @@ from vantra.store.receivers import COUPLING_HEAD_KEY
 # Each request is a Raft proposal, which costs as much as a grant. These bound the readers' share of the log.
 # With one request at a time, most queries would wait for an earlier request as well as their own.
 MAX_CONCURRENT_REQUESTS = 2
-MIN_REQUEST_SECONDS = 0.03
+MIN_INTERVAL_SECONDS = 0.015  # Between the starts of any two requests.
 
 
 class HeadReader:
@@ -21,17 +21,19 @@ class HeadReader:
         self._has_waiters = asyncio.Event()
 
     async def run(self) -> None:
+        start_lock = asyncio.Lock()
         async with asyncio.TaskGroup() as group:
             for _ in range(MAX_CONCURRENT_REQUESTS):
-                group.create_task(self._serve_waiters())
+                group.create_task(self._serve_waiters(start_lock))
 
-    async def _serve_waiters(self) -> None:
+    async def _serve_waiters(self, start_lock: asyncio.Lock) -> None:
         while True:
+            await start_lock.acquire()
             while not self._waiters:
                 self._has_waiters.clear()
                 await self._has_waiters.wait()
             waiters, self._waiters = self._waiters, []
-            next_time = asyncio.get_running_loop().time() + MIN_REQUEST_SECONDS
+            asyncio.get_running_loop().call_later(MIN_INTERVAL_SECONDS, start_lock.release)
             outcome: list[Entry | None] | StoreError
             try:
                 outcome = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
@@ -41,7 +43,6 @@ class HeadReader:
             for waiter in waiters:
                 if not waiter.cancelled():
                     waiter.set_result(outcome)
-            await asyncio.sleep(next_time - asyncio.get_running_loop().time())
 
     async def read_heads(self) -> list[Entry | None]:
         """Return the entries of the fleet's head and of the couplings' head."""
