@@ -199,5 +199,6 @@ def test_loop_with_a_reduced_amplitude_holds_only_for_the_pushes_on_its_resource
 def test_batches_of_requests_do_not_change_the_plan(monkeypatch):
     scenario = build_uniform_scenario(SignalKind(), Settings(), 8, 0, 0, 0)
     expected = IdealSweep(scenario, 0).plan_round()
-    monkeypatch.setattr("vantra.planning.rounds.demand.BATCH_SIZE", 15)
+    for module in ("demand", "pulses"):
+        monkeypatch.setattr(f"vantra.planning.rounds.{module}.BATCH_SIZE", 15)
     assert expected and IdealSweep(scenario, 0).plan_round() == expected

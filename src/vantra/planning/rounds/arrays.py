@@ -1,7 +1,7 @@
 """Array helpers for the round planner."""
 
-from collections.abc import Sequence
-from itertools import chain
+from collections.abc import Iterator, Sequence
+from itertools import chain, pairwise
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -34,6 +34,12 @@ def compute_offsets(lengths: Sequence[int] | IntArray) -> IntArray:
     return np.concatenate([[0], np.cumsum(lengths, dtype=np.int64)])
 
 
+def iterate_row_slices(offsets: IntArray, value_count: int) -> Iterator[slice]:
+    """Yield slices that cover the rows with these `offsets`, each with about `value_count` values."""
+    starts = np.flatnonzero(np.diff(offsets[:-1] // value_count, prepend=-1))
+    return (slice(start, end) for start, end in pairwise([*starts.tolist(), len(offsets) - 1]))
+
+
 def gather_rows(array: RaggedArray, rows: IntArray) -> tuple[IntArray, IntArray]:
     """Return, for each value in `rows`, its index into `rows` and the value."""
     starts = array.offsets[rows]
@@ -51,11 +57,16 @@ def reduce_groups(
     return result
 
 
+def sort_distinct(values: IntArray) -> IntArray:
+    """Like `np.unique` for non-negative `values`, and many times faster than its hash table."""
+    values = np.sort(values)
+    return np.asarray(values[np.diff(values, prepend=-1) > 0])
+
+
 def count_distinct(groups: IntArray, values: IntArray) -> IntArray:
     """Return the number of distinct non-negative `values` in each group."""
     stride = int(values.max(initial=0)) + 1
-    keys = np.sort(groups * stride + values)  # Many times faster than the hash table of `np.unique`.
-    return np.bincount(keys[np.diff(keys, prepend=-1) > 0] // stride)
+    return np.bincount(sort_distinct(groups * stride + values) // stride)
 
 
 def round_nearest(values: NDArray[Any]) -> IntArray:

@@ -14,8 +14,10 @@ from vantra.fleet.validation import MAX_PROBES_PER_LOOP
 from vantra.planning.rounds.arrays import (
     IntArray,
     RaggedArray,
+    compute_offsets,
     gather_rows,
     group_values,
+    iterate_row_slices,
     reduce_groups,
     round_nearest,
 )
@@ -191,7 +193,7 @@ class RoundDemand:
 
     def _read_payloads(self, request: RoundRequest) -> None:
         fleet = self._fleet
-        indexes, payloads = [], []
+        indexes, encoded_payloads, channel_parts, neighbor_parts, row_counts = [], [], [], [], []
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
@@ -200,7 +202,10 @@ class RoundDemand:
                 payload = demand.decode_payload(summary.payload)
                 if payload.layout_checksum == fleet.checksums[index]:
                     indexes.append(index)
-                    payloads.append(payload)
+                    encoded_payloads.append(summary.payload)
+                    channel_parts.append(payload.channels)
+                    neighbor_parts.append(payload.neighbors)
+                    row_counts.append(len(payload.requests) // demand.REQUEST_DTYPE.itemsize)
                     for channel in payload.unscreened_channels:
                         self.is_unscreened[fleet.channel_offsets[index] + channel] = True
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
@@ -211,28 +216,37 @@ class RoundDemand:
             np.isin(np.arange(len(fleet.loop_ids)), loops), np.diff(fleet.channel_offsets)
         )
         self.channels = np.zeros(channel_count, demand.CHANNEL_DTYPE)
-        self.channels[has_payload] = np.frombuffer(
-            b"".join(p.channels for p in payloads), demand.CHANNEL_DTYPE
-        )
+        self.channels[has_payload] = np.frombuffer(b"".join(channel_parts), demand.CHANNEL_DTYPE)
 
         self._describe_channels()
+        self._read_neighbors(loops, neighbor_parts)
+        del channel_parts, neighbor_parts
+        empty = self._read_requests(loops[:0], [], is_carried)
+        columns, end = [np.empty(sum(row_counts), column.dtype) for column in empty], 0
+        for batch in iterate_row_slices(compute_offsets(row_counts), BATCH_SIZE):
+            requests = self._read_requests(loops[batch], encoded_payloads[batch], is_carried)
+            start, end = end, end + len(requests.senders)
+            for column, values in zip(columns, requests, strict=True):
+                column[start:end] = np.asarray(values)
+        self.requests = Requests._make(column[:end] for column in columns)
 
-        def read_table(
-            parts: list[bytes], dtype: np.dtype[np.void]
-        ) -> tuple[NDArray[np.void], IntArray, IntArray, IntArray]:
-            rows = np.frombuffer(b"".join(parts), dtype)
-            receivers = np.repeat(_narrow_integers(loops), [len(part) // dtype.itemsize for part in parts])
-            senders = _narrow_integers(
-                fleet.senders.values[fleet.senders.offsets[receivers] + rows["sender"]]
-            )
-            return (
-                rows,
-                receivers,
-                senders,
-                _narrow_integers(fleet.channel_offsets[receivers] + rows["channel"]),
-            )
+    def _read_table(
+        self, loops: IntArray, parts: list[bytes], dtype: np.dtype[np.void]
+    ) -> tuple[NDArray[np.void], IntArray, IntArray, IntArray]:
+        fleet = self._fleet
+        rows = np.frombuffer(b"".join(parts), dtype)
+        receivers = np.repeat(_narrow_integers(loops), [len(part) // dtype.itemsize for part in parts])
+        senders = _narrow_integers(fleet.senders.values[fleet.senders.offsets[receivers] + rows["sender"]])
+        return (
+            rows,
+            receivers,
+            senders,
+            _narrow_integers(fleet.channel_offsets[receivers] + rows["channel"]),
+        )
 
-        rows, _, senders, channels = read_table([p.neighbors for p in payloads], demand.NEIGHBOR_DTYPE)
+    def _read_neighbors(self, loops: IntArray, parts: list[bytes]) -> None:
+        fleet, channel_count = self._fleet, len(self.channels)
+        rows, _, senders, channels = self._read_table(loops, parts, demand.NEIGHBOR_DTYPE)
         self.covariates, self.surveyed_neighbors = (
             group_values(channels[rows[name]], senders[rows[name]], channel_count)
             for name in ("is_covariate", "is_surveyed")
@@ -249,14 +263,18 @@ class RoundDemand:
             np.concatenate([senders[rows["is_noisy"]], violators]),
             channel_count,
         )
-        is_blocked = (
+        self._is_blocked = (
             np.bincount(channels[is_required & (self.cap_cells[senders] == 0)], minlength=channel_count) > 0
         )
 
-        rows, receivers, senders, channels = read_table([p.requests for p in payloads], demand.REQUEST_DTYPE)
+    def _read_requests(
+        self, loops: IntArray, payloads: list[bytes], is_carried: NDArray[np.bool_]
+    ) -> Requests:
+        fleet, parts = self._fleet, [demand.decode_payload(payload).requests for payload in payloads]
+        rows, receivers, senders, channels = self._read_table(loops, parts, demand.REQUEST_DTYPE)
         can_send = (self.cap_cells > 0) & (self.pulse_limits > 0)
         is_possible = (self.cap_cells[receivers] > 0) & can_send[senders]
-        is_possible &= (rows["cell_count"] == 0) | ~is_blocked[channels]
+        is_possible &= (rows["cell_count"] == 0) | ~self._is_blocked[channels]
         rows = rows[is_possible]
         receivers, senders, channels = (x[is_possible] for x in (receivers, senders, channels))
         probes, counts, min_counts, widths, lags = (
@@ -265,13 +283,13 @@ class RoundDemand:
         )
         deficits = rows["deficit"].astype(np.float32)
         gain_rows = _narrow_integers(3 * channels + np.where(rows["is_partial"], 2, ~rows["is_first"]))
-        rates = (self.gains / np.outer([1, 2], demand.PULSE_CELLS)).max(axis=2)[gain_rows]
+        rates = self._max_gain_rates[gain_rows]
         # The first pulse needs no gap of its own.
-        first = np.minimum(deficits, self.gains[:, 0].max(axis=1)[gain_rows])
+        first = np.minimum(deficits, self._max_first_gains[gain_rows])
         cells = np.maximum(first / rates[:, 0] + (deficits - first) / rates[:, 1], counts * widths).clip(
             1, MAX_CELLS
         )
-        self.requests = Requests(
+        return Requests(
             receivers,
             senders,
             channels,
@@ -297,5 +315,7 @@ class RoundDemand:
         )
         self.settling_cells = round_nearest(settling_cells)
         self.gains = channels["gains"].astype(float).reshape(-1, 2, len(demand.PULSE_CELLS))
+        self._max_gain_rates = (self.gains / np.outer([1, 2], demand.PULSE_CELLS)).max(axis=2)
+        self._max_first_gains = self.gains[:, 0].max(axis=1)
         seconds = channels["projected_seconds"].astype(float)
         self.hold_shares = seconds / np.bincount(loops, seconds + 1e-9)[loops]

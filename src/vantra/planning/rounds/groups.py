@@ -3,6 +3,7 @@
 import numpy as np
 from numpy.typing import NDArray
 
+from vantra.experiment.lag import FloatArray
 from vantra.planning.rounds.arrays import IntArray, reduce_groups
 from vantra.planning.rounds.demand import MAX_WAITING_LATENESS, PROBE_KEY_COUNT, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
@@ -44,21 +45,26 @@ def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Reque
     )
 
 
-def _classify_needs(
-    fleet: FleetArrays, demand: RoundDemand, requests: Requests, is_first_pass: NDArray[np.bool_]
-) -> IntArray:
-    """Return 0 for each sender's easiest requests, and 1 or 2 for those that need much longer pulses."""
+def _compute_log_needs(demand: RoundDemand, requests: Requests) -> FloatArray:
     # Screening can stop after any pulse, so requests that differ only in their pulse counts share pulses.
     cells = np.where(requests.cell_counts > 0, requests.cells, demand.estimate_pulse_cells(requests))
-    logarithms = np.log(cells + 2)
-    # In a first pass, the members of a resource hold for each other anyway.
-    sums, counts = (
-        np.bincount(requests.resources, x * is_first_pass * ~requests.is_partial) for x in (logarithms, 1.0)
-    )
-    is_pooled = is_first_pass & (counts[requests.resources] > 0)
-    logarithms = np.where(
-        is_pooled, (sums / counts.clip(min=1))[requests.resources], np.maximum(logarithms, 2)
-    )
+    return np.asarray(np.log(cells + 2))
+
+
+def _pool_log_needs(demand: RoundDemand, requests: Requests, is_first_pass: NDArray[np.bool_]) -> FloatArray:
+    """Return each resource's mean in a first pass, or NaN. Its members then hold for each other anyway."""
+    is_counted = is_first_pass & ~requests.is_partial
+    sums = np.bincount(requests.resources, _compute_log_needs(demand, requests) * is_counted)
+    counts = np.bincount(requests.resources, is_counted)
+    return np.where(counts > 0, sums / counts.clip(min=1), np.nan)
+
+
+def _classify_needs(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, pooled_needs: FloatArray
+) -> IntArray:
+    """Return 0 for each sender's easiest requests, and 1 or 2 for those that need much longer pulses."""
+    own_needs = np.maximum(_compute_log_needs(demand, requests), 2)
+    logarithms = np.where(np.isnan(pooled_needs), own_needs, pooled_needs)
     groups = requests.senders * 2 + (requests.cell_counts > 0)
     least = reduce_groups(np.minimum, groups, logarithms, np.full(2 * len(fleet.loop_ids), np.inf))
     ratios = np.where(requests.cell_counts > 0, TRAIN_SPLIT_RATIO, SPLIT_RATIO)
@@ -70,11 +76,29 @@ def group_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) 
 
     Keys that differ only modulo `PROBE_KEY_COUNT`, which is the probe, may share an experiment.
     """
+    is_first_probe = 2 * np.bincount(requests.probe_keys, requests.is_first) > np.bincount(
+        requests.probe_keys
+    )
+    is_first_pass = is_first_probe[requests.probe_keys] & (requests.cell_counts == 0)
+    resource_needs = _pool_log_needs(demand, requests, is_first_pass)
+    keys = np.empty(len(is_first_pass), np.int64)
+    for batch, rows in requests.iterate_batches(np.arange(len(keys))):
+        keys[rows] = _compute_keys(fleet, demand, batch, is_first_pass[rows], resource_needs)
+    return keys
+
+
+def _compute_keys(
+    fleet: FleetArrays,
+    demand: RoundDemand,
+    requests: Requests,
+    is_first_pass: NDArray[np.bool_],
+    resource_needs: FloatArray,
+) -> IntArray:
+    """`requests` must have either all or none of a sender's."""
     senders, is_train = requests.senders.astype(np.int64), requests.cell_counts > 0
     probe_keys = requests.probe_keys
-    is_first_pass = (2 * np.bincount(probe_keys, requests.is_first) > np.bincount(probe_keys))[probe_keys]
-    is_first_pass &= ~is_train
-    classes = _classify_needs(fleet, demand, requests, is_first_pass)
+    pooled_needs = np.where(is_first_pass, resource_needs[requests.resources], np.nan)
+    classes = _classify_needs(fleet, demand, requests, pooled_needs)
     # A train also serves the retests of its probe, if its cells are wide enough for them.
     shortest = is_train & (classes == 0)
     widths = reduce_groups(

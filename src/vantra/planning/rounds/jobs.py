@@ -7,7 +7,14 @@ from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
 from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT
-from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
+from vantra.planning.rounds.arrays import (
+    IntArray,
+    gather_rows,
+    reduce_groups,
+    round_nearest,
+    round_up,
+    sort_distinct,
+)
 from vantra.planning.rounds.demand import PROBE_KEY_COUNT, Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.pulses import choose_pulses
@@ -81,25 +88,32 @@ class _Limits(NamedTuple):
     pulse_counts: IntArray
 
 
-def _compute_limits(
-    fleet: FleetArrays, demand: RoundDemand, requests: Requests, blocks: IntArray, senders: IntArray
-) -> _Limits:
-    periods = np.maximum(
-        fleet.trial_cells[requests.receivers], round_up(demand.period_cells)[requests.channels]
-    )
-    trials = reduce_groups(np.maximum, blocks, periods, fleet.trial_cells[senders])
-    phases = np.maximum(trials + fleet.ramp_cells[senders], fleet.dwell_cells[senders])
+def _compute_available_cells(
+    demand: RoundDemand, requests: Requests, phase_cells: IntArray
+) -> tuple[IntArray, NDArray[np.bool_]]:
+    """Return the longest block that each request allows, and whether the shortest experiment fits.
+
+    A request for which it does not is left out later, and must not shrink the block.
+    """
     caps = demand.cap_cells[requests.receivers]
     totals = caps - compute_settling_cells(demand, requests) - 1
     trains = np.flatnonzero(requests.cell_counts)
     owners, neighbors = gather_rows(demand.required_neighbors, requests.channels[trains])
     totals = reduce_groups(np.minimum, trains[owners], demand.cap_cells[neighbors] - 1, totals)
-    # A request that cannot fit the shortest experiment is left out later, and does not shrink the block.
-    shortest = phases[blocks] * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
-    is_feasible = totals >= shortest
-    totals = np.maximum(totals - np.minimum(requests.lag_cells, caps // 3), shortest)
-    sender_totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
-    totals = reduce_groups(np.minimum, blocks[is_feasible], totals[is_feasible], sender_totals)
+    shortest = phase_cells * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
+    return np.maximum(totals - np.minimum(requests.lag_cells, caps // 3), shortest), totals >= shortest
+
+
+def _compute_limits(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, blocks: IntArray, senders: IntArray
+) -> _Limits:
+    periods = np.maximum(fleet.trial_cells[fleet.channel_loops], round_up(demand.period_cells))
+    trials = reduce_groups(np.maximum, blocks, periods[requests.channels], fleet.trial_cells[senders])
+    phases = np.maximum(trials + fleet.ramp_cells[senders], fleet.dwell_cells[senders])
+    totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
+    for batch, batch_blocks in requests.iterate_batches(blocks):
+        cells, is_feasible = _compute_available_cells(demand, batch, phases[batch_blocks])
+        totals = reduce_groups(np.minimum, batch_blocks[is_feasible], cells[is_feasible], totals)
     totals -= trials - 1
     return _Limits(
         trials - 1, fleet.ramp_cells[senders], phases, totals, totals // 2, demand.pulse_limits[senders]
@@ -208,8 +222,10 @@ def shape_jobs(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, keys: IntArray
 ) -> tuple[Jobs, IntArray]:
     """Size jobs within their participants' caps and equipment limits. Return them, and each request's job."""
-    keys, first_rows, request_blocks = np.unique(keys, return_index=True, return_inverse=True)
-    senders, probes = requests.senders[first_rows], requests.probes[first_rows]
+    request_keys, keys = keys, sort_distinct(keys)
+    request_blocks, block_rows = np.searchsorted(keys, request_keys), np.zeros_like(keys)
+    block_rows[request_blocks] = np.arange(len(request_blocks))
+    senders, probes = requests.senders[block_rows], requests.probes[block_rows]
     limits = _compute_limits(fleet, demand, requests, request_blocks, senders)
     blocks = _shape_blocks(demand, requests, request_blocks, probes, limits)
     blocks = undivided = _shorten_saturated_blocks(fleet, demand, senders, blocks)

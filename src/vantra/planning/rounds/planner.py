@@ -63,6 +63,7 @@ class RoundPlanner:
         if problem is None:
             return None
         schedule = search_schedule(problem, _find_main_resources(requests, request_jobs), rng)
+        del problem
         is_selected = schedule.starts != UNSCHEDULED
         is_served = is_selected[request_jobs]
         requests, request_jobs = requests.select_rows(is_served), request_jobs[is_served]

@@ -5,8 +5,8 @@ import numpy as np
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.demand import PULSE_CELLS
 from vantra.experiment.lag import FloatArray
-from vantra.planning.rounds.arrays import IntArray, group_values
-from vantra.planning.rounds.demand import Requests, RoundDemand
+from vantra.planning.rounds.arrays import IntArray, group_values, iterate_row_slices
+from vantra.planning.rounds.demand import BATCH_SIZE, Requests, RoundDemand
 
 # Loops that hold for a request that is served alone: its receiver, its sender, and neighbors or idle time.
 RETEST_LOOP_COUNT = 2.8
@@ -79,15 +79,17 @@ def _choose_pulses(
 
 def choose_pulses(demand: RoundDemand, requests: Requests, groups: IntArray, limits: FloatArray) -> IntArray:
     """Return the width and the count of each group's pulses. `limits` lacks the kernel's first column."""
-    channels = requests.channels
     # A receiver's channels are measured at the same time, so each bears a share of its hold.
-    cell_costs = 1 + np.bincount(groups, demand.hold_shares[channels] * IDLE_FACTOR)
-    overheads = (demand.settling_cells + 2 * demand.delay_cells + 4 * demand.period_cells)[channels]
-    needs = np.column_stack(
-        [requests.deficits, RETEST_LOOP_COUNT * requests.cells, OVERHEAD_FACTOR * overheads]
-    )
-    offsets, order = group_values(groups, np.arange(len(groups)), len(limits))
-    rows = requests.gain_rows[order]
-    return _choose_pulses(
-        offsets, rows, needs[order], demand.gains, PULSE_CELLS, np.column_stack([cell_costs, limits])
-    )
+    cell_costs = 1 + np.bincount(groups, (demand.hold_shares * IDLE_FACTOR)[requests.channels])
+    overheads = OVERHEAD_FACTOR * (demand.settling_cells + 2 * demand.delay_cells + 4 * demand.period_cells)
+    limits, result = np.column_stack([cell_costs, limits]), np.zeros((len(limits), 2), np.int64)
+    all_offsets, order = group_values(groups, np.arange(len(groups)), len(limits))
+    for batch in iterate_row_slices(all_offsets, BATCH_SIZE):
+        offsets = all_offsets[batch.start : batch.stop + 1]
+        rows = order[offsets[0] : offsets[-1]]
+        costs = RETEST_LOOP_COUNT * requests.cells[rows]
+        needs = np.column_stack([requests.deficits[rows], costs, overheads[requests.channels[rows]]])
+        result[batch] = _choose_pulses(
+            offsets - offsets[0], requests.gain_rows[rows], needs, demand.gains, PULSE_CELLS, limits[batch]
+        )
+    return result
