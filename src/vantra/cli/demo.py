@@ -50,7 +50,7 @@ def run_demo(
 ) -> None:
     """Start etcd, coordinators, plants and tuners on this machine, map the fleet and serve the map."""
     from vantra.cli.demo_run import DemoRun
-    from vantra.simulation.cores import count_cores
+    from vantra.cluster.cores import count_cores
     from vantra.simulation.generator_options import validate_range
     from vantra.simulation.live.demo import choose_speed
     from vantra.simulation.scenario import save_scenario

@@ -14,8 +14,8 @@ from vantra.cli.live_output import describe_overload, open_progress_display, pri
 from vantra.cli.map_output import print_couplings
 from vantra.cli.output import print_fields
 from vantra.cli.scenario import report_score
+from vantra.cluster.cores import count_cores
 from vantra.cluster.initialization import CLIENT_DIRECTORY
-from vantra.simulation.cores import count_cores
 from vantra.simulation.live.demo import Demo, choose_process_counts, open_demo
 from vantra.simulation.scenario import Scenario
 from vantra.simulation.scoring import Score, score_directory

@@ -9,6 +9,7 @@ import msgspec
 
 from vantra.api.settings import ServerSettings
 from vantra.cluster.config import NodeConfig
+from vantra.cluster.cores import count_cores
 from vantra.cluster.etcd.binary import read_etcd_version
 from vantra.cluster.process import ManagedProcess
 from vantra.store.etcd import DEFAULT_PROGRESS_SECONDS
@@ -21,7 +22,7 @@ _INHERITED_VARIABLES = ("PATH", "LD_LIBRARY_PATH", "GOGC", "GOMAXPROCS", "GOMEML
 _GO_DEFAULTS = {
     "GOGC": "800",
     "GOMEMLIMIT": "1400MiB",
-    "GOMAXPROCS": str(min(8, max(2, (os.cpu_count() or 1) // 2))),
+    "GOMAXPROCS": str(min(8, max(2, count_cores() // 2))),
 }
 
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import logging
-import os
 import signal
 import time
 from collections.abc import Collection
@@ -13,6 +12,7 @@ from vantra.cluster.backup import StoreNotEmptyError, load_backup
 from vantra.cluster.cache import configure_cache_directory
 from vantra.cluster.children import create_worker_process
 from vantra.cluster.config import NodeConfig
+from vantra.cluster.cores import count_cores
 from vantra.cluster.disaster_recovery import get_staged_backup_path, read_staged_key_digests
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import check_member_versions
@@ -54,7 +54,7 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
             create_ssl_context(config.alertmanager.ca_file)
         except ValueError as error:
             raise ClusterError(f"cluster.alertmanager: {error}") from error
-    default_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, (os.cpu_count() or 1) // 2))
+    default_count = min(MAX_DEFAULT_WORKER_COUNT, max(1, count_cores() // 2))
     if worker_count is None:
         worker_count = config.settings.worker_count or default_count
     should_stop = asyncio.Event()

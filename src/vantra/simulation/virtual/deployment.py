@@ -8,13 +8,13 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from vantra.cluster.cores import count_cores
 from vantra.coordinator.node import Coordinator
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.protocol.sweeps import SCHEDULE_ACTOR, ConflictError, Sweep
 from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.protocol.views import VerdictRow
-from vantra.simulation.cores import count_cores
 from vantra.simulation.plant import Plant
 from vantra.simulation.run_record import ActuationRow
 from vantra.simulation.scenario import FaultKind, FaultTarget, Scenario
