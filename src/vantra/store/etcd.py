@@ -122,7 +122,8 @@ class EtcdStore:
         self._progress_seconds = progress_seconds
         self._gateway = EtcdGateway(ssl_context)
         self._selector = EndpointSelector(self._gateway, endpoints, self._namespace)
-        # A write never waits behind reads.
+        # A write never waits behind reads, for a connection or for a slot.
+        self._write_gateway = EtcdGateway(ssl_context)
         self._read_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
         self._write_slots = asyncio.Semaphore(MAX_CONCURRENT_REQUESTS)
 
@@ -206,6 +207,7 @@ class EtcdStore:
     async def close(self) -> None:
         await self._selector.close()
         await self._gateway.close()
+        await self._write_gateway.close()
 
     async def _read_ranges(
         self, ranges: Sequence[Mapping[str, object]], revision: int
@@ -225,6 +227,7 @@ class EtcdStore:
         loop, router = asyncio.get_running_loop(), self._selector.router
         deadline = loop.time() + FAILOVER_TIMEOUT_SECONDS
         timeout_seconds = REQUEST_TIMEOUT_SECONDS
+        gateway = self._gateway if is_idempotent else self._write_gateway
         async with self._read_slots if is_idempotent else self._write_slots:
             while True:
                 endpoint = router.choose_endpoint(await self._selector.get_endpoint(deadline))
@@ -232,7 +235,7 @@ class EtcdStore:
                 try:
                     async with self._selector.abort_on_change(endpoint, is_idempotent=is_idempotent):
                         with router.track_request(endpoint):
-                            reply = await self._gateway.send_request(
+                            reply = await gateway.send_request(
                                 endpoint, method, request, reply_type, timeout_seconds
                             )
                     self._selector.record_header(endpoint, reply.header, minimum_revision)
