@@ -96,10 +96,15 @@ class Verdict(msgspec.Struct, frozen=True, gc=False):
     decided_at: float  # Service time.
     sweep_id: int = 0
     revised_at: float | None = None  # When a later hold or lag policy completed a coupling's effects.
+    is_provisional: bool = False
 
     @property
     def pair(self) -> Pair:
         return self.sender, self.receiver
+
+    @property
+    def is_withdrawn(self) -> bool:
+        return self.is_provisional and not self.coupled
 
 
 class Request(msgspec.Struct, omit_defaults=True):

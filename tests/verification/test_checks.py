@@ -566,6 +566,19 @@ def leave_pair_undecided(history):
     history.final_verdicts.pop()
 
 
+@expect_failures("completion")
+def withdraw_clearance(history):
+    history.add_request(2000, "GET /v1/pair", {"sender": "b", "receiver": "c"})
+    history.requests[-1].revision, history.requests[-1].verdicts = 2, [UNCOUPLED]
+    history.final_verdicts = [COUPLED, replace(UNCOUPLED, version=3, is_provisional=True)]
+
+
+@expect_failures("completion", "P3 acknowledged verdicts")
+def lose_acknowledged_clearance_before_its_withdrawal(history):
+    withdraw_clearance(history)
+    history.requests[-1].verdicts = []
+
+
 @expect_failures("coverage")
 def record_no_request(history):
     history.requests.clear()

@@ -146,6 +146,7 @@ def check_completion(history: History) -> Iterator[str]:
         yield f"the export has {len(history.final_verdicts)} rows for {len(pairs)} pairs"
     for pair in pairs ^ history.scenario.candidate_pairs:
         yield f"{pair} is not a candidate pair" if pair in pairs else f"{pair} has no verdict"
+    yield from (f"{x.pair} has a withdrawn verdict" for x in history.final_verdicts if x.is_withdrawn)
     for loop, holds in history.plant.holds.items():
         if holds and holds[-1].end == math.inf:
             yield f"{loop} is still held"

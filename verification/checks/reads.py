@@ -92,6 +92,7 @@ def check_acknowledged_verdicts(history: History) -> Iterator[str]:
 
     A lag policy may clear a pair between two observations, from earlier ones. The next one acknowledges that.
     A version that completes a coupling's effects is attributed by `revised_at`, which older releases lack.
+    A withdrawal has no such time, so only the clearance that it withdraws is attributed.
     """
     reads, versions = _collect_reads(history), _group_versions(history)
     first_versions: dict[tuple[Pair, tuple[int, ...], float, int | None], Verdict] = {}
@@ -105,9 +106,10 @@ def check_acknowledged_verdicts(history: History) -> Iterator[str]:
         ):
             yield f"no observation ends at decided_at of {verdict}"
         time = verdict.revised_at or verdict.decided_at
-        yield from _find_missing_reads(history, reads[verdict.pair], verdict, time, verdict.version)
-        # The confirming version may have been replaced unseen. It exceeded those of earlier decisions.
-        if time != verdict.decided_at:
+        if not verdict.is_withdrawn:
+            yield from _find_missing_reads(history, reads[verdict.pair], verdict, time, verdict.version)
+        # The deciding version may have been replaced unseen. It exceeded those of earlier decisions.
+        if time != verdict.decided_at or verdict.is_withdrawn:
             earlier = (x.version for x in versions[verdict.pair] if x.decided_at < verdict.decided_at)
             min_version = max((v for v in earlier if v < verdict.version), default=NO_VERDICT) + 1
             yield from _find_missing_reads(
