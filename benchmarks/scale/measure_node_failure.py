@@ -182,6 +182,24 @@ def summarize_intervals(rows: list[dict[str, Any]]) -> dict[str, dict[str, float
     }
 
 
+def summarize_analyses(samples: dict[float, Buckets]) -> dict[str, float]:
+    """Return the observations per second, in all and per busy core, over the middle 80% of the saves."""
+    counts = {end: summarize_saves(samples, min(samples), end)["count"] for end in samples}
+    times = [x for x, count in counts.items() if 0.1 < count / max(1, *counts.values()) < 0.9]
+    rows = [row for row in read_output("usage-*") if times and times[0] < row["time"] <= times[-1]]
+    if not rows:
+        return {}
+    rate = (counts[times[-1]] - counts[times[0]]) / (times[-1] - times[0])
+    node_count = len(list(Path().glob("usage-*.out")))
+    node_cores = node_count * statistics.mean(sum(row["cores"].values()) for row in rows)
+    detector_cores = node_count * statistics.mean(row["cores"].get("analysis", 0.0) for row in rows)
+    return {
+        "per_second": round(rate),
+        "per_core_second": round(rate / node_cores, 1),
+        "detector_ms": round(1000 * detector_cores / rate, 1),
+    }
+
+
 def summarize_memory(rows: list[dict[str, Any]]) -> dict[str, int]:
     """Return the largest sample of any node, by role and in total, and the largest anonymous memory."""
     by_role: dict[str, int] = max((row["megabytes"] for row in rows), key=lambda x: sum(x.values()))
@@ -221,6 +239,7 @@ async def measure_rounds(processes: Processes, arguments: argparse.Namespace) ->
     return result | {
         "first_lease_seconds": round(first_request_time - started_at, 1),
         "median_interval": summarize_intervals(read_output("readers")),
+        "analyses": summarize_analyses(samples),
         "peak_megabytes": summarize_memory(read_output("usage-*")),
     }
 
