@@ -157,9 +157,11 @@ class _HoldAnalyzer:
                     )
         self._confirm_suspects(index, validated)
         lag, bound = channel.own_lag, channel.compute_lag_bound(channel.planned_ranges)
+        shape = model.own_lag.shape
         builder.update_own_lag(channel, pushes, readings)
         changes = channel.own_lag.delay - lag.delay, channel.compute_lag_bound(channel.planned_ranges) - bound
         has_new_lag = max(map(abs, changes)) > MIN_LAG_CHANGE * (bound + channel.trial_seconds)
+        has_new_lag |= model.own_lag.shape != shape
         is_stored = validated.segment.reading_count >= MIN_READING_COUNT and (
             bool(senders) or not channel.is_calibrated
         )

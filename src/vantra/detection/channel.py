@@ -161,6 +161,7 @@ class ChannelState:
             model.neighbors,
             noise.disturbance_rate,
             noise.response_rate,
+            model.own_lag.shape,
         )
 
     def build_design(

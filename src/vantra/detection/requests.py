@@ -202,6 +202,10 @@ def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
     # A loop that could not push may still have a transient, which no term of the model describes.
     lag = Lag(0.0 if own.was_missed else bound) if own.is_absent else channel.own_lag
     settling_seconds = lag.delay + SETTLING_TIME_CONSTANTS * lag.time_constant
+    if own.shape:
+        settling_seconds = own.shape.memory_seconds + SETTLING_TIME_CONSTANTS * min(
+            own.shape.time_constant, lag.time_constant
+        )
     # A lag that only one look suggests may be that of a disturbance.
     proven = (x for x in channel.model.neighbors.values() if x.is_confirmed or x.curves or x.previous_effects)
     delays = (x.lag.delay for x in proven if x.size and x.lag)

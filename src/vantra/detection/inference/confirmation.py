@@ -64,6 +64,8 @@ def _fit_without_draw(
     if not (design := channel.build_design(segment, model, look)):
         return None
     steps = model.get_lag(sender).compute_step_responses(design.times, boundaries).T
+    if model.own_shape and model.get_lag(sender) == model.own_lag:
+        steps = model.own_shape.compute_values(design.times[:, None] - boundaries)
     cells = steps[:, :-1] - steps[:, 1:]
     fit = SegmentFit(
         segment, _replace_columns(design, design.sources != look, cells, abs(effect) / design.scale), model

@@ -112,7 +112,9 @@ class _Measurer:
             )
             for x in self.fits
         ]
-        self.equations = LookEquations(self.fits, fractions, fit.senders, self.lags[:, :, None], probe_count)
+        self.equations = LookEquations(
+            self.fits, fractions, fit.senders, self.lags[:, :, None], probe_count, channel.model.own_lag.shape
+        )
         self.looks = list_looks(channel, self.fits, indexes)
         self.look_counts = np.bincount(self.looks.tests, minlength=len(indexes))
         # By sender and member: that response may be the cause of one that is attributed to a delay.

@@ -56,6 +56,15 @@ def _store_curves(channel: ChannelState, curves: dict[LogKey, Curve]) -> None:
         channel.model.neighbors.setdefault(sender, Neighbor()).curves[name] = curve
 
 
+def apply_own_shape(channel: ChannelState, is_first: bool) -> None:
+    """Update the curves that have the channel's own shape. After its first shape, all are searched again."""
+    lag, shape = channel.own_lag, channel.model.own_lag.shape
+    curves = {} if is_first else list_curves(channel)
+    _store_curves(
+        channel, {key: replace(x, lag=lag, shape=shape) if x.shape else x for key, x in curves.items()}
+    )
+
+
 def is_survey_due(channel: ChannelState) -> bool:
     """Return whether any neighbor may be hidden in the noise unit."""
     noise = channel.model.noise

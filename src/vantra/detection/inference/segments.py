@@ -10,11 +10,13 @@ from numpy.typing import NDArray
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
 from vantra.detection.inference import phases
+from vantra.detection.inference.neighbors import apply_own_shape
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.ledger import Ledger
 from vantra.detection.signal import sensor
 from vantra.detection.signal.design import compute_median
-from vantra.detection.signal.own_lag import learn_own_lag
+from vantra.detection.signal.own_lag import MIN_RAMP_TRIALS, learn_own_lag
+from vantra.detection.signal.own_shape import learn_own_shape
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.records import Observation, VoidReason
 
@@ -115,16 +117,17 @@ class SegmentBuilder:
         pulses = _compute_offsets(own, origin), _compute_offsets(others, origin)
         is_live = sensor.mark_live_readings(channel.model.sensor, readings.values)
         times = readings.times[is_live] - origin
-        channel.model.own_lag = learn_own_lag(
-            known,
-            times,
-            readings.values[is_live] - self._predict_exploration(channel, times),
-            *pulses,
-            channel.trial_seconds,
-            channel.model.noise.unit or math.inf,
-            channel.model.sensor.quantum,
-            _list_ramp_seconds(own),
-        )
+        values = readings.values[is_live] - self._predict_exploration(channel, times)
+        hold, quantum = (times, values, *pulses, channel.trial_seconds), channel.model.sensor.quantum
+        ramp_seconds = _list_ramp_seconds(own)
+        if not known.shape:
+            known = learn_own_lag(known, *hold, channel.model.noise.unit or math.inf, quantum, ramp_seconds)
+        # The response to a ramp has the shape of the ramp, which is not that of the channel.
+        if known.shape or (ramp_seconds <= MIN_RAMP_TRIALS * channel.trial_seconds).all():
+            known = learn_own_shape(known, *hold, quantum)
+        shape, channel.model.own_lag = channel.model.own_lag.shape, known
+        if known.shape != shape:
+            apply_own_shape(channel, is_first=shape is None)
 
     def _predict_exploration(self, channel: ChannelState, times: FloatArray) -> FloatArray:
         """Return the known responses to the logs that `build_segment` has loaded."""

@@ -14,6 +14,7 @@ from scipy.special import logsumexp, ndtr, ndtri, softmax
 from vantra.detection.channel import ChannelState
 from vantra.detection.signal.pooling import TUNER_MEAN_FRACTION, LookEquations
 from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.protocol.verdicts import EXCESS_TRIALS
 
@@ -117,10 +118,12 @@ class _Sizer:
         self.offset = channel.trial_seconds / 3
         self.max_time_constant, self.max_delay = channel.build_lag_family().lags.max(axis=0) * (4, 1.25)
 
-    def solve_shapes(self, lags: FloatArray, deviations: FloatArray, log_prior: float) -> _Shapes:
+    def solve_shapes(
+        self, lags: FloatArray, deviations: FloatArray, log_prior: float, shape: StepResponse | None = None
+    ) -> _Shapes:
         """The prior `deviations` are by shape, component and probe."""
         equations = LookEquations(
-            self.fits, [1.0] * len(self.fits), [self.sender], lags[None], self.probe_count
+            self.fits, [1.0] * len(self.fits), [self.sender], lags[None], self.probe_count, shape
         )
         total = equations.sum_equations(self.weights)[0] / self.channel.model.noise.placebo_factor
         deviations = np.dstack([deviations, TUNER_MEAN_FRACTION * deviations.max(axis=2)])
@@ -145,9 +148,11 @@ class _Sizer:
         factors = 1 + excess[:, None] / self.channel.trial_seconds / EXCESS_TRIALS
         return np.asarray(PRIOR_MULTIPLE * np.maximum(self.channel.min_effect * factors, sizes))
 
-    def solve_single_lags(self, lags: FloatArray, sizes: FloatArray, probability: float) -> _Shapes:
+    def solve_single_lags(
+        self, lags: FloatArray, sizes: FloatArray, probability: float, shape: StepResponse | None = None
+    ) -> _Shapes:
         deviations = self.compute_deviations(lags[:, 0], sizes)
-        return self.solve_shapes(lags[:, None], deviations[:, None], math.log(probability))
+        return self.solve_shapes(lags[:, None], deviations[:, None], math.log(probability), shape)
 
     def fit_single_lags(self, start: Lag, sizes: FloatArray) -> _Shapes:
         """The axes are the logarithm of the time constant, and the delay."""
@@ -230,7 +235,10 @@ def size_response(
     weights = weights[is_used] * min(MAX_SCORE / score, 1.0) ** 2
     sizer, own_lag = _Sizer(channel, fits, weights, sender, len(sizes)), channel.own_lag
     own = sizer.solve_single_lags(
-        np.array([(own_lag.time_constant, own_lag.delay)]), sizes, OWN_LAG_PROBABILITY
+        np.array([(own_lag.time_constant, own_lag.delay)]),
+        sizes,
+        OWN_LAG_PROBABILITY,
+        channel.model.own_lag.shape,
     )
     single = _Shapes(*map(np.concatenate, zip(own, sizer.fit_single_lags(start, sizes), strict=True)))
     posterior = single.log_likelihoods + single.log_priors
@@ -266,6 +274,11 @@ def size_response(
     # Averaging leaves this part of a rounding error: the first harmonic of its sawtooth, damped by the noise.
     sensor = channel.model.sensor
     errors = np.hypot(errors, sensor.quantum / math.pi * math.exp(-2 * (math.pi * sensor.dither) ** 2))
+    if (
+        shape := channel.model.own_lag.shape
+    ):  # The mixture has no neighboring shapes that represent its error.
+        errors = np.hypot(errors, probabilities[0] * channel.model.own_lag.error * effects)
+        slow_seconds = slow_seconds or shape.window_seconds + shape.time_constant
     slowness = lag.time_constant / (lag.time_constant + push_seconds)
     return SizedResponse(
         lag,

@@ -232,7 +232,9 @@ class _Search:
         targets = evaluate_terms(self.trials.positions, terms).sum(axis=1)[self.trials.positions != 0]
         variance = float(targets.var()) / (1 + 2 * lag.time_constant / self.readings.trial_seconds)
         score = math.sqrt(freedoms * math.expm1(2 * gain / freedoms))
-        return Curve(lag, terms.tobytes(), float(np.abs(targets).max()), variance, score, len(values))
+        model = self.readings.fits[0].model
+        shape = model.own_shape if lag == model.own_lag else None
+        return Curve(lag, terms.tobytes(), float(np.abs(targets).max()), variance, score, len(values), shape)
 
     def mark_active_readings(self, lag: Lag) -> NDArray[np.bool_]:
         """Mark the readings at which a trial away from neutral has arrived after the delay of `lag`."""

@@ -3,6 +3,7 @@
 import msgspec
 import numpy as np
 
+from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray, Lag
 
@@ -22,6 +23,7 @@ class Curve(msgspec.Struct, array_like=True, frozen=True):
     variance: float  # That the exploration adds to a reading.
     score: float  # The response in standard errors.
     reading_count: int  # Behind the fit, which may be from an earlier sweep.
+    shape: StepResponse | None = None  # The channel's own, if that replaces `lag`.
 
     def get_terms(self) -> FloatArray:
         return np.frombuffer(self.terms).reshape(-1, 4).copy()
@@ -32,8 +34,11 @@ class Curve(msgspec.Struct, array_like=True, frozen=True):
 
     def compute_response(self, times: FloatArray, starts: FloatArray, positions: FloatArray) -> FloatArray:
         """Return the response at `times` to trials with `positions` that begin at `starts`."""
+        targets = self.compute_targets(positions).reshape(-1, 1)
+        if self.shape:
+            return self.shape.filter_trials(times, starts, targets)[:, 0]
         lags = np.array([(self.lag.time_constant, self.lag.delay)], float)
-        return filter_trials(times, starts, self.compute_targets(positions).reshape(-1, 1), lags)[:, 0]
+        return filter_trials(times, starts, targets, lags)[:, 0]
 
 
 @compile_kernel

@@ -19,6 +19,7 @@ from vantra.detection.evidence import (
 )
 from vantra.detection.signal.curves import Curve
 from vantra.detection.signal.responses import compute_responses
+from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.lag import FloatArray, Lag
 
 NO_INDEX = -1
@@ -48,10 +49,14 @@ class SignalModel(NamedTuple):
     neighbors: Mapping[int, Neighbor]
     disturbance_rate: float
     response_rate: float
+    own_shape: StepResponse | None = None
 
     def get_lag(self, sender: int) -> Lag:
         neighbor = self.neighbors.get(sender)
         return (neighbor and neighbor.lag) or self.own_lag
+
+    def mark_own_lags(self, lags: FloatArray) -> NDArray[np.bool_]:
+        return np.asarray((lags == (self.own_lag.time_constant, self.own_lag.delay)).all(axis=-1))
 
 
 class Design(NamedTuple):
@@ -99,6 +104,11 @@ class _Terms:
         for start, end in edges:
             self.pulses += self.count, start, end, 1.0
         self.rows += lag.time_constant, lag.delay, deviation, owner, source, subtracted
+        self.count += 1
+
+    def copy_term(self, index: int) -> None:
+        """Add an empty column with the prior, the owner and the source of the term at `index`."""
+        self.rows += self.rows[6 * index : 6 * index + 6]
         self.count += 1
 
 
@@ -199,7 +209,7 @@ def _compute_delayed_variances(
 
 def _select_settled_readings(segment: Segment, model: SignalModel) -> tuple[FloatArray, FloatArray]:
     times, values = segment.get_readings()
-    if delay := model.own_lag.delay:
+    if delay := model.own_shape.memory_seconds if model.own_shape else model.own_lag.delay:
         # A delay is known only to within a trial, and one reading of a transient would dominate the fit.
         elapsed = times - np.array(segment.transient_starts)[:, None]
         is_settled = ((elapsed < 0) | (elapsed > delay + min(delay, model.trial_seconds / 2))).all(axis=0)
@@ -214,7 +224,15 @@ def _build_drift_columns(
     trials, half = (times - times[-1]) / model.trial_seconds, len(times) // 2
     slope = compute_median((values[-half:] - values[:half]) / (trials[-half:] - trials[:half]))
     columns, deviations, variances = [trials], [math.hypot(slope, DRIFT_PER_TRIAL)], np.zeros(len(times))
-    if time_constant := model.own_lag.time_constant:
+    if shape := model.own_shape:
+        for start in segment.transient_starts:
+            if (first := times.searchsorted(start)) < len(times):
+                modes = shape.compute_modes(np.abs(times - times[first])) * (times >= times[first])
+                modes = modes[: 1 + bool(shape.angular_frequency)]
+                error = model.own_lag_error * (1 + np.abs(values[first : first + 3]).max())
+                columns += [*modes, *(modes * (times - times[first]) / shape.time_constant)]
+                deviations += [FREE_DEVIATION] * len(modes) + [2 * error] * len(modes)
+    elif time_constant := model.own_lag.time_constant:
         for first in set(times.searchsorted(segment.transient_starts).tolist()) - {len(times)}:
             elapsed = np.minimum(np.abs(times - times[first]) / time_constant, 40.0)
             decay, error = np.exp(-elapsed), model.own_lag_error * (1 + abs(values[first]))
@@ -271,6 +289,9 @@ def build_design(
     own_lag_columns = _add_look_terms(
         terms, model, looks, stored, (2 / scale * np.abs(look_effects)).tolist()
     )
+    shape_columns = slice(terms.count, terms.count + len(looks))
+    for index in range(len(looks)) if model.own_shape else ():  # A response may have either shape.
+        terms.copy_term(index)
     explorer_variances = _add_explorer_terms(terms, model, explorers, covariates, scale)
     for neighbor in model.neighbors.values():
         if neighbor.size and neighbor.lag:  # Its exploration before the hold settles at its own rate.
@@ -279,6 +300,10 @@ def build_design(
     columns = compute_responses(times, pulses, rows[None, :, :2].copy())
     if len(derivatives := (rows[:, 5] != NO_INDEX).nonzero()[0]):
         columns[:, derivatives] -= columns[:, rows[derivatives, 5].astype(int)]
+    if model.own_shape:
+        is_shaped = model.mark_own_lags(rows[:, :2]) & (np.arange(len(rows)) >= shape_columns.start)
+        is_shaped[shape_columns] = True
+        columns[:, is_shaped] = model.own_shape.compute_responses(times, pulses, len(rows))[:, is_shaped]
     drifts, drift_deviations, added_variances = _build_drift_columns(segment, model, times, values)
     own_lag_responses = columns.take(own_lag_columns, axis=1)
     if look_spreads.any():

@@ -14,6 +14,7 @@ from scipy.ndimage import uniform_filter1d
 
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.responses import compute_responses, list_unit_pulses, repeat_lags
+from vantra.detection.signal.step_response import StepResponse
 from vantra.detection.signal.stepwise import select_columns
 from vantra.experiment.lag import FloatArray, Lag
 
@@ -42,6 +43,7 @@ class OwnLag(msgspec.Struct, array_like=True, frozen=True):
     is_absent: bool = False  # Own pulses showed no response, or the loop does not push.
     was_missed: bool = False  # An experiment showed none.
     is_outdated: bool = False  # It is from an earlier sweep.
+    shape: StepResponse | None = None  # If it is not of first order. `lag` then approximates it.
 
     @property
     def is_final(self) -> bool:
@@ -57,6 +59,13 @@ class _Fit(NamedTuple):
 
 def _prewhiten(series: FloatArray) -> FloatArray:
     return np.asarray(series[1:] - PREWHITENING * series[:-1])
+
+
+def compute_weights(residuals: FloatArray, min_variance: float) -> FloatArray:
+    """Give less weight to stretches whose `residuals` are several times those of the calmest quarter."""
+    variances = uniform_filter1d(residuals**2, VARIANCE_WINDOW, mode="mirror")
+    limit = 4 * max(float(np.sort(variances)[len(variances) // 4]), min_variance) + 1e-20
+    return np.asarray(np.sqrt(limit / np.maximum(variances, limit)))
 
 
 class _Transients:
@@ -104,10 +113,7 @@ class _Transients:
             self.fixed = np.vstack([columns.T, self.fixed])
 
     def weigh_readings(self, fit: _Fit) -> None:
-        """Give less weight to stretches whose residuals are several times those of the calmest quarter."""
-        variances = uniform_filter1d((fit.residuals / self.weights) ** 2, VARIANCE_WINDOW, mode="mirror")
-        limit = 4 * max(float(np.sort(variances)[len(variances) // 4]), self.min_variance) + 1e-20
-        self.weights = np.sqrt(limit / np.maximum(variances, limit))
+        self.weights = compute_weights(fit.residuals / self.weights, self.min_variance)
 
     def fit_grid(self, time_constants: FloatArray, delays: FloatArray) -> _Fit:
         delays = delays if self.is_delay_fitted else np.zeros(1)

@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 from vantra.detection.signal import kalman
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.responses import compute_responses
+from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
 
@@ -199,7 +200,7 @@ class LookEquations:
 
     `lags` are by sender, group and component. A response is the sum of its group's components, and each has
     one unknown per probe, and a last one for the tuner's mean effect. `fractions` are the parts of an
-    effect that each fit shows.
+    effect that each fit shows. A `shape` replaces the first group of `lags`.
     """
 
     def __init__(
@@ -209,12 +210,12 @@ class LookEquations:
         senders: Sequence[int],
         lags: FloatArray,
         probe_count: int,
+        shape: StepResponse | None = None,
     ) -> None:
         self.scale, rows = fits[0].model.scale, {sender: row for row, sender in enumerate(senders)}
         size = lags.shape[2] * (probe_count + 1)
         self._shape = (len(senders), lags.shape[1], size, size + 1)
-        own_lag = fits[0].model.own_lag
-        is_own_lag = (lags == (own_lag.time_constant, own_lag.delay)).all(axis=(2, 3))
+        is_own_lag = np.asarray(fits[0].model.mark_own_lags(lags).all(axis=2))
         # By fit: the rows of its senders, and their equations by group.
         self.parts: list[tuple[IndexArray, FloatArray]] = []
         for fit, fraction in zip(fits, fractions, strict=True):
@@ -225,6 +226,10 @@ class LookEquations:
             if not len(present):
                 continue
             responses = compute_responses(fit.design.times, pulses, input_lags)
+            if shape:
+                responses[:, :: lags.shape[1]] = shape.compute_responses(
+                    fit.design.times, pulses, len(inputs)
+                )
             whitened = kalman.whiten_series(fit.rows, responses)
             products = fit.whitened.T @ whitened
             height = fraction * self.scale / fit.design.scale

@@ -140,4 +140,9 @@ class StackedReadings:
         return Trials(np.concatenate(starts), np.concatenate(positions), np.repeat(is_logged, self._counts))
 
     def compute_columns(self, trials: Trials, targets: FloatArray, lags: FloatArray) -> FloatArray:
-        return self.transform_series(filter_trials(self.times, trials.starts, targets, lags))
+        """The channel's own shape replaces its own lag among `lags`."""
+        model, series = self.fits[0].model, filter_trials(self.times, trials.starts, targets, lags)
+        if model.own_shape and (is_own := model.mark_own_lags(lags)).any():
+            shaped = model.own_shape.filter_trials(self.times, trials.starts, targets)
+            series.reshape(len(series), len(lags), -1)[:, is_own] = shaped[:, None]
+        return self.transform_series(series)

@@ -1,0 +1,74 @@
+"""Channels whose step response is not of first order."""
+
+import numpy as np
+import pytest
+
+from tests.detection.linear_plant import TRIAL_SECONDS, create_sweep
+from vantra.detection.signal.own_lag import OwnLag
+from vantra.detection.signal.own_shape import learn_own_shape
+from vantra.detection.signal.step_response import StepResponse
+from vantra.experiment.lag import Lag
+from vantra.simulation.scoring import exceeds_rate
+
+STEP_RESPONSES = {
+    "moving_average": lambda t: np.minimum(t / 300, 1),
+    "rejected": lambda t: 1 + 2 * np.exp(-t / 60),
+    "inverse": lambda t: 1 - 2 * np.exp(-t / 45),
+    "two_parts": lambda t: 1 - np.exp(-t / 120) / 2,
+    "oscillating": lambda t: 1 - np.exp(-t / 90) * np.cos(2 * np.pi * t / 120),
+}
+TIMES = (np.arange(100) + 0.5) * TRIAL_SECONDS
+OWN_PULSES = np.array([[330.0, 450.0], [750.0, 870.0]])
+NEIGHBOR_PULSES = np.array([[465.0, 585.0], [885.0, 1005.0]])
+
+
+def compute_first_order_response(elapsed):
+    return 1 - np.exp(-elapsed / 45)
+
+
+def learn_from_hold(known, own_response, neighbor_response, seed):
+    values = np.random.default_rng(seed).normal(size=len(TIMES))
+    for pulses, compute_response in ((OWN_PULSES, own_response), (NEIGHBOR_PULSES, neighbor_response)):
+        elapsed = np.maximum(TIMES[:, None] - pulses.ravel(), 0.0)
+        values += (compute_response(elapsed) * (elapsed > 0)) @ [100, -100, -100, 100]
+    return learn_own_shape(known, TIMES, values, OWN_PULSES, NEIGHBOR_PULSES, TRIAL_SECONDS, 0.0)
+
+
+@pytest.mark.parametrize("name", STEP_RESPONSES)
+def test_own_pulses_show_the_step_response(name):
+    own = learn_from_hold(OwnLag(), STEP_RESPONSES[name], compute_first_order_response, 0)
+    assert own.is_verified
+    assert own.shape.compute_values(TIMES) == pytest.approx(STEP_RESPONSES[name](TIMES), rel=0.1, abs=0.05)
+
+
+@pytest.mark.parametrize("name", STEP_RESPONSES)
+def test_step_response_of_a_neighbor_is_not_attributed_to_the_channel(name):
+    known = OwnLag(Lag(40.0), 0.1, is_verified=True)
+    assert learn_from_hold(known, compute_first_order_response, STEP_RESPONSES[name], 0) == known
+
+
+def test_first_order_hold_discards_a_shape():
+    known = OwnLag(Lag(0.0), 0.05, is_verified=True, shape=StepResponse(60.0, lagged_fraction=-2.0))
+    own = learn_from_hold(known, compute_first_order_response, compute_first_order_response, 0)
+    assert own.shape is None and own.is_outdated
+
+
+def test_approximation_of_a_first_order_response_is_its_lag():
+    lag = StepResponse(60.0, 20.0).approximate_lag()
+    assert (lag.time_constant, lag.delay) == pytest.approx((60, 20), abs=0.5)
+
+
+@pytest.mark.parametrize("name", ["rejected", "inverse"])
+def test_effect_is_the_steady_state_change(name):
+    sweep, gains = create_sweep([STEP_RESPONSES[name]] * 2, 0, loop_ids="abcd")
+    verdicts = sweep.run_rounds()
+    effects = {pair: abs(verdict.effect) * verdict.coupled for pair, verdict in verdicts.items()}
+    assert effects == pytest.approx(gains, rel=0.25)
+
+
+def test_marginal_coupling_is_found_on_a_channel_with_a_slow_part():
+    results = []
+    for seed in range(2):
+        sweep, gains = create_sweep([STEP_RESPONSES["two_parts"]] * 2, seed, gain_range=(2, 2))
+        results += [verdict.coupled for pair, verdict in sweep.run_rounds().items() if gains[pair]]
+    assert len(results) >= 20 and not exceeds_rate(results.count(False), len(results), 0.1)
