@@ -566,11 +566,15 @@ def leave_pair_undecided(history):
     history.final_verdicts.pop()
 
 
-@expect_failures("completion")
 def withdraw_clearance(history):
     history.add_request(2000, "GET /v1/pair", {"sender": "b", "receiver": "c"})
     history.requests[-1].revision, history.requests[-1].verdicts = 2, [UNCOUPLED]
     history.final_verdicts = [COUPLED, replace(UNCOUPLED, version=3, is_provisional=True)]
+
+
+@expect_failures("completion")
+def end_with_withdrawn_clearance(history):
+    withdraw_clearance(history)
 
 
 @expect_failures("completion", "P3 acknowledged verdicts")
