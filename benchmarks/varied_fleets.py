@@ -6,6 +6,7 @@ python -m benchmarks.varied_fleets --first-seed 201 --count 32 --traces DIRECTOR
 import argparse
 import functools
 import os
+import random
 import statistics
 from pathlib import Path
 from typing import NamedTuple
@@ -14,6 +15,8 @@ from benchmarks.fair_bound import compute_fair_bound
 from benchmarks.sweep_runs import start_pool
 from benchmarks.sweep_series import ELAPSED_FRACTIONS, ForecastRecorder
 from benchmarks.varied_generator import generate_varied_scenario
+from vantra.fleet.topology import Topology
+from vantra.simulation.dry_run import assume_plant, estimate_sweep
 from vantra.simulation.scoring import Score, score_run
 from vantra.simulation.virtual.runner import run_simulation
 
@@ -27,10 +30,14 @@ class FleetResult(NamedTuple):
     bound_multiple: float
     open_fractions: list[float]  # Of the pairs that no sweep has decided, after each sweep.
     forecast_ratios: list[float]  # Of the first sweep; see `ForecastRecorder.list_ratios`.
+    estimate_ratio: float  # The held time of `vantra plan`, over that of the first sweep.
 
 
-def measure_fleet(trace_directory: Path | None, seed: int) -> FleetResult:
+def measure_fleet(trace_directory: Path | None, is_plant_assumed: bool, seed: int) -> FleetResult:
     scenario = generate_varied_scenario(seed, trace_directory)
+    topology = Topology(scenario.fleet)
+    if is_plant_assumed:
+        scenario = assume_plant(topology, random.Random(seed))
     recorder = ForecastRecorder()
     first = run_simulation(scenario, seed, on_progress=recorder.record_forecast)
     score = score_run(scenario, first.build_record())
@@ -39,7 +46,9 @@ def measure_fleet(trace_directory: Path | None, seed: int) -> FleetResult:
         verdicts = [*first.verdicts, *run_simulation(scenario, seed, previous=first.snapshot).verdicts]
         open_fractions.append(1 - len({(x.sender, x.receiver) for x in verdicts}) / score.candidate_pairs)
     bound_multiple = score.held_loop_hours / compute_fair_bound(scenario)
-    return FleetResult(seed, score, bound_multiple, open_fractions, recorder.list_ratios(first.sweep))
+    estimated_hours = sum(x.held_seconds for x in estimate_sweep(topology).loops.values()) / 3600
+    ratios = recorder.list_ratios(first.sweep), estimated_hours / score.held_loop_hours
+    return FleetResult(seed, score, bound_multiple, open_fractions, *ratios)
 
 
 def print_fleet(result: FleetResult) -> None:
@@ -48,6 +57,7 @@ def print_fleet(result: FleetResult) -> None:
         f"seed {result.seed}: {score.held_loop_hours:.0f} loop-hours, {result.bound_multiple:.2f} x bound,",
         f"in {score.sweep_hours:.0f} h; open {', '.join(f'{x:.1%}' for x in result.open_fractions)};",
         f"{score.misses} of {score.relevant_pairs} couplings not found; {score.false_detections} false;",
+        f"vantra plan over the held time: {result.estimate_ratio:.2f};",
         f"expected over actual remaining time at {ELAPSED_FRACTIONS}: {result.forecast_ratios}",
         *score.violations,
         flush=True,
@@ -59,11 +69,13 @@ def main() -> None:
     parser.add_argument("--first-seed", type=int, default=1)
     parser.add_argument("--count", type=int, default=32)
     parser.add_argument("--traces", type=Path, help="Recorded noise: *.dat files with one number per line.")
+    parser.add_argument("--assumed-plant", action="store_true", help="Use the plant of vantra plan.")
     parser.add_argument("--processes", type=int, default=os.cpu_count())
     arguments, results = parser.parse_args(), []
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with start_pool(arguments.processes) as pool:
-        for result in pool.map(functools.partial(measure_fleet, arguments.traces), seeds):
+        measure_seed = functools.partial(measure_fleet, arguments.traces, arguments.assumed_plant)
+        for result in pool.map(measure_seed, seeds):
             results.append(result)
             print_fleet(result)
     missed_fraction = sum(x.score.misses for x in results) / sum(x.score.relevant_pairs for x in results)

@@ -12,7 +12,7 @@ from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.estimate import calibrate_cost, extrapolate_cost
 from vantra.planning.sweeps.sampling import MAX_SAMPLE_LOOP_COUNT, sample_fleet
 from vantra.protocol.sweeps import LoopCost, SweepCost
-from vantra.simulation.dry_run import _assume_plant, _SampleSweep, estimate_sweep
+from vantra.simulation.dry_run import _SampleSweep, assume_plant, estimate_sweep
 
 
 def test_sample_is_a_valid_fleet_that_keeps_small_resources_and_bounds_large_ones():
@@ -42,7 +42,7 @@ def test_calibration_keeps_a_difficult_loop_costly_and_gives_a_new_loop_the_mean
 def test_sample_screens_the_lags_that_the_couplings_of_the_whole_fleet_would_allow():
     loops = [build_loop(f"loop-{i}", channels=(Channel("draw", lag_seconds=30.0),)) for i in range(40)]
     sweep = _SampleSweep(
-        _assume_plant(Topology(build_fleet(loops[:4])), random.Random(0)), Topology(build_fleet(loops))
+        assume_plant(Topology(build_fleet(loops[:4])), random.Random(0)), Topology(build_fleet(loops))
     )
     assert all(x.ruled_out_lag_seconds < 1.5 * 30 for x in sweep.run_rounds().values() if not x.coupled)
     assert not any(state.open_senders or state.undecided for state in sweep.states.values())

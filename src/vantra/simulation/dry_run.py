@@ -63,7 +63,7 @@ def estimate_sweep(topology: Topology, previous: MeasuredSweep | None = None) ->
 def _estimate_first_sweep(topology: Topology) -> SweepCost:
     rng = random.Random(0)
     sample = sample_fleet(topology, rng)
-    cost = _run_sweep(_SampleSweep(_assume_plant(sample, rng), topology), topology)
+    cost = _run_sweep(_SampleSweep(assume_plant(sample, rng), topology), topology)
     if sample is not topology:
         cost = extrapolate_cost(topology, sample, cost)
     # The first day's pulses need no wait.
@@ -75,7 +75,7 @@ def _estimate_first_sweep(topology: Topology) -> SweepCost:
     return replace(cost, active_seconds=max([cost.active_seconds, *push_seconds]))
 
 
-def _assume_plant(topology: Topology, rng: random.Random) -> Scenario:
+def assume_plant(topology: Topology, rng: random.Random) -> Scenario:
     loops = topology.loops
     models = {
         loop.id: {
