@@ -11,6 +11,7 @@ from scipy.special import ndtri
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.budget import compute_next_level
+from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.screening import compute_first_deficit
@@ -182,9 +183,11 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
         # The planner holds none of them if they exceed the limit together with the receiver and a sender.
         if ledger.settings.max_held_fraction < 1:
             rows["is_noisy"] &= rows["is_noisy"].sum() + 2 <= demand.compute_held_limit(ledger.topology)
+    is_calibrating = not channel.is_calibrated and bool(model.segments)
+    reference_senders = model.neighbors.keys() - list_burst_senders(channel) if is_calibrating else ()
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
-            must_hold = neighbor.must_hold or (not channel.is_calibrated and bool(model.segments))
+            must_hold = neighbor.must_hold or sender in reference_senders
             rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
     # No curve subtracts a rise of the spread. If many senders seem to cause one, the channel is bursty.

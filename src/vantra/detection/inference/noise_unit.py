@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from scipy.ndimage import maximum_filter1d
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
+from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import list_curves
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, compute_median
@@ -281,7 +282,7 @@ def _count_reference_readings(channel: ChannelState, fits: Sequence[SegmentFit])
     limit = channel.model.noise.unit / 2  # A smaller response cannot explain the unit.
     senders = {
         sender for sender, neighbor in channel.model.neighbors.items() if neighbor.largest_size > limit
-    }
+    } - list_burst_senders(channel)
     count = 0
     for fit in fits:
         # Where one neighbor that reports nothing has a response, others are likely to have weaker ones.
@@ -306,7 +307,7 @@ def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
         if (
             can_hold
             and noise.unit > MAX_UNIT_RATIO**3 * noise.reference_unit
-            and len(fits) < HOLDS_PER_FALLBACK
+            and (len(fits) < HOLDS_PER_FALLBACK or list_burst_senders(channel))
         ):
             noise.difference_count = 0  # The known neighbors hold until the channel is calibrated.
         noise.unit = MAX_UNIT_RATIO * noise.reference_unit
