@@ -1,6 +1,9 @@
 """Rounds make progress on hard channels."""
 
+from vantra.detection.ledger import Ledger
+from vantra.detection.receiver import summarize_demand
 from vantra.fleet.model import Settings
+from vantra.planning.rounds.planner import RoundPlanner, RoundRequest
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 
@@ -9,3 +12,20 @@ def test_request_that_needs_most_of_a_hold_is_not_deferred_with_the_shortest_pul
     scenario = build_uniform_scenario(SIGNAL_KINDS["white"], Settings(min_effect=0.5), 2, 0, 1, 0)
     sweep = IdealSweep(scenario, 0)
     assert len(sweep.run_rounds(max_round_count=60)) == 2
+
+
+def plan_push_seconds(experiment_count):
+    """Return the push time of the next round for a pair whose tests have a small deficit."""
+    sweep = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["white"], Settings(), 2, 0, 1, 0), 0)
+    ledger = Ledger(sweep.topology, sweep.states["loop-0"])
+    ledger.channels[0].tests[["error", "deficit"]] = 0.3, 2.0
+    ledger.pairs[0].experiment_count = experiment_count
+    demands = {"loop-0": summarize_demand(sweep.topology, ledger.store_evidence(sweep.states["loop-0"]))}
+    request = RoundRequest(round_id=1, sweep_id=1, earliest_start=0.0, demands=demands)
+    experiments = RoundPlanner(sweep.topology).plan_round(request).experiments
+    return sum(pulse.end - pulse.start for experiment in experiments for pulse in experiment.pulses)
+
+
+def test_looks_grow_only_after_many_have_left_their_pair_open():
+    assert plan_push_seconds(10) == plan_push_seconds(1)
+    assert plan_push_seconds(50) > 4 * plan_push_seconds(1)

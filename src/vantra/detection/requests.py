@@ -31,6 +31,7 @@ MIN_TAIL_SCHEDULES = 4
 # A confirmation waits until at most this fraction of its channel's senders, or one, are still screened.
 MAX_OPEN_FRACTION = 0.1
 MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
+STALLED_EXPERIMENT_COUNT = 2 * MAX_AWAITED_COUNT
 # After this many time constants, the rest of the loop's own transient is fitted.
 SETTLING_TIME_CONSTANTS = 1.5
 # Trains after a confirmation measure a slow effect until it has this relative error, or this many have run.
@@ -143,7 +144,9 @@ def _compute_max_delay(channel: ChannelState) -> float:
     return channel.compute_lag_bound(channel.planned_ranges) + trials * channel.trial_seconds
 
 
-def _request_screening(channel: ChannelState, index: int, is_screened: NDArray[np.bool_]) -> Table:
+def _request_screening(
+    ledger: Ledger, channel: ChannelState, index: int, is_screened: NDArray[np.bool_]
+) -> Table:
     tests = channel.tests[is_screened]
     is_first = np.isinf(tests["error"])
     is_needed = is_first | (tests["deficit"] > 0)
@@ -159,8 +162,13 @@ def _request_screening(channel: ChannelState, index: int, is_screened: NDArray[n
     requests["sender"], requests["channel"], requests["probe"] = tests["sender"], index, tests["probe"]
     requests["is_first"], requests["is_partial"] = is_first, factors > 1
     first_deficits = compute_first_deficit(1 - channel.settings.detection_probability) / factors**2
-    requests["deficit"] = np.where(is_first, first_deficits, tests["deficit"].clip(0.1, 1e3))
+    # The shortest look cannot refute a slow or late response, so a stalled pair's looks grow by a trial each.
+    experiment_counts = np.array([pair.experiment_count for pair in ledger.pairs])[tests["sender"]]
+    min_seconds = (experiment_counts - STALLED_EXPERIMENT_COUNT) * channel.trial_seconds
+    deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * min_seconds)
+    requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
     delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])
+    delays = np.maximum(delays, _compute_max_delay(channel) * (min_seconds > 0))
     requests["lag_cells"] = np.minimum(delays / channel.settings.trial_seconds + 0.5, MAX_CELLS)
     return requests
 
@@ -282,7 +290,7 @@ def build_payload(ledger: Ledger) -> bytes:
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
         if not (is_screened.any() or trains[index]):
             continue
-        requests.append(screening := _request_screening(channel, index, is_screened))
+        requests.append(screening := _request_screening(ledger, channel, index, is_screened))
         senders = set(screening["sender"].tolist()) - suspects.keys()
         if is_unscreened := bool(trains[index]) and not _is_screening_over(ledger, channel, senders):
             unscreened_channels.append(index)
