@@ -38,6 +38,20 @@ A suspect whose last experiment was empty now requests only its train. The fourt
 
 Its other pairs stay undecided. A count that never leaves 0 cannot be told from a dead sensor, and a clearance on a dead sensor would be wrong.
 
+## Equipment that switches off
+
+A channel read exactly 0 for 400 of every 700 s, and otherwise 100 noise units. The zeros passed for an idle value, so pushes while the equipment was off counted as evidence,
+and 22 of 23 couplings of 3 to 12 noise units were cleared. Zeros are now missing readings once, at neutral, they alternate with a range that lies five usual changes away.
+None of the 23 is cleared, and 4 of 112 pairs end as `missing_readings`, two of them coupled. With a rounded sensor, those are 13 and 5.
+
+Requiring four consecutive changes at neutral recognized the state too late, and 15 were still cleared. Both states must show at neutral, because a push that trips the receiver
+to 0 is a coupling: all 23 of those are still found.
+
+## Large responses on a coarse sensor
+
+A hold counted as far as an effect of `min_effect` would show in it, which can be not at all. That also discarded responses of many quanta. A sender whose look exceeds a quantum now keeps
+its evidence. With a quantum of 40 times the noise, 23 of 23 couplings of 1.5 to 6 quanta are found instead of 22.
+
 ## Left as it is
 
 - **Error codes among the readings.** With 65535 in 1% of them, the noise unit is thousands of times the noise, by its definition, and 11 of 23 couplings were cleared with such a bound.

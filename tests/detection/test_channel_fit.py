@@ -188,7 +188,7 @@ def estimate_own_lag_effects(values):
     )
     model = channel.build_signal_model()
     fit, _ = fit_competing_responses(SegmentFit(segment, channel.build_design(segment, model), model))
-    equations = LookEquations([fit], [1.0], senders, np.zeros((12, 1, 1, 2)), 1)
+    equations = LookEquations([fit], senders, np.zeros((12, 1, 1, 2)), 1)
     estimates = equations.estimate_effects(equations.sum_equations(np.ones((1, 12))), np.ones((12, 1, 1)))
     return estimates.effects.ravel(), estimates.errors.ravel()
 

@@ -1,11 +1,13 @@
-"""Channels that count rare events, or that have no usable readings, beside an ordinary one."""
+"""Channels that count rare events, switch off, rest between two quanta or have no usable readings."""
 
 import math
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from examples.plants.runner import map_in_virtual_time
+from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
 from vantra.detection.signal.sensor import Sensor, find_stuck_readings, update_resolution
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 
@@ -13,11 +15,11 @@ from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 class TwoChannelPlant:
     """Loop b raises every load, and c the rate of a's events."""
 
-    def __init__(self, clock, seed, convert_count):
+    def __init__(self, clock, seed, convert_count, channel_ids=("load", "events")):
         self.clock, self.start_time = clock, clock.get_time()
         self._rng, self._convert_count = np.random.default_rng(seed), convert_count
         self._positions = dict.fromkeys("abc", 0.0)
-        channels, parameters = (Channel("load"), Channel("events")), {"x": Parameter(-1.0, 0.0, 1.0)}
+        channels, parameters = tuple(map(Channel, channel_ids)), {"x": Parameter(-1.0, 0.0, 1.0)}
         loops = tuple(Loop(x, ("shared",), channels, parameters) for x in "abcd")
         self.fleet = Fleet((Resource("shared"),), loops)
 
@@ -57,3 +59,27 @@ def test_long_run_of_zeros_is_stuck_unless_the_channel_counts_events(values):
     sensor, values = Sensor(dither=0.5), np.array(values, float)
     update_resolution(sensor, values)
     assert find_stuck_readings(sensor, values)[-199:].all()
+
+
+class DutyCycledPlant(TwoChannelPlant):
+    def __init__(self, clock, seed):
+        super().__init__(clock, seed, None, ["load"])
+
+    def read_channels(self, loop_id):
+        load = self._rng.normal(100 + 40 * self._positions[loop_id] + 8 * self._positions["b"])
+        return {"load": load * (self.clock.get_time() % 700 < 350)}
+
+
+def test_readings_of_equipment_that_is_off_clear_nothing():
+    rows = map_in_virtual_time(DutyCycledPlant, 1)[1]
+    assert [row.coupled for row in rows if row.sender == "b"] == [True] * 3
+
+
+def test_response_of_several_quanta_shows_at_a_level_that_hides_min_effect():
+    scenario = build_scenario(
+        "abc",
+        [build_coupling("ba", 60, shape="threshold", knee=0.9)],
+        channels=(Channel("load", min_effect_absolute=2.0),),
+        model=replace(MODEL, quantum=20.0, own_gain=20.0),
+    )
+    assert [pair for pair, x in ChangingSweep(scenario, 0).run_rounds().items() if x.coupled] == [("b", "a")]

@@ -28,5 +28,5 @@ def compile_detector() -> None:
         readings = StackedReadings([fit])
         fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
         measure_spreads(fit, 1.0)
-        equations = LookEquations([fit], [1.0], [0], np.zeros((1, 1, 1, 2)), 1)
+        equations = LookEquations([fit], [0], np.zeros((1, 1, 1, 2)), 1)
         equations.estimate_effects(equations.sum_equations(np.ones((1, 1))), np.ones((1, 1, 1)))

@@ -104,23 +104,31 @@ class _Measurer:
         table = channel.min_effect * np.minimum(table, table[:, :1])
         self.deviations = table[:, None] * np.append(family.factors, 1.0)[:, None]
         self.deviations[:, -1] = self.deviations[:, 0] * (1 + self.lags[:, -1:, 0] / channel.trial_seconds)
-        fractions = [
-            compute_visible_fraction(
-                channel.model.sensor,
-                (x.design.values + x.design.subtracted) * x.design.scale,
-                channel.min_effect,
-            )
-            for x in self.fits
-        ]
         self.equations = LookEquations(
-            self.fits, fractions, fit.senders, self.lags[:, :, None], probe_count, channel.model.own_lag.shape
+            self.fits, fit.senders, self.lags[:, :, None], probe_count, channel.model.own_lag.shape
         )
+        for segment_fit, part in zip(self.fits, self.equations.parts, strict=True):
+            self._discount_hidden_responses(segment_fit, *part)
         self.looks = list_looks(channel, self.fits, indexes)
         self.look_counts = np.bincount(self.looks.tests, minlength=len(indexes))
         # By sender and member: that response may be the cause of one that is attributed to a delay.
         self.is_pursued = np.zeros((len(fit.senders), len(family.lags)), bool)
         for (segment_fit, responses), part in zip(results, self.equations.parts, strict=True):
             self._drop_ambiguous_members(segment_fit, responses, *part)
+
+    def _discount_hidden_responses(
+        self, fit: SegmentFit, rows: NDArray[np.int64], equations: FloatArray
+    ) -> None:
+        """Scale a hold's equations by the visible part of an effect. A whole quantum is always visible."""
+        design, sensor = fit.design, self.channel.model.sensor
+        values = (design.values + design.subtracted) * design.scale
+        if (fraction := compute_visible_fraction(sensor, values, self.channel.min_effect)) == 1:
+            return
+        sizes = np.abs(fit.coefficients * fit.is_selected)[: len(design.looks)] * design.scale
+        responding = design.looks["sender"][sensor.is_coarse & (sizes > sensor.quantum)]
+        fractions = np.where(np.isin(np.array(self.senders)[rows], responding), 1.0, fraction)
+        equations *= fractions[:, None, None, None]
+        equations[..., :-1] *= fractions[:, None, None, None]
 
     def _drop_ambiguous_members(
         self,

@@ -95,6 +95,11 @@ class SegmentBuilder:
             self._observation.readings.get(channel.model.id) or np.full(len(times), np.nan), float
         )
         indexes = (self._is_timely & (np.abs(values) < MAX_READING)).nonzero()[0]
+        if not values[indexes].all():
+            edges = np.sort(_compute_offsets(pushes, 0.0), axis=0).T
+            is_neutral = edges[0].searchsorted(times[indexes]) == edges[1].searchsorted(times[indexes])
+            sensor.update_off_state(model, values[indexes], is_neutral)
+            indexes = indexes[values[indexes] != 0] if model.has_off_state else indexes
         sensor.update_resolution(model, values[indexes])
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
         indexes = indexes[~is_stuck]

@@ -122,9 +122,7 @@ class _Sizer:
         self, lags: FloatArray, deviations: FloatArray, log_prior: float, shape: StepResponse | None = None
     ) -> _Shapes:
         """The prior `deviations` are by shape, component and probe."""
-        equations = LookEquations(
-            self.fits, [1.0] * len(self.fits), [self.sender], lags[None], self.probe_count, shape
-        )
+        equations = LookEquations(self.fits, [self.sender], lags[None], self.probe_count, shape)
         total = equations.sum_equations(self.weights)[0] / self.channel.model.noise.placebo_factor
         deviations = np.dstack([deviations, TUNER_MEAN_FRACTION * deviations.max(axis=2)])
         scales = deviations.reshape(len(lags), -1) / equations.scale

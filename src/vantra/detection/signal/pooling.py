@@ -199,14 +199,13 @@ class LookEquations:
     """Each segment's normal equations for the valid looks at the sorted `senders`, in units of `scale`.
 
     `lags` are by sender, group and component. A response is the sum of its group's components, and each has
-    one unknown per probe, and a last one for the tuner's mean effect. `fractions` are the parts of an
-    effect that each fit shows. A `shape` replaces the first group of `lags`.
+    one unknown per probe, and a last one for the tuner's mean effect.
+    A `shape` replaces the first group of `lags`.
     """
 
     def __init__(
         self,
         fits: Sequence[SegmentFit],
-        fractions: Sequence[float],
         senders: Sequence[int],
         lags: FloatArray,
         probe_count: int,
@@ -218,7 +217,7 @@ class LookEquations:
         is_own_lag = np.asarray(fits[0].model.mark_own_lags(lags).all(axis=2))
         # By fit: the rows of its senders, and their equations by group.
         self.parts: list[tuple[IndexArray, FloatArray]] = []
-        for fit, fraction in zip(fits, fractions, strict=True):
+        for fit in fits:
             inputs, pulses = _list_inputs(fit, rows, lags.shape[2], probe_count)
             present, input_lags = _index_inputs(inputs, lags, probe_count)
             equations = np.zeros((len(present), *self._shape[1:]))
@@ -232,7 +231,7 @@ class LookEquations:
                 )
             whitened = kalman.whiten_series(fit.rows, responses)
             products = fit.whitened.T @ whitened
-            height = fraction * self.scale / fit.design.scale
+            height = self.scale / fit.design.scale
             _add_equations(
                 equations,
                 inputs,

@@ -22,6 +22,9 @@ _STEPS = np.arange(-2, 3)
 _DIVISORS = np.arange(1.0, 201.0)[:, None]
 # An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
 _BOUNDS = ((0.0, 1), (1.0, -1))
+# A channel's operating range is separate from 0 if the gap is this many of its usual changes.
+MIN_OFF_GAP = 5.0
+MIN_STATE_READING_COUNT = 3  # At neutral, in each of the two states.
 
 
 class Sensor(msgspec.Struct, array_like=True):
@@ -36,6 +39,7 @@ class Sensor(msgspec.Struct, array_like=True):
     sampled_seconds: float = 0.0  # In which these readings were taken.
     # For each of `_BOUNDS`, the readings that returned to it less all others; -inf after a reading beyond it.
     bound_balances: tuple[float, ...] = (0.0,) * len(_BOUNDS)
+    has_off_state: bool = False  # A reading of 0 means that the equipment or its sensor is off.
 
     @property
     def rest_value(self) -> float | None:
@@ -70,6 +74,18 @@ def _find_lattice(gaps: FloatArray) -> float:
 
 def _find_run_starts(values: FloatArray) -> NDArray[np.intp]:
     return np.flatnonzero(np.append(True, values[1:] != values[:-1]))
+
+
+def update_off_state(sensor: Sensor, values: FloatArray, is_neutral: NDArray[np.bool_]) -> None:
+    """Learn whether, at neutral, finite `values` alternate between exactly 0 and a separate operating range.
+
+    A push cannot show while the equipment is off, so those readings are no evidence against a coupling.
+    """
+    is_operating = values != 0
+    changes = np.abs(np.diff(values))[is_operating[1:] & is_operating[:-1]]
+    if np.bincount(is_operating[is_neutral], minlength=2).min() >= MIN_STATE_READING_COUNT and changes.any():
+        gap = np.abs(values[is_operating]).min()
+        sensor.has_off_state |= bool(gap > MIN_OFF_GAP * np.median(changes[changes > 0]))
 
 
 def update_resolution(sensor: Sensor, values: FloatArray) -> None:

@@ -63,7 +63,9 @@ class SimulationResult:
 
 
 def convert_verdicts(verdicts: Sequence[views.VerdictRow]) -> list[VerdictRow]:
-    return msgspec.convert(verdicts, list[VerdictRow], from_attributes=True)
+    """A withdrawn clearance is omitted, so that its pair is scored as undecided."""
+    rows = [row for row in verdicts if row.coupled or not row.is_provisional]
+    return msgspec.convert(rows, list[VerdictRow], from_attributes=True)
 
 
 def run_simulation(
