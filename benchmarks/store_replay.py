@@ -1,7 +1,8 @@
 """Repeats the writes of simulated sweeps on a real etcd member, and reports its peak of pages in use.
 
 The product's compactor runs at the times that `--speed` gives it, so a sweep of days takes minutes.
-The figures include the maps that earlier sweeps have archived.
+A second replay has a paged read always in progress. The pages include those of archived maps.
+Run it as `python -m benchmarks.store_replay`.
 """
 
 import argparse
@@ -13,12 +14,13 @@ from itertools import groupby
 from pathlib import Path
 from unittest.mock import patch
 
+from benchmarks.store_size import measure_sweep
 from vantra.cluster.etcd.admin import MemberClient
 from vantra.cluster.etcd.compaction import SAMPLE_SECONDS, Compactor
 from vantra.cluster.local import LocalCluster
 from vantra.simulation.scenario import load_scenario
 from vantra.simulation.virtual.deployment import Deployment
-from vantra.simulation.virtual.runner import MAX_SWEEP_SECONDS, run_strictly
+from vantra.simulation.virtual.runner import run_strictly
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import CompactedError
 from vantra.store.limits import validate_transaction
@@ -40,7 +42,7 @@ def record_sweeps(scenario, seed, sweep_count):
     async def run_sweeps():
         await deployment.start_hosts()
         for _ in range(sweep_count):
-            await deployment.wait_for_sweep(await deployment.start_sweep(), MAX_SWEEP_SECONDS)
+            print(json.dumps({"current_keys": await measure_sweep(deployment)}), flush=True)
             await asyncio.sleep(IDLE_SECONDS)
             sweeps.append([])
 
@@ -62,7 +64,7 @@ async def commit_in_order(store, transactions):
     await store.commit([], pending)
 
 
-async def replay_sweeps(cluster, sweeps, loop_count, arguments):
+async def replay_sweeps(cluster, sweeps, loop_count, speed, has_cursor):
     store, endpoint = cluster.open_store(), cluster.configs[0].etcd_endpoints[0]
     gateway = EtcdGateway(cluster.configs[0].create_etcd_context())
 
@@ -74,9 +76,9 @@ async def replay_sweeps(cluster, sweeps, loop_count, arguments):
     store.compact, compactor = compact_and_wait, Compactor(store)
     for transactions in sweeps:
         sizes = []
-        for _, group in groupby(transactions, lambda x: x[0] // (SAMPLE_SECONDS * arguments.speed)):
+        for _, group in groupby(transactions, lambda x: x[0] // (SAMPLE_SECONDS * speed)):
             await commit_in_order(store, group)
-            if arguments.cursors:
+            if has_cursor:
                 await CursorPin().renew(store)
             await gateway.send_request(endpoint, "maintenance/hash", {}, dict, 60)  # This commits the pages.
             sizes.append((await MemberClient(gateway, endpoint).get_status()).db_size_in_use)
@@ -84,7 +86,8 @@ async def replay_sweeps(cluster, sweeps, loop_count, arguments):
             with suppress(CompactedError):
                 await compactor.compact_history()
         row = {"peak": max(sizes), "median": sorted(sizes)[len(sizes) // 2], "last": sizes[-1]}
-        print(json.dumps({f"{name}_bytes_per_loop": x // loop_count for name, x in row.items()}), flush=True)
+        row = {f"{name}_bytes_per_loop": size // loop_count for name, size in row.items()}
+        print(json.dumps({"has_cursor": has_cursor, "pages": row}), flush=True)
     await gateway.close()
 
 
@@ -100,12 +103,13 @@ def main():
     parser.add_argument("--seed", type=int, default=1)
     parser.add_argument("--sweeps", type=int, default=2)
     parser.add_argument("--speed", type=float, default=40)
-    parser.add_argument("--cursors", action="store_true", help="A paged read is always in progress.")
     arguments = parser.parse_args()
     scenario = load_scenario(arguments.scenario)
     sweeps = record_sweeps(scenario, arguments.seed, arguments.sweeps)
-    with tempfile.TemporaryDirectory() as directory:
-        asyncio.run(run_benchmark(Path(directory), sweeps, len(scenario.fleet.loops), arguments))
+    loop_count = len(scenario.fleet.loops)
+    for has_cursor in (False, True):
+        with tempfile.TemporaryDirectory() as directory:
+            asyncio.run(run_benchmark(Path(directory), sweeps, loop_count, arguments.speed, has_cursor))
 
 
 if __name__ == "__main__":
