@@ -8,7 +8,7 @@ time; [docs/](../docs) has the current ones. An entry that a later one supersede
 | Detection | [the test](cfar.md), [one model for screening](screening-model.md), [neighbours' curves](neighbor-curves.md), [a self-confirming noise scale](raw-scale.md), [deciding a test](test-decisions.md), [wrong clearances](wrong-clearances.md), [honest sizes](effect-sizes.md), [rare events and dead channels](idle-channels.md), [estimating a lag](lag-estimation.md), [which push a verdict names](harmful-probe.md) |
 | Detection, superseded | [lag bounds](lag-bound.md), [misses at `min_effect`](miss-rate.md), [the sender's phases](sender-phases.md) |
 | Cost of a sweep | [held loop-hours](hold-cost.md), [planning rounds](round-planner.md), [cohorts and overloaded sweeps](round-cohorts.md) |
-| Running a sweep | [the driver](sweep-driver.md), [the deadline](sweep-deadline.md), [estimates](sweep-estimate.md), [the end under faults](sweep-tail.md), [the expected end](sweep-forecast.md), [unfinished pairs and later sweeps](sweep-carry-over.md), [the time of day](sweep-time-of-day.md) |
+| Running a sweep | [the driver](sweep-driver.md), [the deadline](sweep-deadline.md), [estimates](sweep-estimate.md), [the end under faults](sweep-tail.md), [open pairs](sweep-completion.md), [the expected end](sweep-forecast.md), [unfinished pairs and later sweeps](sweep-carry-over.md), [the time of day](sweep-time-of-day.md) |
 | Diagnosis and alerts | [diagnosis](diagnosis.md), [sustained checks](sustained-checks.md), [alerts across a failover](alerts.md), [stable alerts](stable-alerts.md) |
 | Leases and plant safety | [fenced leases](fenced-leases.md), [proof of neutral](agent-proof-of-neutral.md), [read-back](agent-readback.md), [duplicate processes](duplicate-processes.md), [amplitudes](amplitude-recovery.md), [the latency of a stop](stop-latency.md), [holes in the promises](remaining-promise-holes.md) |
 | The agent | [runtime](agent-runtime.md), [wheel](agent-wheel.md), [message rate](agent-message-rate.md), [Prometheus readings](prometheus-sample-times.md) |
