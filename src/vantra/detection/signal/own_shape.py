@@ -64,6 +64,7 @@ _FAMILIES = (
 _SEARCH_LIMITS: dict[str, Any] = {"ftol": 2e-3, "gtol": 1e-14, "max_nfev": 12}
 # Combinations of these lags approximate every shape.
 _BASIS_LAGS = np.array([(0, 0), (1, 0), (3, 0), (9, 0), (27, 0), *((2, x) for x in (2, 4, 8, 12, 20))], float)
+MIN_BASIS_GAIN = len(_BASIS_LAGS)  # Akaike's criterion. Below it, no shape is searched.
 
 
 class _Fit(NamedTuple):
@@ -166,6 +167,8 @@ class _Regression:
         """Return the log-likelihood that a free shape gains over `shape`. It costs far less than a search."""
         own = self.compute_columns(shape)
         score = self.select_nuisance(shape, own)
+        # The correlation and the nuisance terms have absorbed the misfit, so they start anew.
+        self.correlation, self.nuisance = self.correlation / 2, self.line
         return self.select_nuisance(shape, self.add_basis(own)) - score
 
     def fit_family(self, family: _Family, known: StepResponse) -> _Fit:
@@ -227,10 +230,10 @@ def _search_shapes(
     """Return the best shape and the best first-order log-likelihood, or None if `lag` leaves no misfit."""
     start = StepResponse(lag.time_constant + 1e-3, lag.delay)
     regression.weigh_readings(known or start)
-    if not known and regression.compute_basis_gain(start) < SHAPE_PENALTY:
+    if not known and regression.compute_basis_gain(start) < MIN_BASIS_GAIN:
         return None
     first_order = regression.fit_family(_FIRST_ORDER, start)
-    if not known and regression.compute_basis_gain(first_order.shape) < SHAPE_PENALTY:
+    if not known and regression.compute_basis_gain(first_order.shape) < MIN_BASIS_GAIN:
         return None
     fits = [regression.fit_family(family, known or first_order.shape) for family in _FAMILIES]
     threshold = max(fit.log_likelihood for fit in fits) - TIE_LOG_LIKELIHOOD
