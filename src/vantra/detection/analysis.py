@@ -161,7 +161,9 @@ class _HoldAnalyzer:
         builder.update_own_lag(channel, pushes, readings)
         changes = channel.own_lag.delay - lag.delay, channel.compute_lag_bound(channel.planned_ranges) - bound
         has_new_lag = max(map(abs, changes)) > MIN_LAG_CHANGE * (bound + channel.trial_seconds)
-        has_new_lag |= model.own_lag.shape != shape
+        if model.own_lag.shape != shape:
+            has_new_lag = True
+            self.decisions.reopen_couplings(channel)
         is_stored = validated.segment.reading_count >= MIN_READING_COUNT and (
             bool(senders) or not channel.is_calibrated
         )

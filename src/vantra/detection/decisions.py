@@ -230,6 +230,16 @@ class Decisions:
                 revised_at=self._time,
             )
 
+    def reopen_couplings(self, channel: ChannelState) -> None:
+        """Reopen this sweep's couplings on `channel`, so that `update_pairs` restates their effects."""
+        ledger = self._ledger
+        emptied = [x.configuration for x in ledger.channels if not x.model.segments]
+        for sender, neighbor in channel.model.neighbors.items():
+            pair, verdict = ledger.pairs[sender], self._known.get(ledger.pairs[sender].sender)
+            if neighbor.size and pair.is_confirmed and verdict and verdict.sweep_id == self._state.sweep_id:
+                # A channel without readings no longer has the bounds that the verdict states.
+                ledger.is_open[sender] |= not any(ledger.list_resource_kinds(x, sender) for x in emptied)
+
     def update_pairs(self) -> None:
         """Close the pairs whose tests are all decided, and reopen those with a test that no longer is."""
         ledger = self._ledger

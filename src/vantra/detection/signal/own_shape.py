@@ -228,7 +228,13 @@ def _search_shapes(
     regression: _Regression, lag: Lag, known: StepResponse | None
 ) -> tuple[_Fit, float] | None:
     """Return the best shape and the best first-order log-likelihood, or None if `lag` leaves no misfit."""
-    start = StepResponse(lag.time_constant + 1e-3, lag.delay)
+    lags = [lag, *map(Lag, NEIGHBOR_TIME_CONSTANT_TRIALS)]  # A misfit can have left `lag` unknown.
+    start = min(
+        (StepResponse(x.time_constant + 1e-3, x.delay) for x in lags),
+        key=lambda x: regression.estimate_variance(
+            regression.solve_columns(regression.compute_columns(x))[1]
+        ),
+    )
     regression.weigh_readings(known or start)
     if not known and regression.compute_basis_gain(start) < MIN_BASIS_GAIN:
         return None
