@@ -72,3 +72,11 @@ def test_marginal_coupling_is_found_on_a_channel_with_a_slow_part():
         sweep, gains = create_sweep([STEP_RESPONSES["two_parts"]] * 2, seed, gain_range=(2, 2))
         results += [verdict.coupled for pair, verdict in sweep.run_rounds().items() if gains[pair]]
     assert len(results) >= 20 and not exceeds_rate(results.count(False), len(results), 0.1)
+
+
+def test_response_that_rises_at_once_and_falls_slowly_has_no_shape():
+    known = OwnLag(Lag(0.0), 0.1, is_verified=True)
+    elapsed = np.maximum(TIMES[:, None] - OWN_PULSES[:, 1], 0.0)
+    values = 100 * ((TIMES[:, None] > OWN_PULSES[:, 0]) * np.exp(-elapsed / 90)).max(axis=1)
+    values += np.random.default_rng(0).normal(size=len(TIMES))
+    assert learn_own_shape(known, TIMES, values, OWN_PULSES, NEIGHBOR_PULSES, TRIAL_SECONDS, 0.0) == known

@@ -171,6 +171,17 @@ class _Regression:
         self.correlation, self.nuisance = self.correlation / 2, self.line
         return self.select_nuisance(shape, self.add_basis(own)) - score
 
+    def compute_asymmetry_gain(self, shape: StepResponse) -> float:
+        """Return the log-likelihood that `shape` gains if rises and falls have separate transients."""
+        own = self.compute_columns(shape)
+        self.select_nuisance(shape, own)
+        heights = np.outer(self.solve_columns(own)[0][1 : len(self.pulses)], [1, -1]).ravel()
+        elapsed = self.times[:, None] - self.pulses[1:, 1:3].ravel() - shape.delay
+        decays = np.exp(-np.abs(elapsed) / np.array(NEIGHBOR_TIME_CONSTANT_TRIALS[1:])[:, None, None])
+        common, differential = (((decays * (elapsed > 0)) @ x).T for x in (heights, np.abs(heights)))
+        score = self.select_nuisance(shape, np.column_stack([own, common]))
+        return self.select_nuisance(shape, np.column_stack([own, common, differential])) - score
+
     def fit_family(self, family: _Family, known: StepResponse) -> _Fit:
         def build_shape(point: FloatArray) -> StepResponse:
             return StepResponse(**dict(zip(family, point.tolist(), strict=True)))
@@ -227,7 +238,7 @@ def _select_readings(known: OwnLag, times: FloatArray, pulses: FloatArray) -> sl
 def _search_shapes(
     regression: _Regression, lag: Lag, known: StepResponse | None
 ) -> tuple[_Fit, float] | None:
-    """Return the best shape and the best first-order log-likelihood, or None if `lag` leaves no misfit."""
+    """Return the best shape and the best first-order log-likelihood, or None if no shape can fit better."""
     lags = [lag, *map(Lag, NEIGHBOR_TIME_CONSTANT_TRIALS)]  # A misfit can have left `lag` unknown.
     start = min(
         (StepResponse(x.time_constant + 1e-3, x.delay) for x in lags),
@@ -244,6 +255,8 @@ def _search_shapes(
     fits = [regression.fit_family(family, known or first_order.shape) for family in _FAMILIES]
     threshold = max(fit.log_likelihood for fit in fits) - TIE_LOG_LIKELIHOOD
     best = next(fit for fit in fits if fit.log_likelihood >= threshold)
+    if regression.compute_asymmetry_gain(best.shape) > SHAPE_PENALTY:
+        return None
     # The own pulses must show the shape, so the neighbors' responses may have it under either hypothesis.
     regression.neighbor_shape, lag = best.shape, best.shape.approximate_lag()
     refit = regression.fit_family(_FIRST_ORDER, StepResponse(lag.time_constant, lag.delay))
