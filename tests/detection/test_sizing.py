@@ -53,6 +53,12 @@ def test_slow_part_of_the_exploration_before_a_hold_does_not_bias_the_size():
     assert not exceeds_rate(sum(abs(x.effect - 400) > 2 * x.effect_error for x in effects), 18, 0.07)
 
 
+@pytest.mark.parametrize(("slow_gain", "expected_sign"), [(-19, 1), (-60, -1)])
+def test_opposite_slow_part_reverses_a_confirmed_sign_only_if_that_is_certain(slow_gain, expected_sign):
+    effects = [x for seed in range(3) for x in map_two_part_responses(20, slow_gain, seed)]
+    assert all(x.effect * expected_sign > 0 for x in effects)
+
+
 def test_response_without_a_slow_part_rarely_gets_longer_pushes():
     effects = [x for seed in range(10) for x in map_two_part_responses(4, 0, seed)]
     assert not exceeds_rate(sum(x.longest_push_seconds > 150 for x in effects), 30, 0.05)

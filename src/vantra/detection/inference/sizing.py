@@ -11,7 +11,7 @@ from typing import NamedTuple
 import numpy as np
 from scipy.special import logsumexp, ndtr, ndtri, softmax
 
-from vantra.detection.channel import ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.signal.pooling import TUNER_MEAN_FRACTION, LookEquations
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.step_response import StepResponse
@@ -205,11 +205,20 @@ def _compute_quantile(values: FloatArray, weights: FloatArray, level: float) -> 
 
 
 def _summarize_mixture(
-    probabilities: FloatArray, error_probabilities: FloatArray, effects: FloatArray, variances: FloatArray
+    probabilities: FloatArray,
+    error_probabilities: FloatArray,
+    effects: FloatArray,
+    variances: FloatArray,
+    sign: float,
 ) -> tuple[float, float]:
-    """Return the median of a mixture of normal distributions, and its error."""
+    """Return the median of a mixture of normal distributions, and its error.
+
+    Drift imitates an opposite slow part, so the median keeps a nonzero `sign` unless the mixture excludes it.
+    """
     values = (effects[:, None] + np.sqrt(variances)[:, None] * _QUANTILES).ravel()
-    median = _compute_quantile(values, np.repeat(probabilities, len(_QUANTILES)), 0.5)
+    weights, has_sign = np.repeat(probabilities, len(_QUANTILES)), values * sign >= 0
+    is_used = has_sign | (weights @ has_sign < ndtr(-VISIBLE_SCORE) * weights.sum())
+    median = _compute_quantile(values[is_used], weights[is_used], 0.5)
     weights = np.repeat(error_probabilities, len(_QUANTILES))
     return median, _compute_quantile(np.abs(values - median), weights, 2 * ndtr(2) - 1) / 2
 
@@ -253,12 +262,13 @@ def size_response(
     error_probabilities = np.append(OWN_LAG_ERROR_WEIGHT * probabilities[0], probabilities[1:])
     is_kept = probabilities > NEGLIGIBLE_PROBABILITY
     means, variances = (np.concatenate(x)[is_kept].T for x in zip(single[3:], slow[3:], strict=True))
+    scores = np.abs(single.effects[best]) / np.sqrt(single.variances[best])
+    signs = np.sign(single.effects[best]) * (scores > CERTAIN_SCORE)
     summaries = [
         _summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
-        for x in zip(means, variances, strict=True)
+        for x in zip(means, variances, signs, strict=True)
     ]
     effects, errors = np.transpose(summaries)
-    scores = np.abs(single.effects[best]) / np.sqrt(single.variances[best])
     slow_seconds, push_seconds, probe = 0.0, SLOW_TRIALS * channel.trial_seconds, scores.argmax()
     effect = single.effects[best, probe]
     increases = np.maximum(slow.effects[:, probe] * np.sign(effect), 0.0) - abs(effect)
