@@ -1,5 +1,7 @@
 """Each mechanism that keeps a coupled test from being cleared, on synthetic segments of one channel."""
 
+from functools import partial
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
@@ -169,6 +171,38 @@ def test_clearly_nonzero_response_is_not_cleared_because_of_the_noise_unit():
     assert not hold.is_cleared(channel, 4 * hold.compute_response())
     assert channel.tests["is_suspect"][0]
     assert hold.is_cleared(build_channel(min_effect_absolute=20.0), 4 * hold.compute_response())
+
+
+def test_look_after_failed_trains_does_not_spend_the_first_share_of_the_miss_budget_again():
+    def build_refuted_channel():
+        channel = build_channel()
+        channel.tests["failure_count"] = 3
+        return channel
+
+    again, first = (find_largest_cleared_estimate(x, Hold(6)) for x in (build_refuted_channel, build_channel))
+    assert 0 < again < first - 0.1
+
+
+def test_estimate_that_moves_without_new_information_needs_a_larger_margin():
+    """The hold gives an error of 0.37."""
+
+    def build_measured_channel(error):
+        channel = build_channel()
+        channel.tests[["error", "first_deflection"]] = error, 3.0
+        return channel
+
+    refit, retest = (
+        find_largest_cleared_estimate(partial(build_measured_channel, error), Hold()) for error in (0.37, 0.8)
+    )
+    assert 0 < refit < retest - 0.15
+
+
+def test_clearance_is_withdrawn_while_the_channel_is_not_calibrated():
+    hold, channel = Hold(3), build_channel()
+    assert hold.is_cleared(channel, 0.0)
+    channel.model.noise.difference_count = 0
+    assert not hold.is_cleared(channel, 50 * hold.compute_response())
+    assert not channel.is_calibrated
 
 
 def test_clearance_is_withdrawn_when_the_noise_unit_turns_out_smaller():

@@ -32,6 +32,8 @@ class ClearingRules(NamedTuple):
     # The relative variance that `min_effect` has from the noise unit; None if it is absolute.
     min_effect_variance: float | None
     planned_ranges: int  # `LagRange` flags.
+    # A retest adds the information that it requests. That of a coarse sensor depends on its level instead.
+    are_retests_sized: bool = True
 
 
 class Clearances(NamedTuple):
@@ -66,6 +68,15 @@ def _mark_certain(fit: Measurement, rules: ClearingRules) -> BoolArray:
     return np.asarray(is_certain & (rules.min_effect_variance is not None))
 
 
+def _compute_refit_margins(fit: Measurement, history: History) -> FloatArray:
+    """Return, by test, the part of `REFIT_MARGIN` for the information that it lacks of a retest."""
+    previous, current = (
+        np.minimum(x.astype(float), 1e30) for x in (history.tests["error"], fit.errors[:, 0])
+    )
+    margins = np.interp((previous / current) ** 2, (1.0, screening.MIN_GROWTH), (screening.REFIT_MARGIN, 0.0))
+    return np.asarray(margins * (history.tests["first_deflection"] > 0))
+
+
 def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Clearances:
     """A range is cleared when each of its members is excluded, and the test shows no response."""
     family, sizes, miss_rate, planned = fit.family, fit.sizes, rules.miss_rate, rules.planned_ranges
@@ -81,7 +92,12 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
     # Pulses are not sized for the other ranges, so their weaker members have no share of the first look.
     has_share = (first > 0)[:, None] & ((family.ranges & planned > 0) | (deflections >= first[:, None]))
     has_share &= (history.previous_effects == 0)[:, None]  # A wrong "resolved" is worse than a miss.
+    has_share &= (history.tests["failure_count"] == 0)[:, None]  # Discarded looks may have spent the share.
     margins = screening.compute_margins(deflections, np.where(has_share, first[:, None], 1e-9), miss_rate)
+    was_open = ranges & ~history.tests["cleared"][:, None] > 0
+    # An estimate within one standard error of 0 is typical of no response, so a retest would rarely pay.
+    refit_margins = np.clip(scores - 1, 0.0, _compute_refit_margins(fit, history)[:, None])
+    margins += refit_margins * (was_open & is_bounded & rules.are_retests_sized)
     is_excluded = (scores + margins < deflections) & ((first > 0) & history.is_measured)[:, None]
     is_retained = scores + RETAINED_MARGIN_FRACTION * screening.compute_first_margin(miss_rate) < deflections
 

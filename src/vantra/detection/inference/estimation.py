@@ -65,6 +65,7 @@ def update_tests(channel: ChannelState, senders: set[int] | None, context: PairC
             channel.model.baseline = newest.segment.baseline + level
         clearances = decide_tests(measurement, history, _build_rules(channel))
         tests = history.tests.copy()
+        tests["cleared"] &= clearances.cleared  # A channel that has lost its calibration only withdraws them.
         for name in ("bound", "deficit", "delay", *("cleared", "first_deflection") * channel.is_calibrated):
             tests[name] = getattr(clearances, name)
         _write_responses(context, channel, fit.senders, tests, measurement)
@@ -92,6 +93,7 @@ def _build_rules(channel: ChannelState) -> ClearingRules:
         channel.min_effect,
         None if channel.configuration.min_effect_absolute else variance,
         channel.planned_ranges,
+        not channel.model.sensor.is_coarse,
     )
 
 

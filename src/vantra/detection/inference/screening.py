@@ -18,6 +18,11 @@ FIRST_MISS_SHARE = 0.55
 LAST_MARGIN_OFFSET, LAST_MARGIN_SLOPE = 0.89, 0.945
 # Of the size to exclude. It keeps a long sequence of looks at the last margin from adding up to a miss.
 MIN_MARGIN_FRACTION = 0.25
+# A retest multiplies a test's information by at least this, which the margins assume.
+MIN_GROWTH = 1.25
+# A refit of the model, or another sender's retest, moves an estimate by about this many standard errors
+# without adding that information. It adds to the margin of such a decision.
+REFIT_MARGIN = 0.5
 # Standard deviations by which an uncoupled test should pass its next look.
 PASS_MARGIN = 1.5
 _ADDED = np.geomspace(1.5, 24.0, 16)[:, None]
@@ -54,4 +59,5 @@ def compute_deficits(
     margins = compute_margins(totals, np.where(first_deflections > 0, first_deflections, totals), miss_rate)
     is_short = (scores * deflections + PASS_MARGIN * np.sqrt(added)) / totals + margins > totals
     counts = (is_short | (totals < MIN_DEFLECTION + 0.3)).sum(axis=0)
-    return np.asarray(np.maximum(added[np.minimum(counts, len(added) - 1), 0], deflections**2 / 4))
+    deficits = added[np.minimum(counts, len(added) - 1), 0]
+    return np.asarray(np.maximum(deficits, (MIN_GROWTH - 1) * deflections**2))
