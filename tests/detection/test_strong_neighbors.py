@@ -1,7 +1,11 @@
 """The exploration of strong neighbors on a lagged channel must not distort the channel's model."""
 
+import itertools
+import random
+
 import pytest
 
+from tests.detection.sweeps import build_coupling, build_scenario
 from vantra.detection.receiver import summarize_channels
 from vantra.fleet.model import Settings
 from vantra.simulation.ideal_sweep import IdealSweep
@@ -32,3 +36,14 @@ def test_strong_neighbors_distort_neither_the_noise_unit_nor_the_lag(model):
         lag = summarize_channels(sweep.states[loop.id], loop, Settings())["load"].own_lag
         assert lag.time_constant == pytest.approx(model.time_constant_seconds, rel=0.2)
         assert lag.delay == pytest.approx(model.delay_seconds, abs=7.5)
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("delay_seconds", [0, 20])
+def test_channel_that_never_settles_between_short_pulses_clears_no_coupling(delay_seconds, seed):
+    rng, pairs = random.Random(seed), list(itertools.permutations("abcd", 2))
+    couplings = [build_coupling(pair, rng.choice((-800, 800)) * 25 ** rng.random()) for pair in pairs]
+    model = ChannelModel(1, own_gain=300, time_constant_seconds=30, delay_seconds=delay_seconds)
+    scenario = build_scenario("abcd", couplings, model=model, settings=Settings(min_effect=200))
+    verdicts = IdealSweep(scenario, seed).run_rounds()
+    assert all(verdicts[pair].coupled for pair in pairs)

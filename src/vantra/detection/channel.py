@@ -22,6 +22,9 @@ CERTAIN_SCORE = 6.0  # A response of more is clearly not zero.
 # these limits: three time constants for a pulse, and two each for settling and both references.
 BOUNDS_PER_HOLD = 9
 DEFAULT_BOUND_RANGE_SECONDS = (120.0, 300.0)
+# Responses that make up a noise unit are at least this multiple of it: a pulse at every second reading adds
+# 0.71 of its size, and a lag halves that. Testing for them gets them fitted, which corrects the unit.
+MAX_UNSETTLED_MULTIPLE = 2.0
 
 
 class ChannelState:
@@ -61,7 +64,16 @@ class ChannelState:
 
     @property
     def min_effect(self) -> float:
-        return self.configuration.min_effect_absolute or self.settings.min_effect * self.model.noise.unit
+        noise, multiple = self.model.noise, self.settings.min_effect
+        multiple = min(multiple, MAX_UNSETTLED_MULTIPLE) if noise.is_unsettled else multiple
+        return self.configuration.min_effect_absolute or multiple * noise.unit
+
+    @property
+    def needs_settled_readings(self) -> bool:
+        """Whether responses that make up the noise unit could lie below `min_effect`."""
+        return (
+            not self.configuration.min_effect_absolute and self.settings.min_effect > MAX_UNSETTLED_MULTIPLE
+        )
 
     @property
     def period_seconds(self) -> float:

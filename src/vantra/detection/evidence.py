@@ -127,6 +127,7 @@ class NoiseModel(msgspec.Struct, array_like=True):
     is_unexplained: bool = False  # A hold was noisier than any known neighbor explains.
     # The last unit, of any sweep, that was measured while the coupled neighbors held.
     reference_unit: float = 0.0
+    is_unsettled: bool = False  # Decaying responses may make up most of `unit`; see `raw_scale.is_unsettled`.
 
 
 class ChannelModel(msgspec.Struct, array_like=True):

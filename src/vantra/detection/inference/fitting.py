@@ -15,9 +15,9 @@ from msgspec.structs import replace
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import LOOK_DTYPE, ChannelModel, Segment
 from vantra.detection.inference import calibration, neighbors, noise_unit
-from vantra.detection.inference.raw_scale import measure_raw_scale
+from vantra.detection.inference.raw_scale import is_unsettled, measure_raw_scale
 from vantra.detection.signal.design import subtract_curves
-from vantra.detection.signal.lines import find_lines
+from vantra.detection.signal.lines import drop_transients, find_lines
 from vantra.detection.signal.noise import is_red
 from vantra.detection.signal.regression import SegmentFit, share_lines
 
@@ -83,7 +83,7 @@ class _Fitter:
         line_count = len(noise.lines)
         if is_due or noise.lines:  # A frequency must fit the newest hold too.
             self._find_lines()
-        if is_due or len(noise.lines) > 2 * line_count:
+        if is_due or not line_count / 2 <= len(noise.lines) <= 2 * line_count:
             self.fit_noise()
         for fit in self.fit_segments([segment]):
             neighbors.update_holds(channel, fit)
@@ -114,8 +114,11 @@ class _Fitter:
         return self._count_readings() >= growth * noise.fitted_count
 
     def _find_lines(self) -> None:
-        segments = [subtract_curves(x, self.model.neighbors) for x in self.model.segments]
-        self.model.noise.lines = find_lines(segments, self.channel.period_seconds, self.model.noise.unit)
+        model, own_lag, unit = self.model, self.channel.own_lag, self.model.noise.unit
+        segments = [
+            drop_transients(subtract_curves(x, model.neighbors), own_lag, unit) for x in model.segments
+        ]
+        model.noise.lines = find_lines(segments, self.channel.period_seconds, unit)
 
     def fit_noise(self) -> None:
         noise = self.model.noise
@@ -131,6 +134,7 @@ class _Fitter:
                 self._fits = {}
             if abs(math.log(noise.scale / previous)) < math.log(MAX_SCALE_RATIO):
                 break
+        noise.is_unsettled = is_unsettled(self.channel)
         noise.fitted_count, noise.is_stale, self.is_refit = self._count_readings(), False, True
 
 

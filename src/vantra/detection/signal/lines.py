@@ -10,7 +10,7 @@ from scipy.ndimage import uniform_filter1d
 from vantra.detection.evidence import Segment
 from vantra.detection.signal.design import LINE_COUNT, compute_median
 from vantra.detection.signal.own_lag import PREWHITENING
-from vantra.experiment.lag import FloatArray
+from vantra.experiment.lag import FloatArray, Lag
 
 FALSE_LINE_PROBABILITY = 1e-3
 # The noise level is estimated in this many bands, and the lowest eighth of the first is left to the drift.
@@ -36,10 +36,26 @@ def _list_aliases(powers: FloatArray, best: int, radius: int) -> FloatArray:
     return np.asarray((indexes + offsets)[is_peak][np.argsort(-peak[is_peak])[:BAND_COUNT]])
 
 
+def drop_transients(segment: Segment, own_lag: Lag, unit: float) -> Segment:
+    """Return `segment` without the readings at which one of the loop's own transients exceeds `unit`.
+
+    A converged tuner starts every hold with the same transient, so evenly spaced holds turn it into lines.
+    """
+    times, values = segment.get_readings()
+    is_settled, sizes = np.ones(len(times), bool), np.abs(values - compute_median(values)) / unit
+    for start in segment.transient_starts:
+        if (first := times.searchsorted(start + own_lag.delay)) < len(times):
+            end = times[first] + own_lag.time_constant * math.log(max(sizes[first], 1.0))
+            is_settled &= (times < start) | (times >= end)
+    return segment.select_readings(is_settled)
+
+
 def find_lines(segments: Sequence[Segment], trial_seconds: float, unit: float) -> list[float]:
     """Return the frequencies in hertz, from the strongest line down."""
     parts, span = [], MAX_SPAN_TRIALS * trial_seconds
-    segments = [segment for segment in segments if segment.start >= segments[-1].start - span]
+    segments = [x for x in segments if x.start >= segments[-1].start - span and x.reading_count > 2]
+    if not segments:
+        return []
     for segment in segments:
         times, values = segment.get_readings()
         changes = values[1:] - PREWHITENING * values[:-1]
