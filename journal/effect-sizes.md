@@ -88,3 +88,8 @@ is about 350 s, and 110 pairs stayed open. With exploring tuners, 4030 decided e
 
 A cleared pair's baseline was the median reading of the newest hold, which a subtracted neighbour's exploration shifted by up to half of its effect.
 The fitted ramp also extrapolated it to the last reading. A neighbour that explores without a log still shifts it.
+
+## The sign beside an opposite slow part
+
+A random walk imitated an opposite slow part, and a confirmed effect of -2.4 was reported as 1.3 with an error of 2.2. The median is now taken over the sign that the response showed,
+unless the posterior excludes that sign by three standard errors. A response of 20 with a slow part of -60 is still sized at -40.

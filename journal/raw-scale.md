@@ -53,10 +53,25 @@ responses also hide the own lag.
 The two changes were not run separately. On eight kinds of `benchmarks/false_alarms.py` (`--pairs 24000 --first-seed 32000`), misses went from 4.3% to 3.7%,
 the cost from 7.0 to 7.1 hours a loop, and CPU time from 735 to 720 s.
 
-## Left
+## Channels that never settle
 
 Eleven of those 12 couplings were cleared, all with `min_effect` 50 on lagged channels whose every neighbour is coupled at 200 to 5,000 noise units. Such a channel
 never settles between pulses of one trial, so no change is free of a response.
+
+Responses that make up a unit are a few of those units large. A test at the default `min_effect` therefore finds them, and fitting them corrects the unit. A channel is now tested at
+2 units while its changes between edges predict each other, as those of a decay do. Smooth noise does so too, which is why this lowers `min_effect` and not the unit.
+
+The 100 dense fleets have 2 to 6 loops, time constants of 10 to 90 s, `min_effect` from 10 to 200, and every pair coupled at 4 to 100 times that. The 24 sparse ones have six kinds of signal and
+`min_effect` 20. These seeds were used for tuning, and each row adds to the one before.
+
+| change | cleared, of 1,030 | held hours: dense | sparse |
+| --- | --- | --- | --- |
+| None (8e78773) | 175 | 573 | 140 |
+| That test, and a channel without a calibration may still withdraw a clearance | 7 | 700 | 224 |
+| With `min_effect` above 2, an uncalibrated channel's hold starts with 12 more readings | 1 | 699 | 152 |
+
+Without the withdrawal, a test stayed cleared at an estimate of 268 with an error of 2. Applying the test only to calibrated channels cleared 20, and saved nothing.
+42 of 339 channels still end with over twice their true unit, against 124.
 
 ## The cost of 400 loops, with all changes up to a910318
 

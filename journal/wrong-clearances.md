@@ -1,4 +1,4 @@
-# Four causes of wrong clearances
+# Causes of wrong clearances
 
 Figures are from tuning seeds, one change at a time against e1d12f9, unless they say otherwise. A combination is one of
 `benchmarks/signal_combinations.py`, with 36 couplings of exactly `min_effect` per fleet.
@@ -66,7 +66,7 @@ couplings were cleared before and 16 after, for 8% more held time. A channel's o
 Reactive tuners with strong lagged neighbours are not fixed. Fleets of 16 and 20 loops missed 16 of 288 marginal couplings before these changes
 and 21 of 360 after them, with right units, so the reported 13% was wrongly taken for chance. Four fleets of 30 loops at 9720fa6 then
 had 15 misses per 104 marginal couplings (seeds 960000 to 960003). In the first two, the units were right, and the first estimates
-of the marginal couplings had an error with a deviation of 1.17, against 0.90 for uncoupled tests. The cause is unknown.
+of the marginal couplings had an error with a deviation of 1.17, against 0.90 for uncoupled tests. "Refits" below has the cause.
 
 ## Silent neighbours above the held limit
 
@@ -83,9 +83,43 @@ On 5,040 such couplings in fleets without shifts, 230 and 206 were missed.
 Eight contract cases at their smallest size (five slow or delayed ones, `control`, `beside_excluded` and `variance`; seeds 100 to 105)
 missed 45 of 2,880 at e1d12f9 and 46 at 9720fa6, which held them for 2% longer.
 
+## Refits
+
+These figures are against 8e78773. Five fleets of `strong_lagged_neighbors`, with reactive tuners and a tenth of the pairs marginal, cleared 53 of 435.
+
+We first suspected a bias. Injecting `min_effect` into 3,708 recorded first looks put 6.0% of the estimates over 1.6 standard errors too low, partly because
+the response caused a level shift that another sender claimed. Letting any sender claim a shift that a response could replace
+([replaceable-shifts.diff](replaceable-shifts.diff)) left 5.1%. But 3.2% were cleared either way, because the other lags already claim such a shift. It was dropped.
+
+The excess was in later decisions. The margins spend nearly the whole budget, and assume that each decision adds a quarter of the information. Here a marginal test
+is decided 13 times, mostly after a refit of the curves or the unit, or in another receiver's retest. Such decisions moved the estimate without lowering
+its error, and made 29 of the 45 later clearances.
+
+| rule | cleared, of 435 | held time of sparse fleets |
+| --- | --- | --- |
+| Before | 53 | |
+| An estimate must be nearer to 0 than to `min_effect` | not run | +8% (7 fleets of 400 loops) |
+| The last margin is 2.8, not 2.4 | 45 | +5% (6 fleets of 100 loops) |
+| **A decision without that information needs half a standard error more** | 36 | +1% (the same) |
+
+The two rejected rows also had an early form of the change to the shifts, which by itself cost nothing. The chosen row held the five dense fleets 10% longer.
+Three limits were added to it after these runs, each prompted by a test that failed:
+
+- The added margin falls linearly as the information grows by up to a quarter.
+- It does not apply to a coarse sensor, whose retests add what its level allows. On 12 fleets of 8 loops, it cleared 9 of 132 there instead of 15, but left 46 pairs undecided instead of 27.
+- It keeps no estimate open that is within one standard error of 0.
+
+Three failed trains discard a test's looks, and its next look then had the first margin again. That cleared a coupling measured at 13 standard errors. It now has the last margin.
+
+## Transients that pass for spectral lines
+
+Combination 6081 has a cycle of 600 s, and holds as long. A converged tuner starts every hold with the same transient, so the search found the rounds' period of 1,450 s and
+its harmonics. They took all six lines, and displaced the cycle. When lines vanished, the spectrum was not fitted again, so nothing described the cycle for up to two days.
+
+The search now omits transients, and losing half of the lines refits the noise. With only that, three fleets cleared 7 of 108 couplings instead of 11, left no pair undecided instead of 26,
+and took 1,275 held hours instead of 1,995.
+
 ## Left
 
-- At 9720fa6, a cleared pair that reopened and was then abandoned kept its verdict beside the reason. With a quantum of 30 noise
-  units, that happened in one or two of four fleets, once to a real coupling.
-- Combination 6081 (a cycle, shifts, a stuck sensor, a lag of 30 s and holds of 600 s): 10 of 108 cleared, and 8 without a verdict.
+- In 6081, first estimates still have a deviation of 1.35 stated errors.
 - With spectral lines and holds of under ten readings, the scale can be half the unit, which understates errors.
