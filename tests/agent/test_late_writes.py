@@ -108,3 +108,13 @@ async def test_no_hold_continues_a_late_neutral_that_landed_during_a_pause():
     await asyncio.sleep(60)
     assert plant.list_values(since=HOLD_END + 500) == [NEUTRAL, TUNED]
     assert harness.service.list_observations()[-1].abort_reason is VoidReason.ACTUATOR_ERROR
+
+
+@use_virtual_time
+async def test_no_hold_starts_while_an_earlier_write_may_still_take_effect():
+    harness = await start_harness(plant=DelayingPlant(HOLD_START + 2700), max_apply_seconds=3000)
+    harness.service.assign_round()
+    harness.service.assign_round(round_id=2, hold=(HOLD_START + 2400, HOLD_START + 2900))
+    await sleep_until(HOLD_START + 2600)
+    assert harness.plant.list_values(since=HOLD_END + 500) == []
+    assert harness.service.list_observations()[-1].abort_reason is VoidReason.ACTUATOR_ERROR

@@ -230,6 +230,8 @@ class LocalHold:
             return VoidReason.ACTUATOR_ERROR
         if self._actuator.list_late_writes(self._tuner.values_changed_at):
             return VoidReason.ACTUATOR_ERROR  # The loop may have been at neutral for an unknown time (P7).
+        if context.now < self._actuator.resolution_time < math.inf:
+            return VoidReason.ACTUATOR_ERROR  # That write could split the hold in two, without a rest (P7).
         if problem := find_hold_problem(context, self._loop.get_neutral_values()):
             context.warnings.append(f"refused the hold of round {self.round_id}: {problem}")
             return VoidReason.LOCAL_LIMIT

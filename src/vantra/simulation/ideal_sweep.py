@@ -64,7 +64,8 @@ class IdealSweep:
             if (plan := self.plan_round()) is None:
                 break
             self.analyze_holds(self.execute_round(plan))
-        return {(v.sender, v.receiver): v for state in self.states.values() for v in state.verdicts}
+        verdicts = (verdict for state in self.states.values() for verdict in state.verdicts)
+        return {(x.sender, x.receiver): x for x in verdicts if not x.is_withdrawn}
 
     def plan_round(self) -> RoundPlan | None:
         self._round_id += 1
