@@ -10,6 +10,13 @@ from vantra.simulation.ideal_sweep import IdealSweep
 TRIAL_SECONDS = 15.0
 MAX_TRIAL_COUNT = 100_000
 SETTLING_SECONDS = 1500.0  # Every step response is 1 from then on.
+STEP_RESPONSES = {
+    "moving_average": lambda t: np.minimum(t / 300, 1),
+    "rejected": lambda t: 1 + 2 * np.exp(-t / 60),
+    "inverse": lambda t: 1 - 2 * np.exp(-t / 45),
+    "two_parts": lambda t: 1 - np.exp(-t / 120) / 2,
+    "oscillating": lambda t: 1 - np.exp(-t / 90) * np.cos(2 * np.pi * t / 120),
+}
 
 
 class LinearPlant:

@@ -3,20 +3,13 @@
 import numpy as np
 import pytest
 
-from tests.detection.linear_plant import TRIAL_SECONDS, create_sweep
+from tests.detection.linear_plant import STEP_RESPONSES, TRIAL_SECONDS, create_sweep
 from vantra.detection.signal.own_lag import OwnLag
 from vantra.detection.signal.own_shape import learn_own_shape
 from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.lag import Lag
 from vantra.simulation.scoring import exceeds_rate
 
-STEP_RESPONSES = {
-    "moving_average": lambda t: np.minimum(t / 300, 1),
-    "rejected": lambda t: 1 + 2 * np.exp(-t / 60),
-    "inverse": lambda t: 1 - 2 * np.exp(-t / 45),
-    "two_parts": lambda t: 1 - np.exp(-t / 120) / 2,
-    "oscillating": lambda t: 1 - np.exp(-t / 90) * np.cos(2 * np.pi * t / 120),
-}
 TIMES = (np.arange(100) + 0.5) * TRIAL_SECONDS
 OWN_PULSES = np.array([[330.0, 450.0], [750.0, 870.0]])
 NEIGHBOR_PULSES = np.array([[465.0, 585.0], [885.0, 1005.0]])
