@@ -80,6 +80,8 @@ sessions were out for 3.7, 3.9 and 3.5 s on the three nodes, against 6.6 to 6.8 
 
 ## What remains
 
+- A campaign of 1,500 loops (seed 852, 53ef262) on 8 cores **failed the check of failovers** in one of nine faults. Two earlier pauses had left 1,192 agents on the third node.
+  After its pause, they had all closed their connections within 4.7 s, but 89 needed over 5 s for a new session, at most 5.15 s. An idle agent's 4.4 s leave little time for that many handshakes.
 - On pinned cores, 300 to 400 handshakes take 2 to 3 s. A campaign there without restarts before its faults also had sessions
   out for over 5 s in 5 of 12 faults, at most 6.7 s.
 - Reads are measured on every other node, so a node that does not listen yet counts. Start-up is now mostly Python's imports.

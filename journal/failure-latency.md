@@ -46,7 +46,7 @@ Faster releases removed nine in ten of the denials. What did not improve:
 - **More saves are slow.** Over 1% of a round's saves now take more than 0.5 s. That fits the 0.5 s after which another node
   [stands in](../docs/storage.md#evidence) for a silent holder of evidence, but [most of it is a difference in counting](#the-slow-saves). The save of over 10 s was not traced, and may have
   been in progress on the paused node.
-- **The first lease comes about 13 s later.** The cause was not traced. The round as a whole is no longer.
+- **The first lease comes about 13 s later.** [Each receiver took three requests](#the-opening). The round as a whole is no longer.
 
 On separate machines, e847266 had voided 38% to 70% in this set-up, so one machine understates the collapse.
 
@@ -71,4 +71,81 @@ Now the timer runs through all attempts. So we repeated the runs with a log of e
 The first run of c4c6f4a exceeded its timeout of 330 s and has no result. During it and the second run of e847266, the virtual machine lost about a quarter and a seventh of its CPU time to other guests.
 
 Of the 112 and 100 saves above 0.5 s, 69 and 88 began within 2.5 s of the pause, and waited mostly for etcd's election. The others waited about 0.5 s for their evidence, while
-agents reconnected or the node returned. Nothing was changed for them. The later first lease remains, and the p99 of grants is well above that of 09d2d10; neither was traced.
+agents reconnected or the node returned. Nothing was changed for them. The next two sections trace the later first lease and the higher p99 of grants.
+
+## The opening
+
+We suspected the detector, but opening a receiver computes for only about 2 ms. Since evidence left etcd, each also took two peer requests and
+a transaction, one receiver after another. Batches of 16 now share all three. With `--rounds 0 --delays 10`, alternately:
+
+| | 09d2d10 | 8e78773 with the batches |
+| --- | --- | --- |
+| Seconds to the first lease | 41.5, 40.6, 40.1 | 28.4, 26.9, 25.4 |
+| CPU seconds until then: workers | 142, 141, 147 | 104, 97, 94 |
+| etcd | 98, 94, 98 | 52, 48, 47 |
+| Read p99 in the first 10 s, ms | 41, 44, 44 | **115, 115, 90** |
+| Grant p99 around the pause, ms | 761, 307, 70 | 235, 72, 614 |
+
+The workers no longer wait for requests, so reads are slower while the opening lasts.
+
+## The slow grants
+
+The last row shows that there was no regression: both versions have slow and fast runs, and three runs were too few. Our first guesses were a different plan,
+but it is identical, and etcd's election. By time of request, the slow grants came 4.5 to 7 s after the pause, in four of six runs, and were about a quarter of the
+requests: one of four workers. That fits a worker that takes over as the leader and loads the sweep. A node of two workers now has a planner process too,
+for 0.12 to 0.35 GB. The three runs below have no such stall. The change was not measured by itself.
+
+## Bursts of handshakes with etcd
+
+In a burst, each request without an idle connection opened one, up to 128 mutual TLS handshakes in a worker. An emergency stop's own commit waited for them.
+We sent 130 reads, each followed by a write, through a new client of three local members, and one more commit 5 ms later:
+
+| handshakes at a time | that commit, ms | the whole burst, ms |
+| --- | --- | --- |
+| No limit | 273, 265, 328 | 592, 481, 668 |
+| 4 | 145, 96, 160 | 240, 208, 416 |
+| 2 | 204, 67, 233 | 269, 140, 425 |
+| 1 | 153, 73, 75 | 198, 259, 219 |
+| **2, and a separate pool for writes** (run after the others) | 31, 28, 25 | 231, 302, 307 |
+
+A waiting request takes the first connection that becomes free. With a limit of 1, one lost packet would stop the pool's growth.
+
+## The load per worker of 40,000 loops
+
+[docs/scale.md](../docs/scale.md#the-load-per-worker-of-40000-loops) has the options. A worker's two reads of the map's heads could start together and block the next for 30 ms,
+which was most of a read's p99. They now start 15 ms apart. The versions ran alternately, and also differ in their stored records and compactions.
+The first run of 8e78773 exceeded its timeout of 370 s while other guests took the machine's time.
+
+| median interval's p99, ms | 8e78773 | a879bc6 |
+| --- | --- | --- |
+| Grant | 20, 20 | **50, 35, 30** |
+| Save | 60, 60 | 60, 50, 50 |
+| Read | 38, 37 | 40, 31, 33 |
+| Seconds to the first lease | 58, 57 | 41, 36, 36 |
+
+Both versions meet the targets here, so this does not reproduce the misses on separate machines. Both miss them in the 10 s in which all observations arrive, which was not changed.
+The largest node had 4.0 and 4.3 GB, against 3.9, 4.5 and 4.3. A run ends during the second round's planning, so those are not its peak.
+
+## e847266 and c69db13
+
+The method is that of the first section, with seed 853 and 10 cores for the load. The run with 1,000 readers used the other 10 cores at the same time.
+
+| | e847266 | c69db13 |
+| --- | --- | --- |
+| Void experiments | 25.8%, 25.9%, 22.2% | 7.0%, 6.2%, 7.5% |
+| First pause: grant, p50 | 31, 20, 21 | 24, 24, 22 |
+| Grant, p99 | 502, 1,322, 1,500 | 90, 108, 99 |
+| Grant, slowest | 773, 1,654, 1,755 | 318, 340, 372 |
+| Requests for a grant without any answer | 56, 59, 127 | 51, 61, 61 |
+| Release, p99 | 5,610, 6,013, 4,900 | 945, 951, 907 |
+| Second pause: save, p99 | 2,000, 5,000, 5,000 | 1,000, 1,000, 1,000 |
+| Observations a second, in the middle 80% of the saves | 109, 120, 107 | **97, 93, 95** |
+| The same per busy core of the nodes | 14.9, 17.7, 14.7 | **11.8, 11.4, 11.5** |
+| The detector's CPU time for each | 32, 28, 33 | **45, 47, 47** |
+| Median interval's read, p50 / p99 | 7 / 32, 6 / 26, 6 / 25 | **14 / 61, 14 / 50, 16 / 70** |
+| Seconds to the first lease | 27.6, 25.2, 26.8 | 25.0, 23.7, 24.4 |
+| Largest node, GB | 3.0, 2.6, 2.6 | 2.1, 2.1, 2.4 |
+| 1,000 readers: void experiments | all; two runs did not finish within 310 s | none |
+| Reads a second | 415, 508, 476 | 588, 544, 552 |
+
+The [capacity in real time](overload.md#capacity-in-real-time) stays at about 100,000 loops, since its limit is the rate of agents' handshakes.

@@ -57,3 +57,15 @@ The versions ran side by side, three times, and the changes were measured togeth
 
 With its agents connected and no round yet, the worker had about 245 MB, so the growth fell by 44%. Four workers save 0.5 GB. If the share holds for the
 long run's 1.8 GB on a node that does not plan, they save 0.8 GB. Neither brings 10.2 GB to 8, and **40,000 loops were not measured again**.
+
+## The planner's temporary arrays
+
+On a node of four workers with 2,000 TLS connections each, the workers stayed between 305 and 345 MB from round 2 to round 5. Only the planner had large peaks.
+It now reads, groups and sizes requests in batches. For the first round of 40,000 loops (seed 811), its peak resident size fell from 2,148 to 1,797 MB,
+with an identical plan and 23 instead of 21.5 CPU seconds (one run each). About 850 MB are the requests and their tables.
+With the workers' savings, that leaves an estimated 9.0 to 9.3 of the 10.2 GB, before etcd's smaller file. It was not measured with 40,000 agents.
+
+## A public way to release the TLS buffers
+
+`api/tls_buffers.py` reaches the buffer through an undocumented attribute of uvloop, which has no option for its size. We tried the fixed `M_MMAP_THRESHOLD` of 128 KB
+in a small server with 2,000 connections. After 3,000 reconnections and trims it had 373 MB, against 184 without any measure and 161 with that module (one run each). So the module stays.
