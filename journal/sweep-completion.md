@@ -70,6 +70,16 @@ Seed 208 cost 2,285 and 2,799, and left 11 and 126 pairs after a week. In the se
 | Eight times the annealing moves | 0.94 to 1.01 on 7 fleets, 0.99 on average, for about 10% more CPU time |
 | A third of the urgency | 0.95, 1.01 and 1.02 |
 
+## Result on unseen seeds
+
+| | before | 4746d02 |
+| --- | --- | --- |
+| Varied seeds 701 to 732 (before: d7f2197): cost over the fair bound | 2.80 | 2.85 |
+| The same: couplings not found; false detections | 102; 9 | 68; 6 |
+| `--exact-effects`, seeds 701 to 703 (before: a910318): mean held loop-hours | 1,958 | 1,973 |
+
+Both costs miss their targets, of 2.8 and of e847266's 1,952. The runs include all changes to the detector between those commits.
+
 ## Left
 
 - Bursts during a pulse still count as a possible response and not as noise. On seed 205, twelve channels with recorded noise had at most

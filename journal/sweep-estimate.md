@@ -60,6 +60,21 @@ assumed couplings of the rest of the fleet now count too.
 On 12 varied fleets, the ratio fell from 0.41 to 1.45 (7 within 25%) to 0.42 to 1.27 (3 within 25%). The error had been hiding part of the cost of
 dense couplings and dirty signals, which no fleet file shows.
 
+## The model's error and the plant's
+
+We suspected that the dry run no longer described the planner. So we swept whole varied fleets twice at 8e78773 with `IdealSweep`: with their
+own plant, and with the assumed one. `benchmarks/varied_fleets.py --assumed-plant` does the same with whole simulations.
+
+| held loop-hours; seed | 201 | 202 | 203 | 204 | 205 | 206 | 207 | 208 | 209 | 212 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Estimate | 1,790 | 1,376 | 708 | 1,498 | 1,202 | 560 | 1,197 | 986 | 1,262 | 407 |
+| Assumed plant | 1,867 | 1,365 | 588 | 1,456 | 1,138 | 454 | 994 | 956 | 1,079 | 305 |
+| Own plant | 2,633 | 1,084 | 1,162 | 2,717 | 2,505 | 506 | 1,927 | 2,285 | 2,846 | not run |
+
+On the assumed plant the estimate is 0.96 to 1.33 times the cost, and within 25% on 9 of 10. The same fleet file costs 0.8 to 2.6 times as much with
+its own plant, so no estimate from that file can be within 25% of both. A harder assumed plant would only move the error to the 400-loop fleet,
+which is already overestimated by a fifth. Sampled resources of 16 members gave 0.86 to 1.00 on three fleets in 2.5 times the time, and were not adopted.
+
 ## Bounds
 
 A plan's bounds are enforced, so a tight one leaves pairs undecided. Hold time is bounded at 4 times the estimate
