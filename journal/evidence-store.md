@@ -76,10 +76,47 @@ and 47 KB when the next one comes 100 s later, as in the large run. With a reten
 | Level 6, and tests stored by column | 3,584; 5,037 | Too little for another layout. |
 | Compressed gains in the demand | 0.6 KB less in each demand | The planner of e847266 could not read them during an upgrade. |
 
-That should lower the peak to about 42 KB (calculated), so **the target of 25 KB is still missed**. The documented retention of 90 s alone keeps a whole round's saves at that speed.
-Meeting it needs verdicts outside the rewritten record, which is a new stored format, and more frequent compactions, which [delay saves](overload.md#changes).
+That should lower the peak to about 42 KB (calculated). The retention of 90 s alone keeps a whole round's saves at that speed.
 
 At 368b2cc, the current keys of varied seed 12 peaked at 14.0 KB a loop in the first sweep. The detector has changed too since the 15.7 KB above.
+
+### Early compactions and verdict parts
+
+We recorded the writes of simulated sweeps, and replayed them at speed 40 on a model of etcd's page splits and merges. In the four cases that we also replayed on
+etcd, it was within 3%. These are the model's peaks in KB a loop, for a first sweep; a second one, in part. All rows keep 10 to 15 s of history.
+
+| layout | 100 loops, seed 811 | 400 loops, seed 811 | varied seed 12 |
+| --- | --- | --- | --- |
+| Unchanged | 27.2; 30.4 | 29.3; 31.2 | 28.9; 39.8 |
+| Compressed demands, and verdicts in one key of their own | 25.4; 30.2 | 26.2; 27.2 | 27.7; 37.3 |
+| **The same in two keys, filled in the order of decisions (chosen)** | 21.0; 31.8 | 22.2; 29.2 | 28.7; 38.0 |
+| Three keys | 20.6; 31.2 | 21.5; 27.1 | 28.8; 37.2 |
+| Six keys | 22.8; 32.6 | | 30.4; 38.4 |
+
+Each key costs every read a lookup, so we chose two. A second sweep gains nothing at its peak, because its first rounds replace verdicts in every key.
+These were modelled or measured on the recorded values, and not built:
+
+- Keys that keep replaced verdicts until half are outdated: within 2 KB of the chosen layout.
+- Verdicts by column and byte plane: 8% to 10% smaller. LZMA: 12%, for 0.8 ms a save. We had expected a third; a verdict's 78 bytes are mostly tokens, times and estimates.
+- Traces by byte plane and in single precision: 2.4 KB less on varied seed 12, which would still miss the target.
+- Values cut to half a page: 1 to 1.5 KB less, for several more keys a save. Sorting a transaction's writes by size: under 1 KB in a first sweep, up to 2.6 KB in a second.
+
+The pages are 1.5 to 1.75 times their content, because etcd appends in the order of revisions, and merges a page only below a quarter full.
+
+**The retention** could not simply be shortened: e847266 promises a cursor 5 minutes, or 90 s on a large store. So long reads write a pin, and only a
+store without one is compacted early. A pin expires by the compactor's own samples of revisions, and needs no clock. The trigger is relative growth, so an
+idle store keeps its history, and a paused node's watches then resume without a reload. A large store is still compacted only once a round, because that delays grants.
+
+`benchmarks/store_pages.py` ran 2,000 loops (seed 812) at d40bae8 for 20 minutes, to 93% of the pairs. The peak was 19.5 KB, against 83 before on seed 811.
+A second run had the compactor's size threshold divided by 20 and its read rate by 10, to stand for 40,000 loops. It stayed within 23.8 KB for ten rounds, and reached **28.7 KB** in
+the eleventh, which decided a fifth of all pairs at once.
+
+The [replays on etcd](../docs/storage.md#measurements) at c69db13 are 3 to 6 KB above the model: 25.8 KB on a new seed of 400 loops, and 32.0 on varied seed 12.
+They have a later detector, and also the heartbeats and other small writes that the model omitted. So **the pages still miss the target**. Varied seed 12 keeps 30 KB
+of pages for 14 KB of keys after its sweep, which only a defragmentation would reduce.
+
+At the first version of these changes, 300 fault schedules (seeds from 960000) had no violation, and the upgrade from e847266 passed (16 loops, seed 851).
+So did 100 schedules (from 961000, at d40bae8) whose store was compacted every 5 s instead of 120.
 
 ## Throughput
 
