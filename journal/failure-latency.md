@@ -148,4 +148,9 @@ The method is that of the first section, with seed 853 and 10 cores for the load
 | 1,000 readers: void experiments | all; two runs did not finish within 310 s | none |
 | Reads a second | 415, 508, 476 | 588, 544, 552 |
 
+**The slower reads here, and the slower grants of the previous section, were not traced.** We suspected etcd's threads: a node now counts only the cores that it may use,
+so one pinned to four runs 2 instead of 8. We ran c69db13 with and without `GOMAXPROCS=8`, alternately three times, for the first 20 to 30 s of leases and without a pause.
+An interval's p99 of reads was 26 to 38 ms with 8 threads, and 28 to 35 with 2. That of grants was 15 to 100 (median 15), and 15 to 50 (median 25).
+So the threads may explain part of the grants, but not the reads at that stage. The saves and the pauses were not compared. With 2 threads, a run took 6% less CPU time.
+
 The [capacity in real time](overload.md#capacity-in-real-time) stays at about 100,000 loops, since its limit is the rate of agents' handshakes.
