@@ -71,7 +71,8 @@ The 100 dense fleets have 2 to 6 loops, time constants of 10 to 90 s, `min_effec
 | With `min_effect` above 2, an uncalibrated channel's hold starts with 12 more readings | 1 | 699 | 152 |
 
 Without the withdrawal, a test stayed cleared at an estimate of 268 with an error of 2. Applying the test only to calibrated channels cleared 20, and saved nothing.
-42 of 339 channels still end with over twice their true unit, against 124.
+42 of 339 channels still end with over twice their true unit, against 124. On 100 new fleets, 4746d02 cleared none of 1,008.
+In one of them, the equations of a delayed member lost all precision, and a suspect was sized at 1e36 for a time.
 
 ## The cost of 400 loops, with all changes up to a910318
 

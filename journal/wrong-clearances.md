@@ -109,6 +109,8 @@ Three limits were added to it after these runs, each prompted by a test that fai
 - It does not apply to a coarse sensor, whose retests add what its level allows. On 12 fleets of 8 loops, it cleared 9 of 132 there instead of 15, but left 46 pairs undecided instead of 27.
 - It keeps no estimate open that is within one standard error of 0.
 
+On 16 new fleets with 3% marginal pairs, the final rule missed 37 of 416 (4746d02), and 12 of 104 on four with exploring tuners. It still leaves little slack.
+
 Three failed trains discard a test's looks, and its next look then had the first margin again. That cleared a coupling measured at 13 standard errors. It now has the last margin.
 
 ## Transients that pass for spectral lines
