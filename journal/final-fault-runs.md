@@ -174,19 +174,18 @@ In 930814, a second writer overwrote the first step of a rise while the agent pa
 and lost its state. The plant saw two pushes and the planner counted one, so a day had 49 against a limit of 48. f102559 voids such a push.
 The schedule still failed, because the check left a first step of zero duration out of its token's pulses. Since 390dffc it passes, and it still fails without f102559.
 
-936936 is open, and repeats at a910318. After a restore and 35 rounds, the sweep gave up qos-4 -> batch-8, whose true effect is 1.7 noise units.
-Its receiver has three other couplings, of 1.6 to 9.5 units. The cause was not traced.
+936936 repeats at a910318. After a restore and 35 rounds, the sweep gave up qos-4 -> batch-8, whose true effect is 1.7 noise units.
+Its receiver has three other couplings, of 1.6 to 9.5 units. It [passes since d670ea8](sweep-completion.md).
 
 ## One machine, at commit b66ed9b
 
-The run with seed 840 is in [the promises](../docs/promises.md#measured-on-one-machine). Its 8 cores were reserved, and the other 24 were overloaded.
+The run with seed 840 had 45 faults, 116,746 reads and 3,621 leases, and broke none of P1 to P7. Its 8 cores were reserved, and the other 24 were overloaded.
 Of the 216 couplings above `min_effect`, 21 were still open at the end, and 3 of 2.2 to 2.6 noise units were cleared.
 
 **Failover failed under `partition-inbound`, on each of the three nodes**, with 6.6 to 6.8 s until the last agent had a new session. On node 1, 106 of 231 agents took
 over 5 s. They closed the old connection after 0.9 to 6.7 s, and had a new one about 0.1 s later, so the delay is in the detection.
 Since 19887d4 an idle agent waits 4.4 s after the last frame, which matches the 4.55 s after a pause. The difference of 2.3 s suggests that the node
-sends for that long after it stops receiving; the frames were not examined. The timeout could start at the last proof that the node hears the agent, or be shorter. Both cost more pings,
-and neither was measured on a large fleet, so this is open.
+sends for that long after it stops receiving; the frames were not examined. f5ed358 [fixes it](failover.md#a-node-that-sends-but-does-not-receive).
 
 | voids | `late_push` | `late_grant` |
 | --- | --- | --- |
@@ -212,3 +211,40 @@ Each had `--loops 16` and `--speed 120`, on four overloaded cores.
 
 In the aborted run, the upgraded node refused an operator's read with HTTP 503 after 4 s, while it answered 71 later reads. Each operator's read went to the front
 of the admission queue, so the oldest one starved while the limit was binding. a910318 admits them in order, and the run was repeated with the same seed and load.
+
+## Real processes, at commit c69db13
+
+[The promises](../docs/promises.md#measured-on-real-processes) have the results. Every check passed in both campaigns.
+
+The run at d7f2197 had asked too much of its machines, and lost its history. This time the fleet had 120 loops at speed 50, the run ended with its last fault, and
+the driver saves the history after an error. A rehearsal in network namespaces (795b47a, seed 850, speed 40) passed, but showed two gaps: no coupling was confirmed in its 7.6 plant hours,
+and two partitions hit a node that had no agents. So the fleet got fewer neighbours per loop, and the schedule was the first from seed 861 in which no node fails twice in a row.
+That kind of fleet also passed all 42 faults on one machine (01ad25d, seed 851).
+
+| voids | `late_push` | `late_grant` |
+| --- | --- | --- |
+| Separate machines, of the sweep's 2,447 experiments | 3 (0.1%) | 230 (9.4%) |
+| The same, of 1,372 lease requests outside faults | 1 | 4 |
+| One machine, of the sweep's 4,410 experiments | 7 (0.2%) | 378 (8.6%) |
+| The same, of 889 lease requests outside faults | 5 | 1 |
+
+The power loss followed 590 acknowledged writes and 247 verdicts, and lost none. The first read succeeded 14 s after the restart, and all agents were back after 20 s.
+It was not entered as an injection, so no check made an exception for it.
+
+The run on separate machines left three things untested there. The paused node had no agents, no lease was granted while one disk was full, and the stops found only 0 and 56 loops held.
+On one machine they found 12 and 23, so a run with only stops was added.
+
+Both upgrades passed every check, with `--loops 16` and `--speed 120`. The stored map and the old backup opened whole, and each sweep decided all 240 pairs without a miss or a false detection.
+
+| from | seed | map reads | acknowledged writes | leases | longest outage of reads | of agent sessions |
+| --- | --- | --- | --- | --- | --- | --- |
+| f012e28 | 862 | 117,542 | 4,791 | 393 | 0.28 s | 0.50 s |
+| e847266 | 863 | 71,839 | 3,133 | 463 | 0.31 s | 0.45 s |
+
+## Review of withdrawn clearances
+
+`IdealSweep.run_rounds` and `convert_verdicts` omit a withdrawn clearance. Checks of recall and completion thereby count its pair as missed or undecided, and P5 is still checked on each
+earlier version that was read. But a test that a pair is never cleared now accepts a clearance that the same sweep withdraws. At c69db13, the 188 tests in eight files of
+error rates, contract cases and reopened pairs also pass without that omission in `run_rounds`, so none of them relies on it.
+
+The history checker counts a withdrawn clearance as an incomplete sweep, and does not attribute the withdrawal to the observation that cleared the pair (df6a3b0).

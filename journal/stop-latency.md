@@ -88,5 +88,39 @@ Three of each kind ran at e1d12f9, and the others with the change. Three of the 
 
 | check | runs | finding |
 | --- | --- | --- |
-| guardrails | 2 of 11 with the change | One was traced. The reporter's node had a stop 0.6 real seconds before the sender's node, and its alarm had not arrived by then either. The limit is 0.15 s. Why that node's writes were late is unknown. |
-| P1 pushes are leased | 1 of 3 at e1d12f9 | One violation. Its history was not kept, so **its cause is unknown**. |
+| guardrails | 2 of 11 with the change | One was traced. The reporter's node had a stop 0.6 real seconds before the sender's node, and its alarm had not arrived by then either. The limit is 0.15 s. [The product was wrong](#handshakes-delayed-stops-and-alarms). |
+| P1 pushes are leased | 1 of 3 at e1d12f9 | One violation. Its history was not kept. [The recorder had a defect](#the-plants-log-ended-early) that gives this result. |
+
+## The plant's log ended early
+
+The agents log unbuffered, and the plant flushes every 0.1 s. A campaign killed the plant right after the final export. With `--partial`, pushes are then in progress
+(27 in a repetition at e1d12f9), and a release follows its fall after 4 ms at the median. So the history could have a release without its fall, and the push seemed to outlast its proof of neutral.
+
+Two repetitions at e1d12f9 passed. We then sampled the logs at 300 instants of one run, and checked each as if the campaign had ended there.
+32 failed "P1 pushes are leased", 13 of them with exactly one violation. With a flush of the plant's log, none failed. c013fe6 adds that flush, and the check is unchanged.
+Without the lost history, this is the likely cause and not a proven one. Reading the agent's code showed no path from a proof of neutral to a later write under that token.
+
+## Handshakes delayed stops and alarms
+
+A stop makes every agent release its leases at once. Each worker then opened up to 83 mutual-TLS connections to etcd, which took up to 0.59 s each.
+The stop's own commit took up to 0.30 s in that burst, and guardrail alarms use the same connections.
+
+Our first guess was that it queued behind the releases' writes. But write slots stayed free, and merging the releases left up to 72 handshakes and a commit of 0.46 s.
+With 6 concurrent requests instead of 64, there were at most 6, and the commit took at most 0.09 s. 2b5422c and f4fce9b limit the concurrent handshakes, and give writes their own connections.
+
+| seconds until a stop reached another node's first agent; the worst of three stops | 8e78773 | e9d2863 |
+| --- | --- | --- |
+| Three runs each on 6 idle cores | 0.17, 0.38, 0.19 | 0.15, 0.20, 0.19 |
+| One run each while simulations shared those cores | 0.36 | 0.39 |
+
+So the worst case fell, and the usual one did not. "guardrails" passed in all eight runs, with at most 13.8 plant seconds before the change and 2.8 after it, against a limit of 15.
+Each run has only 6 to 10 violations, and few of them coincide with a stop.
+
+## Two late stops
+
+These investigations made 12 campaigns with the slow `fsync`, and 14,400 receipts of a stop. Two failed "emergency stops":
+
+- At e9d2863 on shared cores, three loops resumed 1 to 15 real milliseconds late.
+- In the trial with 6 concurrent requests, a loop with a slew limit got the stop 3 plant seconds before its pulse's end. It was neutral after 12 s, but released its lease and resumed only after 86 s.
+  The times fit `Actuator._assume_watchdog_ramp`: an agent that confirms neutral after the push's deadline waits `max_apply_seconds` for a watchdog's last step. The proof of neutral needs that wait.
+  The agent's state was not logged, so this cause is inferred. Neither the agent nor the check was changed.
