@@ -67,6 +67,9 @@ one read of the store per 250 rows, and any read that failed ended a stream that
 It now copies the rows of one revision from memory, and needs no store after its first byte. With the same pause it is complete. A full export and a backup must
 read the store, so they repeat a read for 30 s.
 
+Those reads had also paced the export. Without them, batches of 200 couplings raised the readers' median to 132, 123 and 132 ms. With batches of 16
+it is 29, 42 and 32 ms, and the export takes about as long (1,000 loops with 60% of the pairs coupled, 10 readers, both versions at the same time).
+
 ## Reads beside exports, at 95919d8
 
 `python benchmarks/api_reads.py`: 40,000 loops, 2.68 million synthetic verdicts, 3 nodes of one worker each with

@@ -24,7 +24,7 @@ from vantra.coordinator.maps.cursors import (
 )
 from vantra.coordinator.maps.directory import FleetDirectory, resolve_filter, resolve_name
 from vantra.coordinator.maps.effects import RankKey
-from vantra.coordinator.maps.export import ROWS_PER_BATCH, MapExporter
+from vantra.coordinator.maps.export import MapExporter
 from vantra.coordinator.maps.index import Ranking
 from vantra.coordinator.maps.matrix import build_resource_matrix
 from vantra.coordinator.maps.pairs import (
@@ -43,6 +43,9 @@ from vantra.protocol.reasons import REASON_DESCRIPTIONS
 from vantra.protocol.verdicts import ChannelBound, UndecidedReason, Verdict
 from vantra.protocol.views import DEFAULT_PAGE_SIZE, PairStatus, ResultPage
 from vantra.store.interface import Store
+
+# Describing and encoding them takes about 1 ms, and an export yields to the event loop only between batches.
+COUPLINGS_PER_BATCH = 16
 
 
 class MapReader:
@@ -243,10 +246,10 @@ class MapReader:
         keys, rows = list(view.iterate_ranking(ranking, None)[0]), view.copy_rows()
 
         async def iterate_batches() -> AsyncIterator[list[views.VerdictView]]:
-            for start in range(0, len(keys), ROWS_PER_BATCH):
+            for start in range(0, len(keys), COUPLINGS_PER_BATCH):
                 yield [
                     map_views.describe_verdict(snapshot.fleet, rows[receiver][sender])
-                    for _, sender, receiver in keys[start : start + ROWS_PER_BATCH]
+                    for _, sender, receiver in keys[start : start + COUPLINGS_PER_BATCH]
                 ]
 
         return (await self._load_directory(snapshot)).loops, iterate_batches()
