@@ -221,7 +221,7 @@ def _describe_channel(channel: ChannelState, deficit: float) -> tuple[Any, ...]:
     proven = (x for x in channel.model.neighbors.values() if x.is_confirmed or x.curves or x.previous_effects)
     delays = (x.lag.delay for x in proven if x.size and x.lag)
     settling_seconds = max([settling_seconds, *delays])
-    if not channel.is_calibrated and (len(channel.model.segments) > 1 or channel.needs_settled_readings):
+    if not channel.is_calibrated and len(channel.model.segments) > 1:
         settling_seconds += MIN_DIFFERENCE_COUNT * channel.period_seconds / 2
     projected_seconds = deficit / _compute_gain_rate(channel)
     return (
