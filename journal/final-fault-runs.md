@@ -248,3 +248,12 @@ earlier version that was read. But a test that a pair is never cleared now accep
 error rates, contract cases and reopened pairs also pass without that omission in `run_rounds`, so none of them relies on it.
 
 The history checker counts a withdrawn clearance as an incomplete sweep, and does not attribute the withdrawal to the observation that cleared the pair (df6a3b0).
+
+## Schedules from seed 960000
+
+One of 1,500 failed at fb39bb8. In 960221, a hung restore landed 2 s into the next hold and split it. An agent now refuses a hold while such a write may take effect (c69db13).
+
+At c69db13, two of the seeds from 970000 failed, and none of the first 1,077 from 980000. Neither failure is fixed, and their causes are inferred from the writes alone.
+
+- 973051: a second writer changed the sender during its ramp back, and again 1 s after it had reached neutral. A stop ended the hold 9 s later. The experiment still counted, although its last phase was not neutral.
+- 976083: a duplicate process's tuner wrote during a hold. The first process then ramped from its last known position, so its first step exceeded the slew limit.

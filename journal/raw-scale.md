@@ -83,3 +83,8 @@ In one of them, the equations of a delayed member lost all precision, and a susp
 | a910318 | 2,000; 1,994; 1,878 | 1,958 | 6 |
 
 Most of the rise comes from the longer pushes that [size a slow part](effect-sizes.md).
+
+## The longer first hold, removed
+
+4746d02 also lengthened the first holds by 12 readings. With that, `test_immediate_responses_do_not_enter_the_noise_unit` missed 3 of 240 couplings on four loops.
+Without it, that test and those of 4746d02 pass, so it was removed. The cause was not traced, and the 1,008 couplings above were not measured again.
