@@ -88,3 +88,4 @@ Most of the rise comes from the longer pushes that [size a slow part](effect-siz
 
 4746d02 also lengthened the first holds by 12 readings. With that, `test_immediate_responses_do_not_enter_the_noise_unit` missed 3 of 240 couplings on four loops.
 Without it, that test and those of 4746d02 pass, so it was removed. The cause was not traced, and the 1,008 couplings above were not measured again.
+On 100 further seeds, both versions missed none of 1,200. So the miss is rare, and the removal may only have changed which seeds show it.
