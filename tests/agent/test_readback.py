@@ -28,7 +28,7 @@ from tests.agent.harness import (
 )
 from vantra import Actuation, WriteRejectedError
 from vantra.fleet.model import Parameter
-from vantra.protocol.messages import Assignment, HoldProgress, ReleaseLease
+from vantra.protocol.messages import Assignment, CancelRound, HoldProgress, ReleaseLease, StopState
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import EXPLICIT_PROBE_INDEX, Experiment, Hold, Pulse
 from vantra.simulation.virtual.event_loop import Process
@@ -330,3 +330,112 @@ async def test_rise_continues_after_a_pause_only_from_its_own_last_step(has_othe
     values = plant.list_values(since=PULSE_START + 11)
     assert max(values) == (pytest.approx(18.4) if has_other_writer else HIGH)
     assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR if has_other_writer else None]
+
+
+async def start_pausable_round(loop=LOOP, plant=None, **options):
+    harness, process = Harness(loop, plant=plant), Process(asyncio.get_running_loop(), "tuner")
+    options = {"read_parameters": harness.plant.read_parameters, **options}
+    process.start_service(harness.start_agent(**options))
+    await asyncio.sleep(1)
+    harness.service.assign_round(PULSES)
+    return harness, process
+
+
+@pytest.mark.parametrize(
+    "end_hold",
+    [
+        lambda harness: harness.service.send_message(StopState(("stop-0",), 1)),
+        lambda harness: harness.service.send_message(CancelRound(1)),
+        lambda harness: harness.agent.abort_experiment(),
+    ],
+    ids=["stop", "cancellation", "veto"],
+)
+@use_virtual_time
+async def test_aborted_hold_reports_no_time_after_its_last_readback(end_hold):
+    harness = await start_round()
+    await sleep_until(1540)
+    harness.plant.apply(Actuation({"setpoint": 19.0}))
+    await asyncio.sleep(1)
+    end_hold(harness)
+    await sleep_until(HOLD_END)
+    [observation] = harness.service.list_observations()
+    assert observation.abort_reason not in (None, VoidReason.ACTUATOR_ERROR)
+    assert 1540 - 17 <= observation.end - SERVICE_OFFSET <= 1540
+
+
+@pytest.mark.parametrize("has_other_writer", [False, True])
+@pytest.mark.parametrize("lead_seconds", [4, 0.5])
+@pytest.mark.parametrize("edge_time", [PULSE_START, PULSE_END, *PULSES[1]])
+@use_virtual_time
+async def test_edge_after_a_pause_waits_for_a_readback(edge_time, lead_seconds, has_other_writer):
+    harness, process = await start_pausable_round()
+    await sleep_until(edge_time - lead_seconds)
+    process.pause()
+    if has_other_writer:
+        harness.plant.apply(Actuation({"setpoint": 19.0}))
+    await sleep_until(edge_time + 3)
+    process.resume()
+    await sleep_until(HOLD_END)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR if has_other_writer else None]
+
+
+@use_virtual_time
+async def test_rise_after_a_late_grant_waits_for_a_readback():
+    harness = await start_round()
+    harness.service.busy_until = PULSE_START + 1
+    await sleep_until(PULSE_START - 0.5)
+    harness.plant.apply(Actuation({"setpoint": 19.0}))
+    await sleep_until(HOLD_END)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@pytest.mark.parametrize("delay_seconds", [1, 60])
+@use_virtual_time
+async def test_hold_that_ends_during_a_pause_reports_no_time_after_its_last_readback(delay_seconds):
+    harness, process = await start_pausable_round()
+    await sleep_until(HOLD_END - 30)
+    process.pause()
+    harness.plant.apply(Actuation({"setpoint": 19.0}))
+    await sleep_until(HOLD_END + delay_seconds)
+    process.resume()
+    await asyncio.sleep(100)
+    assert harness.service.list_observations()[0].end - SERVICE_OFFSET <= HOLD_END - 30
+
+
+@pytest.mark.parametrize("has_other_writer", [False, True])
+@pytest.mark.parametrize("phase_end", [PULSE_START, PULSE_END, HOLD_END])
+@use_virtual_time
+async def test_failed_final_readback_of_a_phase_is_repeated(phase_end, has_other_writer):
+    plant = Plant()
+    harness = await start_round(
+        plant, read_parameters=lambda: {} if -4 < get_time() - phase_end < 1 else plant.read_parameters()
+    )
+    await sleep_until(phase_end - 3)
+    if has_other_writer:
+        plant.apply(Actuation({"setpoint": 19.0}))
+    await sleep_until(HOLD_END + 100)
+    [observation] = harness.service.list_observations()
+    if has_other_writer:
+        assert observation.end - SERVICE_OFFSET <= phase_end - 3
+    else:
+        assert (observation.end - SERVICE_OFFSET, harness.service.list_void_reasons()) == (HOLD_END, [None])
+
+
+@use_virtual_time
+async def test_ramp_repeats_a_readback_that_a_pause_has_outdated():
+    plant, parameter = Plant(), replace(LOOP.parameters["setpoint"], max_slew_rate=0.2)
+
+    async def read_parameters():
+        values = plant.read_parameters()
+        await asyncio.sleep(0.5)
+        return values
+
+    loop = replace(LOOP, parameters={"setpoint": parameter})
+    _, process = await start_pausable_round(loop, plant, read_parameters=read_parameters)
+    await sleep_until(PULSE_END + 0.25)
+    process.pause()
+    plant.apply(Actuation({"setpoint": LOW}))
+    await asyncio.sleep(30)
+    process.resume()
+    await sleep_until(HOLD_END)
+    assert plant.list_values(since=PULSE_END)[:2] == pytest.approx([LOW, LOW + 0.6])

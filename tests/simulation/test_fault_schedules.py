@@ -9,6 +9,8 @@ SEEDS = range(20)
 REGRESSION_SEEDS = (
     202122,  # A diagnosis is saved twice.
     204056,  # A cancelled first round inflates a projection.
+    973051,  # A stop ends a hold between another writer's change and the next read-back.
+    976083,  # A dwell time separates a ramp's read-back from its first step.
 )
 
 

@@ -2,6 +2,7 @@
 
 Invariants:
 - Every write is within the owner's limits, and within the slew limits if the position is known.
+  A ramp relies on a written or read position for at most `MAX_POSITION_AGE_STEPS` steps.
 - `push_token` is set from before the first write under a token until a write without a token is
   confirmed. It is set again if an earlier write under that token may have taken effect since.
 - A write that failed or timed out is unresolved until it returns or `max_apply_seconds` elapses.
@@ -18,6 +19,7 @@ from vantra.agent.marker import Marker
 from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
 
 RAMP_STEPS_PER_TRIAL = 5
+MAX_POSITION_AGE_STEPS = 2
 MAX_BACKOFF_EXPONENT = 4
 FLOAT32_TOLERANCE = 2**-23
 
@@ -40,6 +42,7 @@ class Move:
     follows_tuner: bool = False  # `target` is from a trial after the hold, and was never read back.
     yields_to_writer: bool = False  # The hold is over, so another writer's values are as good as `target`.
     verified_at: float = -math.inf  # Of the last read-back that matched.
+    verified_until: float = -math.inf  # When that read-back is too old to end a phase.
     planned_end: float = math.inf  # When the next move is due.
 
 
@@ -90,7 +93,7 @@ class Actuator:
         self._is_verifying = False
         self._is_displaced = False  # From a write under a token until the next confirmed move without one.
         self._has_missed_deadline = False
-        self._has_read_position = False
+        self._position_read_at = -math.inf
         self._written_at = -math.inf
         self._next_call_time = -math.inf
         self._unresolved_writes: list[_UnresolvedWrite] = []
@@ -123,7 +126,7 @@ class Actuator:
         self, target: Values, token: int | None = None, ignores_dwell: bool = False, is_fall: bool = False
     ) -> Move:
         if self.move is None:
-            self._has_read_position = False
+            self._position_read_at = -math.inf
         elif self.move.started_at is not None and self.move.finished_at is None:
             ignores_dwell = True  # The dwell time applies at a target, not in the middle of a ramp.
         self.move = Move(
@@ -240,15 +243,16 @@ class Actuator:
             step_seconds = configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
             idle_seconds = context.now - self._written_at
             # After a pause, a watchdog or the fence may have moved the actuator.
-            is_outdated = (
-                self.position is None or not 0 <= idle_seconds <= 2 * step_seconds or not self.is_exclusive
-            )
-            if is_outdated and context.has_readback and not self._has_read_position:
+            max_age = MAX_POSITION_AGE_STEPS * step_seconds
+            is_outdated = self.position is None or not 0 <= idle_seconds <= max_age or not self.is_exclusive
+            # A reading expires too: a dwell time, a marker's save or a pause may follow it.
+            has_current_reading = 0 <= context.now - self._position_read_at <= max_age
+            if is_outdated and context.has_readback and not has_current_reading:
                 self._start_readback(move, is_verifying=False)
                 return
             if self.position is not None:
                 # A late step catches up, but not after a pause, in which a watchdog may have stepped.
-                step_count = 1 if move.started_at is None or idle_seconds > 2 * step_seconds else 2
+                step_count = 1 if move.started_at is None or idle_seconds > max_age else 2
                 # After a backward clock step, a negative duration would move away from the target.
                 seconds = min(max(idle_seconds, 0.0), step_count * step_seconds)
                 values = configuration.compute_ramp_step(self.position, values, seconds)
@@ -270,7 +274,7 @@ class Actuator:
             actuation = Actuation(values, token, self.push_deadline - context.now)
         if move.started_at is None:
             move.started_at = context.now
-        self._has_read_position = False
+        self._position_read_at = -math.inf
         self._call, self._call_move = context.start_call(CallKind.APPLY, actuation), move
 
     def _assume_push(self, token: int) -> None:
@@ -281,15 +285,16 @@ class Actuator:
         )
 
     def _poll_timeout(self, call: Call, move: Move) -> bool:
+        return self._context.poll_deadline(self._compute_call_deadline(call, move))
+
+    def _compute_call_deadline(self, call: Call, move: Move) -> float:
         context = self._context
         if move is not self.move:  # A hung call must not delay the return to neutral.
-            return context.poll_deadline(call.started_at + context.call_timeout_seconds / 2)
+            return call.started_at + context.call_timeout_seconds / 2
         backoff = 1 << min(move.failure_count, MAX_BACKOFF_EXPONENT)
         # A longer wait would only delay the retry after the actuator has recovered.
         max_seconds = max(context.call_timeout_seconds, context.configuration.max_apply_seconds)
-        return context.poll_deadline(
-            call.started_at + min(context.call_timeout_seconds * backoff, max_seconds)
-        )
+        return call.started_at + min(context.call_timeout_seconds * backoff, max_seconds)
 
     def _start_readback(self, move: Move, is_verifying: bool) -> None:
         self._is_verifying = is_verifying
@@ -326,7 +331,9 @@ class Actuator:
     def _finish_readback(self, call: Call, move: Move) -> None:
         if call.finished_at is None:
             self._context.abandoned_calls.append(call)
-        last_step, self.position, self._has_read_position = self.position, call.result, True
+        last_step, self.position = self.position, call.result
+        # A call is collected after its deadline only if the process was paused, so its result is that old.
+        self._position_read_at = min(self._context.now, self._compute_call_deadline(call, move))
         if not self._is_verifying or move is not self.move:
             is_rising = move.token is not None and move.started_at is not None
             if is_rising and last_step and self.position and self.list_mismatches(self.position, last_step):
@@ -413,7 +420,7 @@ class Actuator:
         self.late_writes = [write for write in self.late_writes if write.time > self.confirmed_at]
         self.position = move.target
         self.push_token = move.token
-        self._has_read_position = False
+        self._position_read_at = -math.inf
 
     def _assume_watchdog_ramp(self) -> None:
         """Past the deadline a watchdog may have been ramping too, and its last step may still land."""
@@ -474,6 +481,6 @@ class Actuator:
     def _repeat_move(self) -> None:
         if self.move:
             self.move.finished_at = self.position = None
-            self._has_read_position = False
+            self._position_read_at = -math.inf
             if self._call:  # It started earlier, so its success must not confirm `move`.
                 self._call_move = Move(self.move.target)

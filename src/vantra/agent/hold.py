@@ -32,6 +32,8 @@ CLOCK_RATE_MARGIN = 0.002
 MAX_ENTRY_FAILURE_COUNT = 4
 # If the actuator keeps failing, the tuner resumes after this many call timeouts.
 EXIT_TIMEOUT_CALLS = 4
+# A hold outlasts its planned end by at most this many trials, for the clock's error or the final read-back.
+MAX_END_DELAY_TRIALS = 0.25
 
 
 class HoldPhase(IntEnum):
@@ -138,7 +140,7 @@ class LocalHold:
             return
         skip_reason = reason or VoidReason.NOT_STARTED
         if self.phase is HoldPhase.HELD:
-            if self._monitor and self._monitor.has_deviation:
+            if self._monitor and (reason or not self._is_verified_to_end()):
                 self._valid_until, reason = self._monitor.verified_at, reason or VoidReason.ACTUATOR_ERROR
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
             self._outbox.add_observation(self._build_observation(reason))
@@ -153,15 +155,14 @@ class LocalHold:
         self.phase = HoldPhase.EXITING if self.phase >= HoldPhase.ENTERING else HoldPhase.FINISHED
 
     def monitor_position(self) -> bool:
-        """End the hold if the parameters are no longer the agent's, and return whether it did."""
-        if (
-            self._monitor is None
-            or self.phase is not HoldPhase.HELD
-            or not (problem := self._monitor.advance())
-        ):
+        """End the hold if the parameters are no longer the agent's. Return whether a transition is due."""
+        move = self._actuator.move
+        if self._monitor is None or move is None or self.phase is not HoldPhase.HELD:
             return False
+        verified_until = move.verified_until
+        if not (problem := self._monitor.advance()):
+            return move.verified_until != verified_until and self._context.poll_deadline(move.planned_end)
         self._context.warnings.append(f"ended a hold: {problem}")
-        self._valid_until = self._monitor.verified_at
         self._actuator.position = None
         self.end_hold(VoidReason.ACTUATOR_ERROR)
         return True
@@ -239,14 +240,23 @@ class LocalHold:
 
     def _enforce_end(self) -> None:
         context = self._context
-        error = min(context.clock.compute_error(context.now), context.configuration.trial_seconds / 4)
+        delay = MAX_END_DELAY_TRIALS * context.configuration.trial_seconds
+        if self._is_verified_to_end():
+            delay = min(delay, context.clock.compute_error(context.now))
         planned_end = self.plan.end - context.clock.offset
         if context.poll_deadline(self._get_latest_exit_time()):
             self.end_hold(None if planned_end <= self._get_latest_exit_time() else VoidReason.LOCAL_LIMIT)
-        elif context.poll_deadline(planned_end) and context.poll_deadline(planned_end + error):
+        elif context.poll_deadline(planned_end) and context.poll_deadline(planned_end + delay):
             self.end_hold(None)
         elif self.phase < HoldPhase.HELD and self._poll_entry_deadline():
             self.end_hold(VoidReason.NOT_STARTED)
+
+    def _is_verified_to_end(self) -> bool:
+        """Return whether the read-back, if the loop has one, excludes other writers until the planned end."""
+        if self._monitor is None:
+            return True
+        move, planned_end = self._actuator.move, self.plan.end - self._context.clock.offset
+        return not self._monitor.has_deviation and move is not None and move.verified_until >= planned_end
 
     def _get_latest_exit_time(self) -> float:
         configuration = self._context.configuration

@@ -2,6 +2,9 @@
 
 A change within the tolerance is noise only if the reading changes again, since another writer's value lasts.
 Until then it is a deviation, which ends the hold at the agent's next write.
+
+A phase is evidence only up to its last matching read. So an edge and the hold's planned end wait for a
+current one (`Move.verified_until`), and any other end truncates the observation to `verified_at`.
 """
 
 from vantra.agent.actuator import Actuator, Move
@@ -34,6 +37,7 @@ class PositionMonitor:
         configuration = context.configuration
         self._trial_seconds = min(configuration.trial_seconds, configuration.settings.trial_seconds)
         self._min_interval = EARLIEST_READ_TRIALS * self._trial_seconds
+        self._lead_seconds = FINAL_READ_LEAD_TRIALS * self._trial_seconds
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._started_at = context.now
@@ -58,9 +62,9 @@ class PositionMonitor:
         if move is not self._call_move or previous_time < move.finished_at:
             previous_time = move.finished_at
         elif call:
-            self._read_seconds = context.now - previous_time
+            self._read_seconds = min(context.now - previous_time, self._trial_seconds / 2)
             if call.result == move.last_reading and not self._deviations:
-                self.verified_at = move.verified_at = previous_time
+                self._record_verification(move)
             elif problem := self._check_reading(call.result or {}, move):
                 return problem
         if context.now >= previous_time + self._min_interval or self._poll_schedule(move, previous_time):
@@ -85,15 +89,21 @@ class PositionMonitor:
             and abs(reading[name] - target) > abs(confirming_reading.get(name, target) - target)
         }
         if not self._deviations:
-            self.verified_at = move.verified_at = self._started_at
+            self._record_verification(move)
             actuator.record_confirming_reading(move, reading)
         return None
+
+    def _record_verification(self, move: Move) -> None:
+        self.verified_at = move.verified_at = self._started_at
+        # The final read is skipped if another has just started, and delayed if another is in progress.
+        move.verified_until = self._started_at + 2 * (self._read_seconds + self._lead_seconds)
 
     def _poll_schedule(self, move: Move, previous_time: float) -> bool:
         time = previous_time + LATEST_READ_TRIALS * self._trial_seconds
         if move.planned_end < time + self._trial_seconds:
-            lead_seconds = FINAL_READ_LEAD_TRIALS * self._trial_seconds
-            final_time = move.planned_end - min(self._read_seconds, self._trial_seconds / 2) - lead_seconds
-            if previous_time < final_time - lead_seconds:
+            final_time = move.planned_end - self._read_seconds - self._lead_seconds
+            if previous_time < final_time - self._lead_seconds:
                 time = min(time, final_time)
+            elif move.verified_until < max(move.planned_end, self._context.now):
+                time = previous_time + self._lead_seconds  # The final read has failed or expired.
         return self._context.poll_deadline(time)

@@ -2,6 +2,7 @@
 
 Invariants:
 - A pulse starts only under a lease that is valid until after the write, allowing for clock error.
+- With read-back, an edge starts only after a current reading, since it would hide another writer's values.
 - Completion is claimed only after a clock measurement that follows the last edge.
 - Once `release` is set, the experiment never pushes again. The caller returns the actuator to
   neutral, and sends `release` only with proof of neutral.
@@ -52,6 +53,7 @@ class Push:
         self._expires_at = -math.inf  # Service time.
         self._next_request_time = -math.inf
         self._was_denied = False
+        self._awaits_readback = False
         self._rise: Move | None = None
         self._fall: Move | None = None
         self._applied_pulses: list[AppliedPulse] = []
@@ -148,12 +150,9 @@ class Push:
             self.started_pulse_count += 1
         if self._fall is None:
             if not self._poll_edge_end(self._rise, start) or not self._poll_edge_start(end):
-                return
-            if (
-                context.has_readback
-                and self._rise.verified_at < end - MAX_UNVERIFIED_TRIALS * self._trial_seconds
-            ):
-                self.abort(VoidReason.ACTUATOR_ERROR)
+                unverified_trials = (end - self._rise.verified_at) / self._trial_seconds
+                if self._awaits_readback and unverified_trials > MAX_UNVERIFIED_TRIALS:
+                    self.abort(VoidReason.ACTUATOR_ERROR)
                 return
             if is_last and self.token is not None:
                 self._actuator.revoke_token(self.token)
@@ -171,13 +170,19 @@ class Push:
             self._advance_pulse()
 
     def _poll_edge_start(self, planned_time: float) -> bool:
-        if self._actuator.move:
-            self._actuator.move.planned_end = planned_time
-        if max(self._context.now - self._tolerance, self._context.watchdog_active_until) > planned_time:
-            self.abort(VoidReason.LATE_PUSH)
+        context, move = self._context, self._actuator.move
+        if move:
+            move.planned_end = planned_time
+        if max(context.now - self._tolerance, context.watchdog_active_until) > planned_time:
+            self.abort(VoidReason.ACTUATOR_ERROR if self._awaits_readback else VoidReason.LATE_PUSH)
         elif self._actuator.resolution_time > -math.inf:
             self.abort(VoidReason.ACTUATOR_ERROR)
-        return self.release is None and self._context.poll_deadline(planned_time)
+        if self.release is not None or not context.poll_deadline(planned_time):
+            return False
+        self._awaits_readback = bool(context.has_readback and move and move.verified_until < context.now)
+        if self._awaits_readback and context.poll_deadline(planned_time + self._tolerance):
+            self.abort(VoidReason.ACTUATOR_ERROR)
+        return not self._awaits_readback
 
     def _poll_edge_end(self, move: Move, planned_time: float) -> bool:
         deadline = planned_time + self._context.configuration.ramp_seconds + self._tolerance
