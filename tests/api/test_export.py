@@ -4,7 +4,7 @@ import asyncio
 import csv
 import io
 import json
-from contextlib import aclosing, closing
+from contextlib import closing
 from http.client import HTTPConnection, IncompleteRead
 from itertools import permutations
 from xml.etree.ElementTree import ParseError
@@ -115,18 +115,25 @@ async def test_started_export_of_couplings_needs_no_store(empty_server, monkeypa
     assert await download_export(server, format=export_format, coupled_only=True) == expected
 
 
-async def test_full_export_pins_its_revision_until_it_ends(server, store, monkeypatch):
-    pins = []
+async def test_full_export_pins_its_revision_until_it_has_read_the_store(server, store, monkeypatch):
+    reads, get_many = [], store.get_many
 
-    async def record_pins(*arguments):
-        pins.extend((await store.get_range(PIN_PREFIX)).entries)
+    async def record_pins(keys, *, revision=0):
+        if revision:
+            reads.append((revision, [int(pin.value) for pin in (await store.get_range(PIN_PREFIX)).entries]))
+        return await get_many(keys, revision=revision)
+
+    async def compact_and_write(*arguments):
+        assert not (await store.get_range(PIN_PREFIX)).entries
+        await store.compact(store.revision)
         await write_chunks(*arguments)
 
-    monkeypatch.setattr("vantra.api.routes.export.write_chunks", record_pins)
-    await download_export(server)
-    [pin] = pins
-    async with aclosing(store.watch(PIN_PREFIX, pin.revision)) as changes:
-        assert [(change.key, change.value) for change in await anext(changes)] == [(pin.key, None)]
+    expected = await download_export(server)
+    monkeypatch.setattr(store, "get_many", record_pins)
+    monkeypatch.setattr("vantra.api.routes.export.write_chunks", compact_and_write)
+    assert await download_export(server) == expected
+    [(revision, pinned_revisions)] = reads
+    assert pinned_revisions == [revision]
 
 
 async def save_large_map(server):

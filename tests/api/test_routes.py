@@ -1,5 +1,6 @@
 """Reads, changes and invalid requests over HTTP."""
 
+import asyncio
 import io
 import re
 from pathlib import Path
@@ -10,11 +11,15 @@ from openapi_spec_validator import validate as validate_document
 
 from tests.api.harness import serve_api
 from tests.api.sample_map import EFFECTS, FLEET, TOKEN, archive_map, build_loop, save_verdicts
+from tests.cluster.harness import wait_until
 from vantra.api.application import routes
 from vantra.api.errors import ApiError
 from vantra.api.routing import MAX_BODY_BYTES
-from vantra.store.interface import CompactedError
-from vantra.store.snapshot_reads import PIN_PREFIX
+from vantra.api.server import UNDO_LOG_FILE
+from vantra.store.format import has_current_format
+from vantra.store.interface import CompactedError, Delete
+from vantra.store.snapshot_reads import CURSOR_PIN_KEY
+from vantra.store.undo_log import UndoLog
 
 
 def list_pairs(page):
@@ -48,9 +53,27 @@ async def test_pages_are_one_snapshot_across_nodes(server, store, tmp_path, path
     assert (rest["revision"], rest["next_cursor"]) == (first["revision"], None)
 
 
+@pytest.mark.parametrize("path", ["/v1/verdicts", "/v1/pairs"])
+async def test_pages_are_one_snapshot_across_nodes_and_a_compaction(server, store, tmp_path, path):
+    log = UndoLog(tmp_path / "other" / UNDO_LOG_FILE)
+    async with serve_api(tmp_path / "other", store, node_name="other") as other:
+        await wait_until(lambda: has_current_format(store))
+        expected = (await server.operator.get(path))["items"]
+        first = await server.operator.get(path, limit=1)
+        await save_verdicts(server, {("b", "a"): 9.0})
+        keys = [entry.key for entry in (await store.get_range("receiver/")).entries]
+        async with asyncio.timeout(30):
+            while len(await asyncio.to_thread(log.read_versions, keys, first["revision"])) < len(keys):
+                await asyncio.sleep(0.1)
+        await store.compact((await store.get_range("none")).revision)
+        rest = await other.operator.get(path, cursor=first["next_cursor"])
+        assert first["items"] + rest["items"] == expected != (await other.operator.get(path))["items"]
+
+
 async def test_expired_snapshot_is_refused(server, store):
     first = await server.operator.get("/v1/verdicts", limit=1)
     await save_verdicts(server, {})
+    await store.commit([], [Delete(CURSOR_PIN_KEY)])
     await store.compact((await store.get_range("none")).revision)
     with pytest.raises(ApiError) as error:
         await server.operator.get("/v1/verdicts", cursor=first["next_cursor"])
@@ -70,9 +93,9 @@ async def test_read_without_a_cursor_that_outlasts_its_revision_can_be_repeated(
 @pytest.mark.parametrize("path", ["/v1/verdicts", "/v1/pairs"])
 async def test_only_a_page_with_a_cursor_pins_its_revision(server, store, path):
     await server.operator.get(path)
-    assert not (await store.get_range(PIN_PREFIX)).entries
+    assert not (await store.get_range(CURSOR_PIN_KEY)).entries
     await server.operator.get(path, limit=1)
-    assert (await store.get_range(PIN_PREFIX)).entries
+    assert (await store.get_range(CURSOR_PIN_KEY)).entries
 
 
 async def test_history_and_changes(server):

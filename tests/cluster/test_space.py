@@ -3,7 +3,7 @@
 import asyncio
 import json
 import random
-from contextlib import suppress
+from contextlib import AsyncExitStack, suppress
 
 import pytest
 
@@ -106,10 +106,28 @@ async def test_pin_suspends_early_compactions_until_its_read_ends():
     assert await cluster.measure_history(SAMPLE_SECONDS, 10**5) == 10
 
 
-async def test_pin_of_cursors_lasts_for_the_retention_and_then_expires():
+async def test_overlapping_pins_keep_only_the_history_of_the_oldest_read():
+    cluster = CompactingCluster()
+    await cluster.measure_history(400, 10**5)
+    async with AsyncExitStack() as second_read:
+        async with pin_revisions(cluster.store):
+            await cluster.measure_history(30, 10**5)
+            await second_read.enter_async_context(pin_revisions(cluster.store))
+            assert await cluster.measure_history(30, 10**5) == 60
+        assert await cluster.measure_history(5, 10**5) == 35
+
+
+async def test_cursors_do_not_lengthen_the_history():
     cluster = CompactingCluster()
     await cluster.measure_history(400, 10**5)
     await CursorPin().renew(cluster.store)
+    assert await cluster.measure_history(100, 10**5) == 10
+
+
+async def test_pin_of_an_earlier_release_lasts_for_the_retention_and_then_expires():
+    cluster = CompactingCluster()
+    await cluster.measure_history(400, 10**5)
+    await cluster.store.commit([], [Put(f"{PIN_PREFIX}cursors", b"")])
     seconds = RETENTION_SECONDS + CURSOR_PIN_INTERVAL_SECONDS
     assert await cluster.measure_history(seconds, 10**5) >= RETENTION_SECONDS
     assert await cluster.measure_history(INTERVAL_SECONDS, 10**5) == 10

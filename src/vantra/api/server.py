@@ -53,6 +53,7 @@ from vantra.planning.rounds.planner import compile_planner
 from vantra.store.etcd import EtcdStore
 from vantra.store.interface import Store
 from vantra.store.items import ItemStore
+from vantra.store.undo_log import UndoLog
 
 logger = logging.getLogger("vantra.api.server")
 
@@ -60,6 +61,7 @@ SHUTDOWN_TIMEOUT_SECONDS = 1.5
 # Bounds how long a planning or parsing thread delays each turn of the event loop.
 THREAD_SWITCH_SECONDS = 0.0005
 ITEM_STORE_FILE = "evidence/items.sqlite"
+UNDO_LOG_FILE = "snapshots/undo-log.sqlite"
 _BOOT_ID_PATH = Path("/proc/sys/kernel/random/boot_id")
 
 
@@ -73,7 +75,10 @@ async def open_worker(
     peer_client = PeerClient(settings.node_name, peer_urls, node_credential, settings.ca_file)
     # A second copy replaces a flush, which would compete with etcd's for the disk.
     item_store = ItemStore(Path(settings.state_directory, ITEM_STORE_FILE), synchronizes=not peer_urls)
-    services = _create_services(settings, store, probe_member, node_credential, peer_client, item_store)
+    undo_log = UndoLog(Path(settings.state_directory, UNDO_LOG_FILE))
+    services = _create_services(
+        settings, store, probe_member, node_credential, peer_client, item_store, undo_log
+    )
     runner = web.AppRunner(
         create_application(services),
         access_log=None,
@@ -83,6 +88,7 @@ async def open_worker(
     )
     async with asyncio.TaskGroup() as group, AsyncExitStack() as cleanup:
         cleanup.callback(item_store.close)
+        cleanup.callback(undo_log.close)
         cleanup.push_async_callback(peer_client.close)
         for service in (services.coordinator, services.access):
             cleanup.callback(group.create_task(service.run()).cancel)
@@ -129,6 +135,7 @@ def _create_services(
     node_credential: str,
     peer_client: PeerClient,
     item_store: ItemStore,
+    undo_log: UndoLog,
 ) -> Services:
     state_directory = Path(settings.state_directory)
     coordinator = Coordinator(
@@ -145,6 +152,7 @@ def _create_services(
         wall_clock_vote=WallClockVote(settings.node_name, has_peers=bool(settings.peer_urls)),
         peer_transport=peer_client,
         item_store=item_store,
+        undo_log=undo_log,
     )
     return Services(
         settings.worker_id,

@@ -28,7 +28,7 @@ from vantra.store.interface import (
     Store,
     StoreUnavailableError,
 )
-from vantra.store.snapshot_reads import PIN_PREFIX, pin_revisions, retry_read
+from vantra.store.snapshot_reads import CURSOR_PIN_KEY, PIN_PREFIX, pin_revisions, retry_read
 
 _HEADERS = {value: b"vantra backup " + value + b"\n" for value in READABLE_FORMATS}
 _LENGTH_BYTES = 4
@@ -58,7 +58,7 @@ async def write_backup(store: Store, path: Path) -> int:
                 pairs = [
                     (x.key, x.value)
                     for x in entries
-                    if x.key != FORMAT_KEY and not x.key.startswith(PIN_PREFIX)
+                    if x.key not in (FORMAT_KEY, CURSOR_PIN_KEY) and not x.key.startswith(PIN_PREFIX)
                 ]
                 frame = msgspec.msgpack.encode(pairs)
                 stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)

@@ -20,6 +20,7 @@ from vantra.coordinator.full_store import free_space_periodically
 from vantra.coordinator.maintenance import Maintenance
 from vantra.coordinator.maps.reader import MapReader
 from vantra.coordinator.maps.snapshots import MapSnapshots
+from vantra.coordinator.maps.undo_recorder import UndoRecorder
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
 from vantra.coordinator.membership.loop_faults import LoopFaults
 from vantra.coordinator.membership.presence import Presence
@@ -54,6 +55,7 @@ from vantra.store.history import HistoryRepository
 from vantra.store.interface import Compare, Store
 from vantra.store.items import ItemStore
 from vantra.store.receivers import ReceiverRepository
+from vantra.store.undo_log import UndoLog
 
 # A needless reconnection costs more in a large fleet, so the quorum timeout doubles up to this size.
 DOUBLED_TIMEOUT_LOOP_COUNT = 40_000
@@ -77,12 +79,14 @@ class Coordinator:
         wall_clock_vote: WallClockVote | None = None,
         peer_transport: PeerTransport | None = None,
         item_store: ItemStore | None = None,
+        undo_log: UndoLog | None = None,
     ) -> None:
         """Create a coordinator, which does nothing until `run` is called.
 
         `rng` must not repeat the sequence of an earlier process of the same `node_id`.
         `get_unix_time` only sets the origins of service time and of tokens.
         Coordinators with the same non-empty `clock_domain` must read the same `clock`.
+        Without `undo_log`, a cursor expires when its revision is compacted.
         """
         timing = timing or CoordinatorTiming()
         self.node_id = node_id
@@ -111,7 +115,8 @@ class Coordinator:
         self.history = HistoryRepository(store)
         self.amplitudes = Amplitudes(store, self.audit, service_clock)
         self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, self.audit, run_blocking)
-        self.snapshots = MapSnapshots(store, self.fleets, run_blocking)
+        self.snapshots = MapSnapshots(store, self.fleets, run_blocking, undo_log)
+        self._undo_recorder = UndoRecorder(store, undo_log, run_blocking) if undo_log else None
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)
         self.diagnoses = DiagnosisService(
             store, self.snapshots, self.sweeps, self.amplitudes, self.audit, run_blocking
@@ -269,6 +274,8 @@ class Coordinator:
                         partial(free_space_periodically, self.store, self.election, self._heartbeat_seconds),
                     ):
                         group.create_task(supervise_job(job))
+                    if self._undo_recorder:
+                        group.create_task(supervise_job(self._undo_recorder.run))
                 for source in (
                     self._members,
                     self.fleets,

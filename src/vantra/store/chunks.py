@@ -111,6 +111,14 @@ async def resolve_compressed(store: Store, key: str, manifest: bytes, revision: 
     return b"".join([chunk async for chunk in _read_chunks(store, key, manifest, revision)])
 
 
+async def inline_chunks(store: Store, entry: Entry, revision: int) -> Entry:
+    """Return `entry` with a manifest that contains its value, whatever the size."""
+    if is_inline(entry.value):
+        return entry
+    data = await resolve_compressed(store, entry.key, entry.value, revision)
+    return Entry(entry.key, _INLINE_FORMAT + data, entry.revision)
+
+
 async def _read_chunks(store: Store, key: str, manifest: bytes, revision: int) -> AsyncIterator[bytes]:
     if is_inline(manifest):
         yield manifest[1:]

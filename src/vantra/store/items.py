@@ -7,23 +7,18 @@ adds only what has changed. An item is deleted with the last bundle that contain
 
 import hashlib
 import json
-import logging
 import sqlite3
-import threading
 from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Sequence
-from contextlib import contextmanager, suppress
+from collections.abc import Collection, Iterable, Sequence
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
-from vantra.store.interface import Compare, StoreUnavailableError
-
-logger = logging.getLogger(__name__)
+from vantra.store.interface import Compare
+from vantra.store.sqlite import Database
 
 DIGEST_BYTES = 16
-LOCK_TIMEOUT_SECONDS = 2.0
 
 _SCHEMA = """
 PRAGMA auto_vacuum = INCREMENTAL;
@@ -36,7 +31,6 @@ CREATE TABLE IF NOT EXISTS bundles (
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS items (key TEXT, digest BLOB, data BLOB, UNIQUE (key, digest));
 """
-_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
 def compute_digest(data: bytes) -> bytes:
@@ -99,16 +93,9 @@ class BundleStore(Protocol):
         """Return None if no node that answers has an intact copy."""
 
 
-class ItemStore:
-    """Calls block, are thread-safe, and raise `StoreUnavailableError`. A corrupt file is replaced."""
-
+class ItemStore(Database):
     def __init__(self, path: Path | None = None, *, synchronizes: bool = False) -> None:
-        """Without `path`, the data is in memory. Unless it `synchronizes`, a power loss undoes writes."""
-        self._path = path
-        self._synchronizes = synchronizes
-        self._lock = threading.Lock()
-        self._connection: sqlite3.Connection | None = None
-        self._inode: int | None = None
+        super().__init__(path, _SCHEMA, synchronizes=synchronizes)
 
     def write_bundles(self, writes: Sequence[BundleWrite]) -> list[bool]:
         """Return, for each write, False if it omits an item that this store lacks."""
@@ -176,51 +163,6 @@ class ItemStore:
             for record, bundle in zip(records, bundles, strict=True)
             if bundle
         ]
-
-    def close(self) -> None:
-        with self._lock:
-            self._disconnect()
-
-    @contextmanager
-    def _open_transaction(self, begin_statement: str) -> Iterator[sqlite3.Connection]:
-        with self._lock:
-            try:
-                with self._connect() as connection:
-                    connection.execute(begin_statement)
-                    yield connection
-            except (sqlite3.DatabaseError, OSError) as error:
-                logger.warning("The item store %s failed: %r", self._path, error)
-                if self._path and getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES:
-                    self._disconnect()
-                    for suffix in ("-wal", "-shm", ""):
-                        with suppress(OSError):
-                            Path(f"{self._path}{suffix}").unlink()
-                raise StoreUnavailableError(f"the item store failed: {error}") from error
-
-    def _connect(self) -> sqlite3.Connection:
-        if self._inode != self._read_inode():  # Another worker or an operator has replaced the file.
-            self._disconnect()
-        if self._connection is None:
-            if self._path:
-                self._path.parent.mkdir(mode=0o700, exist_ok=True)
-            connection = sqlite3.connect(
-                self._path or ":memory:", LOCK_TIMEOUT_SECONDS, isolation_level=None, check_same_thread=False
-            )
-            connection.executescript(_SCHEMA)
-            connection.execute(f"PRAGMA synchronous = {'FULL' if self._synchronizes else 'NORMAL'}")
-            self._connection, self._inode = connection, self._read_inode()
-        return self._connection
-
-    def _disconnect(self) -> None:
-        connection, self._connection = self._connection, None
-        if connection:
-            connection.close()
-
-    def _read_inode(self) -> int | None:
-        try:
-            return self._path.stat().st_ino if self._path else None
-        except FileNotFoundError:
-            return None
 
 
 def _select_rows(connection: sqlite3.Connection, table: str, keys: Collection[str]) -> Iterable[Any]:

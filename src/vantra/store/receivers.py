@@ -18,6 +18,7 @@ from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverStat
 from vantra.store.chunks import (
     CHUNK_BYTES,
     compress_value,
+    inline_chunks,
     resolve_chunked,
     resolve_compressed,
     save_compressed,
@@ -43,6 +44,7 @@ from vantra.store.receiver_states import (
     encode_state,
     get_root_key,
 )
+from vantra.store.undo_log import KeyGroup, SnapshotReader
 from vantra.store.verdict_parts import EMPTY_PARTS, PART_COUNT, VerdictParts
 
 RECEIVER_PREFIX = "receiver/"
@@ -185,10 +187,13 @@ def prepare_write(
 
 
 class ReceiverRepository:
-    def __init__(self, store: Store, bundles: BundleStore | None = None) -> None:
+    def __init__(
+        self, store: Store, bundles: BundleStore | None = None, reader: SnapshotReader | None = None
+    ) -> None:
         """Without `bundles`, only the durable part of the evidence is loaded and saved."""
         self.store = store
         self._bundles = bundles
+        self._reader = reader or SnapshotReader(store)
 
     async def load_receiver(self, receiver_id: str) -> StoredReceiver:
         return (await self.load_receivers([receiver_id]))[0]
@@ -212,7 +217,7 @@ class ReceiverRepository:
     ) -> tuple[list[EncodedReceiver | None], bool]:
         """Also return whether the store has the current format."""
         keys = [key for name in receiver_ids for key in (*_list_map_keys(name), get_root_key(name))]
-        entries = await self._load_entries([*keys, FORMAT_KEY])
+        entries = await self._reader.read_groups([keys, [FORMAT_KEY]])
         has_current_format = FORMAT_KEY in entries and entries[FORMAT_KEY].value == FORMAT_VALUE
         bases = await asyncio.gather(*(self._load_base(entries.get(get_root_key(x))) for x in receiver_ids))
         return [
@@ -224,9 +229,15 @@ class ReceiverRepository:
 
     async def load_map_entries(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[MapEntry]:
         """Return the entries that exist."""
-        keys = [key for name in receiver_ids for key in _list_map_keys(name)]
-        entries = await self._load_entries(keys, revision)
+        entries = await self._reader.read_groups(list(map(_list_map_keys, receiver_ids)), revision)
         return [entry for name in receiver_ids if (entry := _build_map_entry(entries, name))]
+
+    async def load_inline_entries(self, receiver_ids: Sequence[str], revision: int) -> list[MapEntry]:
+        """Like `load_map_entries`, but decoding the result needs no further read."""
+        return [
+            replace(entry, record=await inline_chunks(self.store, entry.record, revision))
+            for entry in await self.load_map_entries(receiver_ids, revision=revision)
+        ]
 
     async def load_map_states(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[ReceiverState]:
         """Return the states that exist, without their evidence."""
@@ -243,7 +254,7 @@ class ReceiverRepository:
     ) -> list[dict[str, int]]:
         """Return, for each receiver, the codes of `vantra.store.pair_codes` by sender."""
         keys = [_STATUS_PREFIX + receiver for receiver in receiver_ids]
-        entries = await self.store.get_many(keys, revision=revision)
+        entries = map((await self._reader.read_groups([[key] for key in keys], revision)).get, keys)
         return [_CODES_CODEC.decode(zlib.decompress(entry.value)) if entry else {} for entry in entries]
 
     async def load_trace(self, verdict: Verdict, *, revision: int = 0) -> EvidenceTrace | None:
@@ -300,9 +311,6 @@ class ReceiverRepository:
                 await self.store.commit([Compare(key, revision)], batch)
         return revision
 
-    async def _load_entries(self, keys: Sequence[str], revision: int = 0) -> dict[str, Entry]:
-        return {entry.key: entry for entry in await self.store.get_many(keys, revision=revision) if entry}
-
     async def _resolve_receiver(
         self, entry: MapEntry, base: SaveBase, has_current_format: bool
     ) -> EncodedReceiver:
@@ -317,6 +325,11 @@ class ReceiverRepository:
         name = BundleName(root.key, root.value)
         bundle = await self._bundles.load_bundle(name) if self._bundles and root.value else None
         return SaveBase(root.revision, root.value, bundle)
+
+
+def list_key_groups(receiver: str) -> list[KeyGroup]:
+    """Return the keys of `receiver` that paged reads request."""
+    return [_list_map_keys(receiver), [_STATUS_PREFIX + receiver]]
 
 
 def _list_part_keys(receiver: str) -> list[str]:

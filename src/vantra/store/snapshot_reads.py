@@ -1,7 +1,8 @@
 """Long reads of one revision: exports, backups and paged queries.
 
-Each writes a pin, which suspends the early compactions of `cluster.etcd.compaction`. A pin that cannot be
-written, as on a full store, fails no read: that raises `CompactedError` only if its revision is compacted.
+The pin of an export or a backup limits the early compactions of `cluster.etcd.compaction`. That of the
+cursors makes the nodes keep an `undo_log` instead. A pin that cannot be written, as on a full store, fails no
+read: that raises `CompactedError` only if its revision is compacted.
 """
 
 import asyncio
@@ -15,6 +16,8 @@ from vantra.store.interface import Delete, Put, Store, StoreError, StoreUnavaila
 from vantra.store.mirror import RETRY_SECONDS
 
 PIN_PREFIX = "snapshot-pin/"
+CURSOR_PIN_KEY = "cursor-pin"
+CURSOR_SECONDS = 300
 CURSOR_PIN_INTERVAL_SECONDS = 10
 MAX_OUTAGE_SECONDS = 30.0  # After this much silence, `ApiClient` abandons a response.
 
@@ -22,12 +25,13 @@ Result = TypeVar("Result")
 
 
 @asynccontextmanager
-async def pin_revisions(store: Store) -> AsyncIterator[None]:
-    """Give the revisions that the block reads the full retention."""
+async def pin_revisions(store: Store, revision: int = 0) -> AsyncIterator[None]:
+    """Give `revision` (default: the current one) and all later ones the full retention during the block."""
     key = PIN_PREFIX + secrets.token_hex(8)
-    with suppress(StoreError):
-        await store.commit([], [Put(key, b"")])
     try:
+        with suppress(StoreError):
+            revision = revision or (await store.get_range(key)).revision
+            await store.commit([], [Put(key, b"%d" % revision)])
         yield
     finally:
         with suppress(StoreError):
@@ -43,7 +47,7 @@ class CursorPin:
     async def renew(self, store: Store) -> None:
         if (now := asyncio.get_running_loop().time()) >= self._next_time:
             with suppress(StoreError):
-                await store.commit([], [Put(f"{PIN_PREFIX}cursors", b"")])
+                await store.commit([], [Put(CURSOR_PIN_KEY, b"")])
                 self._next_time = now + CURSOR_PIN_INTERVAL_SECONDS
 
 

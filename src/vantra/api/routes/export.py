@@ -18,9 +18,7 @@ from vantra.coordinator.maps.export import MapExporter, map_in_order
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.protocol.views import VerdictRow, VerdictView, build_verdict_row
-from vantra.store.chunks import is_inline
 from vantra.store.receivers import MapEntry
-from vantra.store.snapshot_reads import pin_revisions
 
 logger = logging.getLogger(__name__)
 routes = RouteTable()
@@ -58,7 +56,7 @@ async def export_map(context: RequestContext, query: ExportQuery) -> web.StreamR
     maps = context.coordinator.maps
     if query.format != "graphml" and not (query.coupled_only or query.sweep):
         records = encode_live_map(context.coordinator.snapshots, maps.exporter, query.format)
-        async with pin_revisions(context.services.store), aclosing(records):
+        async with aclosing(records):
             chunks = await _prefetch_item(records)
             return await _send_export(context.request, query, chunks)
     loops, couplings = await maps.export_couplings(sweep_id=query.sweep)
@@ -76,7 +74,7 @@ async def encode_live_map(
     pool = EncoderPool(export_format)
 
     async def encode_entries(entries: list[MapEntry]) -> bytes:
-        if uses_pool and all(is_inline(x.record.value) for x in entries):
+        if uses_pool:
             records = await pool.encode_states([(x.record.value, x.verdict_parts) for x in entries])
             if records is not None:
                 return records

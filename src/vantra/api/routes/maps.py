@@ -239,7 +239,7 @@ async def search_fleet(context: RequestContext, query: SearchQuery) -> SearchRes
 
 
 async def _pin_snapshot(context: RequestContext, query: PageQuery, page: Page) -> Page:
-    """Return `page`. If it is the first of several, the store keeps its revision for the others."""
+    """Return `page`. If it is the first of several, the nodes keep its revision for the others."""
     if page.next_cursor and not query.cursor:
         await context.services.cursor_pin.renew(context.services.store)
     return page

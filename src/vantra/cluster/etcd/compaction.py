@@ -1,6 +1,6 @@
 """Discard etcd's old revisions: after the retention, or early once they have enlarged the database.
 
-Paged reads, exports and backups suspend early compactions with a pin, and must finish within the retention.
+An export or a backup pins its revision against early compactions, and must read it within the retention.
 A compaction scans the whole database, and delays every write meanwhile. So a large database is compacted
 when a round's last lease has closed.
 """
@@ -62,7 +62,8 @@ class Compactor:
         retention_seconds: float = LARGE_DATABASE_RETENTION_SECONDS if is_large else RETENTION_SECONDS
         interval_seconds: float = INTERVAL_SECONDS
         has_grown = used_bytes > MAX_GROWTH_FACTOR * min(sample.used_bytes for sample in samples)
-        if has_grown and await self._may_compact_early(retention_seconds):
+        max_early_revision = await self._read_max_early_revision(retention_seconds) if has_grown else 0
+        if max_early_revision:
             read_seconds = used_bytes / READ_BYTES_PER_SECOND
             retention_seconds = min(retention_seconds, MIN_RETENTION_SECONDS + read_seconds)
             # Compactions then take the same fraction of the time at any size.
@@ -70,20 +71,22 @@ class Compactor:
         index = _count_samples(retention_seconds)
         if (previous_index := index + _count_samples(interval_seconds)) < len(samples):
             await self._store.get(_PROBE_KEY, revision=samples[previous_index].revision)
-            await self._store.compact(samples[index].revision)
+            revision = samples[index].revision
+            await self._store.compact(min(revision, max_early_revision or revision))
 
-    async def _may_compact_early(self, retention_seconds: float) -> bool:
-        """Also delete the pins that have expired. A node of format 1 writes none."""
+    async def _read_max_early_revision(self, retention_seconds: float) -> int:
+        """Return 0 to forbid early compactions. Delete expired pins. A node of format 1 writes none."""
         if self._is_shared or not await has_current_format(self._store):
-            return False
+            return 0
+        revision = self._samples[0].revision
         index = _count_samples(retention_seconds + CURSOR_PIN_INTERVAL_SECONDS)
         expired_revision = self._samples[index].revision if index < len(self._samples) else 0
         for pin in (await self._store.get_range(PIN_PREFIX)).entries:
             if pin.revision > expired_revision or not await self._store.commit(
                 [Compare(pin.key, pin.revision)], [Delete(pin.key)]
             ):
-                return False
-        return True
+                revision = min(revision, int(pin.value or 0))  # An earlier release's pin is empty.
+        return revision
 
 
 def _count_samples(seconds: float) -> int:

@@ -12,7 +12,7 @@ from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Store
 from vantra.store.receivers import MapEntry, ReceiverRepository
-from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, retry_read
+from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, pin_revisions, retry_read
 from vantra.store.verdict_parts import PART_COUNT
 
 ROWS_PER_BATCH = 200  # The consumer can yield to the event loop only between batches.
@@ -112,13 +112,14 @@ class MapExporter:
                 yield loop_ids[start : start + STATES_PER_READ]
 
         async def read_receivers(receiver_ids: list[str]) -> list[MapEntry]:
-            read = partial(self._receivers.load_map_entries, receiver_ids, revision=snapshot.revision)
+            read = partial(self._receivers.load_inline_entries, receiver_ids, snapshot.revision)
             return await retry_read(read, self._max_outage_seconds)
 
         try:
-            async with aclosing(
-                map_in_order(read_receivers, iterate_receivers(), CONCURRENT_READS)
-            ) as batches:
+            async with (
+                pin_revisions(self._receivers.store, snapshot.revision),
+                aclosing(map_in_order(read_receivers, iterate_receivers(), CONCURRENT_READS)) as batches,
+            ):
                 async for entries in batches:
                     if entries:
                         self.buffered_bytes += _count_bytes(entries)

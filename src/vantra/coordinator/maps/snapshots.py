@@ -4,6 +4,7 @@ import asyncio
 from collections import OrderedDict
 from collections.abc import AsyncIterator, Collection, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.maps.heads import HeadReader
@@ -26,6 +27,7 @@ from vantra.store.mirror import RETRY_SECONDS, iterate_pages
 from vantra.store.pair_codes import NOT_MEASURED_CODE
 from vantra.store.receivers import COUPLING_HEAD_KEY, COUPLING_PREFIX, ReceiverRepository, decode_couplings
 from vantra.store.sweeps import SweepRepository
+from vantra.store.undo_log import SnapshotReader, UndoLog
 
 MAX_CACHED_ARCHIVES = 2
 RECEIVERS_PER_READ = 128
@@ -85,12 +87,17 @@ class MapSnapshot:
 class MapSnapshots:
     """Mirrors the live couplings. A read asks the store for their last revision, and waits for the mirror."""
 
-    def __init__(self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking) -> None:
+    def __init__(
+        self, store: Store, fleets: FleetRegistry, run_blocking: RunBlocking, undo_log: UndoLog | None = None
+    ) -> None:
         self.heads = HeadReader(store)
         self._store = store
         self._fleets = fleets
         self._run_blocking = run_blocking
-        self._receivers = ReceiverRepository(store)
+        self._reader = SnapshotReader(
+            store, partial(run_blocking, undo_log.read_versions) if undo_log else None
+        )
+        self._receivers = ReceiverRepository(store, reader=self._reader)
         self._history = HistoryRepository(store)
         self._index = CouplingIndex([], 0)
         self._next_update = asyncio.Event()
@@ -121,7 +128,7 @@ class MapSnapshots:
             return archive
         fleet_entry, coupling_entry = await self.heads.read_heads()
         if revision and fleet_entry and fleet_entry.revision > revision:
-            fleet_entry = await self._store.get(FLEET_HEAD_KEY, revision=revision)
+            fleet_entry = (await self._reader.read_groups([[FLEET_HEAD_KEY]], revision)).get(FLEET_HEAD_KEY)
         head, guard = decode_fleet_head(fleet_entry)
         fleet = await self._fleets.resolve_head(head, guard)
         coupling_revision = coupling_entry.revision if coupling_entry else 0
