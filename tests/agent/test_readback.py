@@ -439,3 +439,40 @@ async def test_ramp_repeats_a_readback_that_a_pause_has_outdated():
     process.resume()
     await sleep_until(HOLD_END)
     assert plant.list_values(since=PULSE_END)[:2] == pytest.approx([LOW, LOW + 0.6])
+
+
+@pytest.mark.parametrize("edge_time", [PULSE_START, PULSE_END])
+@use_virtual_time
+async def test_pause_during_a_readback_does_not_extend_its_validity(edge_time):
+    plant, final_read_started = Plant(), asyncio.Event()
+
+    async def read_parameters():
+        values = plant.read_parameters()
+        if get_time() > edge_time - 2:
+            final_read_started.set()
+        await asyncio.sleep(0.2)
+        return values
+
+    harness, process = await start_pausable_round(plant=plant, read_parameters=read_parameters)
+    await final_read_started.wait()
+    process.pause()
+    plant.apply(Actuation({"setpoint": 19.0}))
+    await sleep_until(edge_time + 5)
+    process.resume()
+    await sleep_until(HOLD_END)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@pytest.mark.parametrize("seed", range(20))
+@use_virtual_time
+async def test_readback_with_varying_latency_voids_nothing(seed):
+    plant, rng = Plant(), random.Random(seed)
+
+    async def read_parameters():
+        await asyncio.sleep(rng.uniform(0, 6))
+        return plant.read_parameters()
+
+    harness = await start_round(plant, read_parameters=read_parameters)
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]
+    assert harness.service.list_observations()[0].abort_reason is None

@@ -101,6 +101,7 @@ class LocalHold:
         self._loop = context.configuration.loop
         self._call: Call | None = None
         self._monitor: PositionMonitor | None = None
+        self._first_read_seconds = 0.0
         self._restore: Move | None = None
         self._held_at = math.inf
         self._observation_start = math.inf  # Service time.
@@ -282,6 +283,7 @@ class LocalHold:
                 if self._call.result is None or not self._loop.parameters.keys() <= self._call.result.keys():
                     self.end_hold(VoidReason.ACTUATOR_ERROR)
                     return
+                self._first_read_seconds = context.now - self._call.started_at
                 if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
                     tuner.values = self._call.result
                     actuator.record_settled_reading(self._call.result)
@@ -303,7 +305,7 @@ class LocalHold:
             self.phase = HoldPhase.HELD
             self._held_at = context.now
             if self.marker and context.has_readback:
-                self._monitor = PositionMonitor(context, self._actuator)
+                self._monitor = PositionMonitor(context, self._actuator, self._first_read_seconds)
                 readings = {name: value for (name, _), value in self._actuator.rounded_readings.items()}
                 self.marker = replace(self.marker, neutral_readings=readings or None)
             self._observation_start = context.service_time + context.clock.compute_error(context.now)

@@ -7,6 +7,8 @@ A phase is evidence only up to its last matching read. So an edge and the hold's
 current one (`Move.verified_until`), and any other end truncates the observation to `verified_at`.
 """
 
+from collections import deque
+
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
@@ -20,6 +22,8 @@ FINAL_READ_LEAD_TRIALS = 0.05
 MAX_UNVERIFIED_TRIALS = 4
 # A write is confirmed after any number of attempts, but a single outlier would end a hold.
 TOLERANCE_FACTOR = 2
+# A read is expected to take as long as the second slowest of this many. The slowest may include a pause.
+READ_DURATION_COUNT = 8
 
 
 def _describe_other_writer(reading: Values, move: Move | None) -> str:
@@ -30,7 +34,8 @@ def _describe_other_writer(reading: Values, move: Move | None) -> str:
 
 
 class PositionMonitor:
-    def __init__(self, context: Context, actuator: Actuator) -> None:
+    def __init__(self, context: Context, actuator: Actuator, read_seconds: float) -> None:
+        """`read_seconds` is the duration of an earlier read."""
         self._context = context
         self._actuator = actuator
         self.verified_at = context.now  # No reading has contradicted the agent's writes until then.
@@ -41,7 +46,9 @@ class PositionMonitor:
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._started_at = context.now
-        self._read_seconds = 0.0
+        self._read_durations: deque[float] = deque(maxlen=READ_DURATION_COUNT)
+        self._read_seconds = 0.0  # The expected duration.
+        self._record_duration(read_seconds)
         self._deviations: Values = {}
 
     @property
@@ -62,7 +69,7 @@ class PositionMonitor:
         if move is not self._call_move or previous_time < move.finished_at:
             previous_time = move.finished_at
         elif call:
-            self._read_seconds = min(context.now - previous_time, self._trial_seconds / 2)
+            self._record_duration(context.now - previous_time)
             if call.result == move.last_reading and not self._deviations:
                 self._record_verification(move)
             elif problem := self._check_reading(call.result or {}, move):
@@ -92,6 +99,10 @@ class PositionMonitor:
             self._record_verification(move)
             actuator.record_confirming_reading(move, reading)
         return None
+
+    def _record_duration(self, seconds: float) -> None:
+        self._read_durations.append(min(seconds, self._trial_seconds / 2))
+        self._read_seconds = min(sorted(self._read_durations)[-2:])
 
     def _record_verification(self, move: Move) -> None:
         self.verified_at = move.verified_at = self._started_at
