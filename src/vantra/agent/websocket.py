@@ -29,6 +29,8 @@ PONG_TIMEOUT_HEARTBEATS = 0.5
 # of its agents, and the senders of a silent node reconnect first.
 IDLE_HEARTBEAT_COUNT = 2
 IDLE_PONG_TIMEOUT_HEARTBEATS = 0.75
+# A pong with this payload announces another within one heartbeat. An idle agent then takes 2.8 s.
+FREQUENT_PONG_PAYLOAD = b"\x01"
 # If the agent's own process stalled, its timer fires before the pong is read.
 BUFFERED_FRAME_SECONDS = 0.02
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
@@ -68,6 +70,7 @@ class WebSocketConnection:
     ) -> None:
         self.is_urgent: Callable[[], bool] = lambda: True
         self._heartbeat_seconds = heartbeat_seconds
+        self._has_frequent_pongs = False
         self._socket = socket
         self.endpoint = endpoint
         self._queue = queue
@@ -86,7 +89,9 @@ class WebSocketConnection:
             while (frame := await self._receive_frame()).type is not aiohttp.WSMsgType.BINARY:
                 if frame.type is aiohttp.WSMsgType.PING:
                     await asyncio.wait_for(self._socket.pong(frame.data), self._heartbeat_seconds)
-                elif frame.type is not aiohttp.WSMsgType.PONG:
+                elif frame.type is aiohttp.WSMsgType.PONG:
+                    self._has_frequent_pongs = frame.data == FREQUENT_PONG_PAYLOAD
+                else:
                     raise ConnectionError(self._socket.exception() or "the connection closed")
         except (OSError, aiohttp.ClientError) as error:
             self._queue.move_to_end(self.endpoint)
@@ -113,7 +118,7 @@ class WebSocketConnection:
         for _ in range(IDLE_HEARTBEAT_COUNT):
             with suppress(TimeoutError):
                 return await self._socket.receive(self._heartbeat_seconds)
-            if is_urgent := self.is_urgent():
+            if (is_urgent := self.is_urgent()) or self._has_frequent_pongs:
                 break
         heartbeat_count = PONG_TIMEOUT_HEARTBEATS if is_urgent else IDLE_PONG_TIMEOUT_HEARTBEATS
         with suppress(TimeoutError):

@@ -13,13 +13,16 @@ from dataclasses import dataclass
 
 from aiohttp import web
 
-from vantra.agent.websocket import HEARTBEAT_SECONDS, IDLE_HEARTBEAT_COUNT
+from vantra.agent.websocket import FREQUENT_PONG_PAYLOAD, HEARTBEAT_SECONDS, IDLE_HEARTBEAT_COUNT
 from vantra.api.tcp_reset import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged
 
 INTERVAL_SECONDS = 0.95 * HEARTBEAT_SECONDS
 GROUP_COUNT = 128
 # An agent that has pinged needs the service, so it gets a pong in each of this many intervals.
 URGENT_INTERVAL_COUNT = 8
+# Up to this many connections of a worker get one in every interval, which leaves their agents 2.2 s instead
+# of 0.6 s for a failover. With more, the cost of the pongs and the tolerance of stalls matter more.
+MAX_FREQUENT_CONNECTION_COUNT = 1500
 
 
 @dataclass(slots=True)
@@ -32,7 +35,7 @@ class Keepalive:
 
 
 class KeepaliveSender:
-    """Serves `GROUP_COUNT` groups in turn, and an idle connection in every `IDLE_HEARTBEAT_COUNT`th turn."""
+    """Serves `GROUP_COUNT` groups in turn. An idle connection may get only every `IDLE_HEARTBEAT_COUNT`th."""
 
     def __init__(self, interval_seconds: float = INTERVAL_SECONDS) -> None:
         self._step_seconds = interval_seconds / GROUP_COUNT
@@ -59,10 +62,11 @@ class KeepaliveSender:
             # After a stall the schedule restarts, because catching up would extend the stall.
             due_time = max(due_time + self._step_seconds, event_loop.time())
             await asyncio.sleep(due_time - event_loop.time())
+            is_frequent = sum(map(len, self._groups)) <= MAX_FREQUENT_CONNECTION_COUNT
             for socket, keepalive in list(group.items()):
                 if keepalive.urgent_count:
                     keepalive.urgent_count -= 1
-                elif index % IDLE_HEARTBEAT_COUNT != turn:
+                elif not is_frequent and index % IDLE_HEARTBEAT_COUNT != turn:
                     continue
                 event_loop.call_later(
                     ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged, keepalive.transport
@@ -70,4 +74,4 @@ class KeepaliveSender:
                 # A write to a full buffer would wait for that agent.
                 if not keepalive.transport.is_closing() and not keepalive.transport.get_write_buffer_size():
                     with suppress(OSError):
-                        await socket.pong()
+                        await socket.pong(FREQUENT_PONG_PAYLOAD if is_frequent else b"")

@@ -1,0 +1,57 @@
+"""How soon the idle agents of a silent worker leave it."""
+
+import asyncio
+from contextlib import ExitStack
+from unittest.mock import Mock
+
+import pytest
+from aiohttp import WSMessage, WSMsgType
+
+from tests.agent.harness import get_time, use_virtual_time
+from vantra.agent.websocket import HEARTBEAT_SECONDS, EndpointQueue, WebSocketConnection
+from vantra.api import keepalives
+
+
+class LoopbackSocket:
+    """The node's end sends pongs, and the agent's end receives them."""
+
+    def __init__(self):
+        self.frames, self.ping_count = asyncio.Queue(), 0
+
+    async def pong(self, payload):
+        self.frames.put_nowait(WSMessage(WSMsgType.PONG, payload, None))
+
+    async def ping(self):
+        self.ping_count += 1
+
+    async def receive(self, timeout_seconds=None):
+        return await asyncio.wait_for(self.frames.get(), timeout_seconds)
+
+
+async def wait_for_timeout(socket):
+    connection = WebSocketConnection(socket, "a", EndpointQueue(["a"]), HEARTBEAT_SECONDS)
+    connection.is_urgent = lambda: False
+    with pytest.raises(TimeoutError):
+        await connection.receive()
+    return get_time()
+
+
+@pytest.mark.parametrize(("connection_count", "expected_seconds"), [(128, 2.8), (129, 4.4)])
+@use_virtual_time
+async def test_idle_agents_leave_a_worker_with_few_connections_sooner(
+    monkeypatch, connection_count, expected_seconds
+):
+    monkeypatch.setattr(keepalives, "MAX_FREQUENT_CONNECTION_COUNT", 128)
+    monkeypatch.setattr(keepalives, "reset_if_unacknowledged", lambda _: None)
+    transport = Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 0)
+    sender, sockets = keepalives.KeepaliveSender(), [LoopbackSocket() for _ in range(connection_count)]
+    with ExitStack() as registrations:
+        for socket in sockets:
+            registrations.enter_context(sender.register_socket(socket, transport))
+        task, timeouts = asyncio.create_task(sender.run()), asyncio.gather(*map(wait_for_timeout, sockets))
+        await asyncio.sleep(10)
+        task.cancel()
+    assert not any(socket.ping_count for socket in sockets)
+    paused_at = get_time()
+    delays = [time - paused_at for time in await timeouts]
+    assert min(delays) > 1.25 and max(delays) == pytest.approx(expected_seconds, abs=0.05)
