@@ -14,12 +14,15 @@ SAMPLE_SECONDS = 60.0
 ARCHIVE_PREFIX = "history"
 
 
+def get_prefix(key):
+    return key.removeprefix("chunks/").replace("%2F", "/").partition("/")[0]
+
+
 async def measure_prefixes(deployment):
     """Return the bytes below each prefix, with those of its chunks and without the archived maps."""
     sizes = Counter()
     for entry in (await deployment.store.data.get_range("")).entries:
-        prefix = entry.key.removeprefix("chunks/").replace("%2F", "/").partition("/")[0]
-        sizes[prefix] += len(entry.key) + len(entry.value)
+        sizes[get_prefix(entry.key)] += len(entry.key) + len(entry.value)
     del sizes[ARCHIVE_PREFIX]
     return sizes
 
