@@ -5,6 +5,7 @@ Requests start at a fixed rate, each on the next node, so an unresponsive node d
 
 import asyncio
 import dataclasses
+import hashlib
 import itertools
 import random
 import resource
@@ -21,6 +22,8 @@ from verification.scenario import Scenario
 
 PAGE_SIZE = 1000
 RECENT_PAIR_COUNT = 200
+RECENT_CURSOR_COUNT = 200
+CURSOR_READS_PER_SECOND = 1
 WRITES_PER_SECOND = 6
 SAFETY_READS_PER_SECOND = 6
 FINAL_STATE_TIMEOUT_SECONDS = 120
@@ -43,6 +46,7 @@ class Recorder:
         self._rng = random.Random(0)
         # A stale node or a lost write shows first in the pairs that changed last.
         self._recent_pairs = deque(self._pairs[:1], RECENT_PAIR_COUNT)
+        self._recent_cursors = deque[tuple[str, int]](maxlen=RECENT_CURSOR_COUNT)  # With their revisions.
 
     async def record_until(self, finished: Awaitable[object]) -> None:
         """Run the workload until `finished` completes, then save the cluster's final state."""
@@ -54,6 +58,7 @@ class Recorder:
                 group.create_task(self._repeat_operation(self._write_marker, WRITES_PER_SECOND)),
                 group.create_task(self._repeat_operation(self._read_safety_state, SAFETY_READS_PER_SECOND)),
                 group.create_task(self._scan_verdicts()),
+                group.create_task(self._repeat_operation(self._reread_page, CURSOR_READS_PER_SECOND)),
             ]
             await finished
             for task in tasks:
@@ -118,6 +123,27 @@ class Recorder:
             records.append_row(self._client.directory / records.SCANS_FILE, scan)
             self._register_verdicts(scan.changed)
             previous = current
+            if len(pages) > 1:
+                page, revision = self._rng.choice(pages[1:]), scan.page_revisions[0]
+                self._recent_cursors.append((page.arguments["cursor"], revision))
+                self._record_page(page, revision)
+
+    async def _reread_page(self, node: int) -> None:
+        """Repeat a page of an earlier scan, whose revision the store may have compacted since."""
+        if self._recent_cursors:
+            cursor, revision = self._rng.choice(self._recent_cursors)
+            page = await self._client.send_request(node, "GET /v1/verdicts", limit=PAGE_SIZE, cursor=cursor)
+            self._record_page(page, revision)
+
+    def _record_page(self, page: Request, scan_revision: int) -> None:
+        """Log `page` with a digest of its revision and verdicts as the result."""
+        if page.is_successful:
+            content = page.result["revision"], msgspec.convert(page.result["items"], list[Verdict])
+            page.revision, page.result = (
+                scan_revision,
+                hashlib.sha256(msgspec.json.encode(content)).hexdigest(),
+            )
+        records.append_row(self._client.directory / records.REQUESTS_FILE, page)
 
     async def _fetch_pages(self, route: str, item_type: type) -> list[Request]:
         """Return all pages, each from the next ready node, or none if a request fails."""

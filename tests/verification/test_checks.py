@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.verification.histories import COUPLED, UNCOUPLED, HistoryBuilder
-from verification.records import Actuation, AgentEvent, Injection, Observation, Scan
+from verification.records import Actuation, AgentEvent, Injection, Observation, Request, Scan
 
 CASES = []
 
@@ -363,6 +363,14 @@ def mix_revisions_in_scan(history):
 @expect_failures("P4 snapshots")
 def change_content_of_revision(history):
     history.scans = [Scan(900, 901, [5]), Scan(1700, 1701, [5], [COUPLED, UNCOUPLED])]
+
+
+@expect_failures("P4 snapshots")
+def change_content_of_repeated_page(history):
+    history.requests += [
+        Request(1700 + node, 1701 + node, node, "GET /v1/verdicts", 200, {"cursor": "a"}, 5, result=digest)
+        for node, digest in enumerate(["00", "01"])
+    ]
 
 
 @expect_failures("P4 minority refusal")

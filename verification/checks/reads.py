@@ -8,9 +8,10 @@ from collections.abc import Iterable, Iterator
 from typing import NamedTuple
 
 from verification.history import History
-from verification.records import Pair, Verdict
+from verification.records import Pair, Request, Verdict
 
 MAP_ROUTES = ("GET /v1/pair", "GET /v1/loop/couplings")
+PAGE_ROUTE = "GET /v1/verdicts"
 WRITE_ROUTE = "POST /v1/credentials/revoke"
 NO_VERDICT = 0
 
@@ -186,6 +187,11 @@ def check_snapshots(history: History) -> Iterator[str]:
     for earlier, later in itertools.pairwise(history.scans):
         if later.changed and later.page_revisions[0] <= earlier.page_revisions[0]:
             yield f"scan at {later.start}: changes without a revision above {earlier.page_revisions[0]}"
+    first_pages: dict[tuple[int | None, str], Request] = {}
+    for page in history.list_responses(PAGE_ROUTE):
+        first_page = first_pages.setdefault((page.revision, page.arguments["cursor"]), page)
+        if page.result != first_page.result:
+            yield f"{page} differs from {first_page}"
 
 
 def check_minority_refusal(history: History) -> Iterator[str]:
