@@ -40,6 +40,16 @@ def test_step_response_of_a_neighbor_is_not_attributed_to_the_channel(name):
     assert learn_from_hold(known, compute_first_order_response, STEP_RESPONSES[name], 0) == known
 
 
+def test_alternating_responses_of_neighbors_are_not_an_own_oscillation():
+    times, known = (np.arange(36) + 1.5) * TRIAL_SECONDS, OwnLag(is_absent=True, was_missed=True)
+    pulses = (9 + 3 * np.arange(8)[:, None] + np.array([0, 2])) * TRIAL_SECONDS
+    is_pushed = (times[:, None] > pulses[2:, 0]) & (times[:, None] < pulses[2:, 1])
+    for seed in range(10):
+        values = np.random.default_rng(seed).normal(is_pushed @ [-100, 100, -100, 100, -600, 600])
+        values[-2:] -= 300, 470  # A neighbor explores.
+        assert learn_own_shape(known, times, values, pulses[:2], pulses[2:], TRIAL_SECONDS, 0.0) == known
+
+
 def test_first_order_hold_discards_a_shape():
     known = OwnLag(Lag(0.0), 0.05, is_verified=True, shape=StepResponse(60.0, lagged_fraction=-2.0))
     own = learn_from_hold(known, compute_first_order_response, compute_first_order_response, 0)

@@ -3,6 +3,7 @@
 Times are in trials, except in the argument and the result of `learn_own_shape`.
 """
 
+import copy
 import itertools
 import math
 from typing import Any, NamedTuple
@@ -151,6 +152,25 @@ class _Regression:
     def estimate_variance(self, residuals: FloatArray) -> float:
         return max(float(residuals @ residuals) / len(residuals), self.min_variance)
 
+    def compute_quality(self, shape: StepResponse) -> float:
+        """Return the norm of the responses to the own pulses, in standard deviations of the residuals."""
+        own = self.compute_columns(shape)
+        residuals, without = self.solve_columns(own)[1], self.solve_columns(own[:, :1])[1]
+        explained = max(float(without @ without - residuals @ residuals), 0.0)
+        return math.sqrt(explained / self.estimate_variance(residuals))
+
+    def compute_min_quality(self, shape: StepResponse) -> float:
+        """Return the least quality beside responses to all of the neighbors' pulses, under each lag.
+
+        The selection of nuisance terms is greedy, so a series of those can pass for an own oscillation.
+        """
+        other, pulses, qualities = copy.copy(self), self.neighbor_pulses, []
+        for time_constant in NEIGHBOR_TIME_CONSTANT_TRIALS:
+            lags = repeat_lags(np.array([(time_constant, 0.0)]), len(pulses))
+            other.nuisance = np.column_stack([self.nuisance, compute_responses(self.times, pulses, lags)])
+            qualities.append(other.compute_quality(shape))
+        return min(qualities)
+
     def add_basis(self, own: FloatArray) -> FloatArray:
         """Return `own` and columns that give its pulses a free common shape."""
         pulses = self.pulses[1:].copy()
@@ -214,9 +234,7 @@ class _Regression:
             np.array([(solve_point(point + x)[0] - gains) @ gains / norm for x in 1e-4 * np.eye(len(point))])
             / 1e-4
         )
-        without = self.solve_columns(self.compute_columns(shape)[:, :1])[1]
-        quality = math.sqrt(max(float(without @ without - residuals @ residuals), 0.0) / variance)
-        if quality < MIN_QUALITY:
+        if (quality := self.compute_quality(shape)) < MIN_QUALITY:
             return _Fit(shape, score, math.inf)
         error = math.sqrt(abs(slopes @ np.linalg.solve(information, slopes)))
         return _Fit(shape, score, math.hypot(error, 3 / quality))  # The second is that of a first-order lag.
@@ -263,6 +281,8 @@ def _search_shapes(
     # The selection of nuisance terms is greedy, so the shape must also gain with the same terms in both fits.
     gain = regression.select_nuisance(best.shape, regression.compute_columns(best.shape))
     gain -= regression.score_first_order(lag)
+    if regression.compute_min_quality(best.shape) < MIN_QUALITY:
+        best = best._replace(error=math.inf)
     return best, max(first_order.log_likelihood, refit.log_likelihood, best.log_likelihood - gain)
 
 
