@@ -238,7 +238,7 @@ class LookEquations:
                 np.array([height**2, height]) / fit.variance_factor,
                 whitened,
                 products,
-                fit.covariance @ products[:-1],
+                fit.regress_products(products[:-1]),
                 fit.covariance,
                 fit.coefficients,
                 fit.design.owners,

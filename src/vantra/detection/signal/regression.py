@@ -22,6 +22,9 @@ MIN_RESPONSE_RATE = 0.02
 MIN_DISTURBANCE_RATE = 0.001
 # A smaller variance of the explorers is not worth estimating, unless the readings contradict it.
 NEGLIGIBLE_EXPOSURE = 0.25
+# Nearly equal columns give a covariance larger entries than this. Their rounding errors, 1e-16 of that, can
+# then exceed the information that the design leaves of a response.
+MAX_EXPLICIT_VARIANCE = 1e7
 _EXPOSURES = np.append(0.0, NEGLIGIBLE_EXPOSURE * 4.0 ** np.arange(30))
 
 
@@ -106,6 +109,7 @@ class SegmentFit:
 
     def solve_equations(self, equations: FloatArray) -> None:
         """Set the coefficients from normal `equations`, whose last column is the right-hand side."""
+        self._information = equations[:, :-1]
         factor, error_code = lapack.dpotrf(equations[:, :-1])
         if error_code:  # Rounding has made nearly equal columns indefinite.
             self.covariance: FloatArray = np.asarray(np.linalg.inv(equations[:, :-1]), float)
@@ -114,6 +118,12 @@ class SegmentFit:
             self.covariance = factor @ factor.T
         self.coefficients = self.covariance @ equations[:, -1]
         self.coefficients += self.covariance @ (equations[:, -1] - equations[:, :-1] @ self.coefficients)
+
+    def regress_products(self, products: FloatArray) -> FloatArray:
+        """Return the coefficients of series that have these `products` with the whitened design."""
+        if self.covariance.trace() < MAX_EXPLICIT_VARIANCE:
+            return self.covariance @ products
+        return np.asarray(np.linalg.solve(self._information, products), float)
 
     def fit_exposure(self) -> None:
         """Estimate the variance that the explorers add, and fit again if it is not what was assumed."""
@@ -156,7 +166,7 @@ class SegmentFit:
             kalman.whiten_series(self.rows, np.ascontiguousarray(series)),
             self.whitened[:, :-1],
         )
-        coefficients = np.column_stack([self.covariance @ (columns.T @ whitened), self.coefficients])
+        coefficients = np.column_stack([self.regress_products(columns.T @ whitened), self.coefficients])
         whitened = np.column_stack([whitened, self.whitened[:, -1]])
         return whitened, whitened - columns @ coefficients
 
