@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.decisions import Decisions, merge_spans
-from vantra.detection.evidence import LOOK_DTYPE, Neighbor, Segment
+from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
 from vantra.detection.inference import budget, phases
 from vantra.detection.inference.confirmation import confirm_suspect
 from vantra.detection.inference.estimation import PairContext, update_tests
@@ -38,7 +38,6 @@ SELECTIVE_VOID_REASONS = frozenset(
 )
 REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
 MIN_LAG_CHANGE = 1 / 12  # A larger relative change of the own lag outdates every test.
-MIN_READING_COUNT = 3  # Of a stored segment: one for each phase.
 # An experiment on a coarse sensor that can show less of an effect than this counts as empty.
 MIN_VISIBLE_FRACTION = 0.1
 
@@ -145,6 +144,7 @@ class _HoldAnalyzer:
         }
         if not senders and channel.is_calibrated and (model.own_lag.is_final or not has_own_push):
             return
+        isolated_values = dict(model.sensor.isolated_values)
         readings = builder.ingest_readings(channel, pushes)
         validated = builder.build_segment(channel, pushes, readings)
         for push, reason in validated.voids:
@@ -171,8 +171,9 @@ class _HoldAnalyzer:
             self._record_looks(channel, validated, senders)
             model.segments.append(validated.segment)
             model.baseline = validated.segment.baseline
-        if model.segments and (is_stored or has_new_lag):
-            update_tests(channel, None if has_new_lag else senders, self.pair_context)
+        is_outdated = has_new_lag or model.sensor.isolated_values != isolated_values
+        if model.segments and (is_stored or is_outdated):
+            update_tests(channel, None if is_outdated else senders, self.pair_context)
 
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment

@@ -20,6 +20,7 @@ from vantra.protocol.verdicts import EvidenceTrace, ReceiverState
 
 Table = NDArray[Any]
 LogKey = tuple[int, str]  # A sender and one of its parameters.
+MIN_READING_COUNT = 3  # Of a stored segment: one for each phase.
 # A channel has one test per sender and probe, sorted. An absent test is cleared under every lag policy.
 TEST_DTYPE = np.dtype(
     [

@@ -63,10 +63,13 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: R
     # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
     ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
     sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
-    floor = max(compute_min_scale(channel), MIN_RELATIVE_NOISE * max(sizes))
+    # Only a channel with noise has isolated values, and any of those can pass for a response.
+    floor = max(
+        compute_min_scale(channel), 0.0 if sensor_model.isolated_values else MIN_RELATIVE_NOISE * max(sizes)
+    )
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))
-    if sensor_model.rest_value is not None:
+    if sensor_model.is_event_count:
         # An effect on a count brings its own Poisson variance, and those events must not pass for spikes.
         noise.scale = math.sqrt(noise.scale**2 + sensor_model.quantum * channel.min_effect)
     noise.spectrum = add_white_noise(spectrum, 1 - (scale / noise.scale) ** 2)[:-1].tolist()

@@ -13,6 +13,7 @@ from scipy.ndimage import maximum_filter1d
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.inference.bursts import list_burst_senders
+from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.neighbors import list_curves
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, compute_median
@@ -233,11 +234,12 @@ def _collect_differences(
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
         is_usable = design.times[1:] - design.times[:-1] < 1.5 * channel.period_seconds
         is_usable &= np.abs(responses[1:] - responses[:-1]) < 1
-        if (
-            channel.model.sensor.rest_value is not None
-        ):  # A response of a count adds noise, however weak it is.
+        if channel.model.sensor.is_event_count:  # A response of a count adds noise, however weak it is.
             is_pushed = design.own_lag_responses.sum(axis=1) > NEUTRAL_FRACTION
             is_usable &= ~(is_pushed[1:] | is_pushed[:-1])
+        if channel.model.sensor.isolated_values:
+            is_isolated = mark_isolated_readings(channel, fit.segment, design.times)
+            is_usable &= ~(is_isolated[1:] | is_isolated[:-1])
         activities = _compute_activity(channel, fit)[1:]
         is_usable &= ~_mark_outlying_misfits(fit, activities, max_scale) & ~_mark_spread_changes(channel, fit)
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.

@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
 from vantra.detection.inference import phases
+from vantra.detection.inference.exact_values import ingest_exact_values
 from vantra.detection.inference.neighbors import apply_own_shape
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.ledger import Ledger
@@ -95,11 +96,18 @@ class SegmentBuilder:
             self._observation.readings.get(channel.model.id) or np.full(len(times), np.nan), float
         )
         indexes = (self._is_timely & (np.abs(values) < MAX_READING)).nonzero()[0]
-        if not values[indexes].all():
-            edges = np.sort(_compute_offsets(pushes, 0.0), axis=0).T
-            is_neutral = edges[0].searchsorted(times[indexes]) == edges[1].searchsorted(times[indexes])
-            sensor.update_off_state(model, values[indexes], is_neutral)
-            indexes = indexes[values[indexes] != 0] if model.has_off_state else indexes
+        completed = [
+            (self._ledger.sender_indexes.get(x.sender), x) for x in pushes if isinstance(x, CompletedPush)
+        ]
+        indexes = indexes[
+            ingest_exact_values(
+                channel,
+                self._observation.start,
+                (times[indexes], values[indexes]),
+                completed,
+                lambda: self._list_explorers(channel)[0],
+            )
+        ]
         sensor.update_resolution(model, values[indexes])
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
         indexes = indexes[~is_stuck]

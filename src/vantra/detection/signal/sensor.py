@@ -22,16 +22,15 @@ _STEPS = np.arange(-2, 3)
 _DIVISORS = np.arange(1.0, 201.0)[:, None]
 # An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
 _BOUNDS = ((0.0, 1), (1.0, -1))
-# A channel's operating range is separate from 0 if the gap is this many of its usual changes.
-MIN_OFF_GAP = 5.0
-MIN_STATE_READING_COUNT = 3  # At neutral, in each of the two states.
+MIN_SPONTANEOUS_COUNT = 2  # Of `Sensor.isolated_values`, from which a value is an error code.
 
 
 class Sensor(msgspec.Struct, array_like=True):
     quantum: float = 0.0  # 0 if the sensor is not known to be quantized.
     is_continuous: bool = False  # Some hold's readings lay on no lattice.
     dither: float = 0.0  # A lower bound on the noise before rounding, in quanta; 0 until it is known.
-    idle_value: float | None = None  # An exact value to which the readings return, such as an empty queue.
+    # An exact value at which a live sensor rests, such as an empty queue or a count without events.
+    idle_value: float | None = None
     # Of a quantized sensor's readings, how many differ from the next, and from the one a block later.
     change_counts: tuple[int, int] = (0, 0)
     period_seconds: float = 0.0  # The usual time between readings.
@@ -39,17 +38,25 @@ class Sensor(msgspec.Struct, array_like=True):
     sampled_seconds: float = 0.0  # In which these readings were taken.
     # For each of `_BOUNDS`, the readings that returned to it less all others; -inf after a reading beyond it.
     bound_balances: tuple[float, ...] = (0.0,) * len(_BOUNDS)
-    has_off_state: bool = False  # A reading of 0 means that the equipment or its sensor is off.
+    has_off_state: bool = False  # Only in data of earlier releases, for an error code of 0.
+    # By exact value that recurs apart from the operating range, its runs that no loop can have caused.
+    isolated_values: dict[float, int] = {}
+
+    def __post_init__(self) -> None:
+        if self.has_off_state:
+            self.has_off_state, self.isolated_values = False, {0.0: MIN_SPONTANEOUS_COUNT}
+
+    def list_error_codes(self) -> list[float]:
+        return [value for value, count in self.isolated_values.items() if count >= MIN_SPONTANEOUS_COUNT]
 
     @property
-    def rest_value(self) -> float | None:
-        """The reading without events, if the channel counts rare events. It then hides no rounded level."""
-        balance, (bound, _) = max(zip(self.bound_balances, _BOUNDS, strict=True))
-        return bound if self.quantum and balance > 0 else None
+    def is_event_count(self) -> bool:
+        """Whether the channel counts rare events. It then hides no rounded level."""
+        return bool(self.quantum) and max(self.bound_balances) > 0
 
     @property
     def is_rounded(self) -> bool:
-        return bool(self.quantum) and self.rest_value is None
+        return bool(self.quantum) and not self.is_event_count
 
     @property
     def is_often_stuck(self) -> bool:
@@ -76,18 +83,6 @@ def _find_run_starts(values: FloatArray) -> NDArray[np.intp]:
     return np.flatnonzero(np.append(True, values[1:] != values[:-1]))
 
 
-def update_off_state(sensor: Sensor, values: FloatArray, is_neutral: NDArray[np.bool_]) -> None:
-    """Learn whether, at neutral, finite `values` alternate between exactly 0 and a separate operating range.
-
-    A push cannot show while the equipment is off, so those readings are no evidence against a coupling.
-    """
-    is_operating = values != 0
-    changes = np.abs(np.diff(values))[is_operating[1:] & is_operating[:-1]]
-    if np.bincount(is_operating[is_neutral], minlength=2).min() >= MIN_STATE_READING_COUNT and changes.any():
-        gap = np.abs(values[is_operating]).min()
-        sensor.has_off_state |= bool(gap > MIN_OFF_GAP * np.median(changes[changes > 0]))
-
-
 def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     """Learn the quantum from finite `values` that repeat and lie on a lattice, and the idle value."""
     ordered = np.sort(values)
@@ -112,6 +107,8 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
         balance += float(has_returned * (values == bound).sum() - (values != bound).sum())
         balances.append(balance if (direction * (values - bound)).min() >= 0 else -math.inf)
     sensor.bound_balances = tuple(balances)
+    if sensor.is_event_count:
+        sensor.idle_value = _BOUNDS[int(np.argmax(balances))][0]
 
 
 def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]:
@@ -120,13 +117,11 @@ def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]
         return np.zeros(len(values), bool)
     starts = _find_run_starts(values)
     lengths = np.diff(starts, append=len(values))
+    is_stuck = (values[starts] != sensor.idle_value) | sensor.is_rounded
     if sensor.quantum:
         # Noise repeats a reading most often at a level midway between two boundaries.
         probability = math.erf(0.5 / math.sqrt(2) / max(sensor.dither, 1e-3))
-        is_stuck = probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
-        is_stuck &= values[starts] != sensor.rest_value
-    else:
-        is_stuck = values[starts] != sensor.idle_value
+        is_stuck &= probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
     is_repeated = np.repeat(is_stuck, lengths)
     is_repeated[starts[1:]] = False
     return is_repeated
