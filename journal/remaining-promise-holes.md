@@ -79,3 +79,25 @@ after failed writes. Such a refusal now only causes the usual backoff.
 
 In 930814 a second writer replaced the first step of a ramp, and the agent paused for 26 s. It then read the other values back and continued its rise from them,
 so the equipment moved twice for one counted pulse. A read-back within a rise that differs from the last step now voids the push.
+
+## Outdated read-backs
+
+Both failures from seed 970000 used a reading after it had become too old.
+
+| seed | cause | other cases of the kind, each reproduced in a test |
+| --- | --- | --- |
+| 973051 | A stop ended the hold 10 s after its last read-back, and the observation reported those seconds as neutral. | A cancellation or a veto. A pause or a failed read at the planned end or at an edge. |
+| 976083 | A ramp's read-back was a flag without a time. The restore replaced that move, waited 49 s for its dwell time, and used the reading. | A pause during the read. |
+
+Readings now expire. A ramp repeats one after two steps. An edge and the planned end wait for a current one, and any other end truncates the observation to the last one.
+
+| option | result |
+| --- | --- |
+| Read once more before an early end. | It would delay an emergency stop, to save at most 1.1 trials of readings. |
+| Void an experiment whose final read is late or fails. | Any delay of the event loop by a twentieth of a trial would void it. |
+| Read before each step of a ramp. | A frequent writer would keep the ramp from reaching neutral. So a step within a ramp can still exceed the slew limit, measured from another writer's value. |
+| A reading is valid for twice its own duration (a0e5c31). | A pause during the read counted as its duration, and hid another writer for 0.76 trials. With latencies of 0 to 6 s, 3 of 20 experiments were void, against none before. |
+| The duration is the second longest of the last eight (6512bdc). | Chosen. Those pauses void the push. With those latencies, 0 of 400 experiments were void, and one hold was truncated. |
+
+At a0e5c31, 1,500 schedules with two or three loops and mostly faults of tuners and actuators broke no invariant. They had 1,639 duplicate processes and 1,357 second writers.
+They were not run on the earlier code. The schedules' read-backs are instantaneous and never fail, so only `tests/agent/test_readback.py` covers slow and failing ones.
