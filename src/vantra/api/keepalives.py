@@ -21,8 +21,8 @@ GROUP_COUNT = 128
 # An agent that has pinged needs the service, so it gets a pong in each of this many intervals.
 URGENT_INTERVAL_COUNT = 8
 # Up to this many connections of a worker get one in every interval, which leaves their agents 2.2 s instead
-# of 0.6 s for a failover. With more, the cost of the pongs and the tolerance of stalls matter more.
-MAX_FREQUENT_CONNECTION_COUNT = 1500
+# of 0.6 s for a failover. More would exceed the handshake rate of two workers, and so delay the senders.
+MAX_FREQUENT_CONNECTION_COUNT = 750
 
 
 @dataclass(slots=True)
