@@ -78,10 +78,20 @@ The node closed its sessions after 2.7 s, but the close frame never left: after 
 The last pong leaves 3.04 s after the fault at the latest, so the bound is 4.24 s plus 0.4 s of spread. With 400 loops (seed 840) at speed 100,
 sessions were out for 3.7, 3.9 and 3.5 s on the three nodes, against 6.6 to 6.8 s. If the RST is lost too, the agent's own timeout applies as before.
 
+## Many idle agents on a paused node
+
+A campaign of 1,500 loops (seed 852, 53ef262) on 8 cores **failed the check of failovers** in one of nine faults. Two earlier pauses had left 1,192 agents on the third node.
+After its pause, they had all closed their connections within 4.7 s, but 89 needed over 5 s for a new session, at most 5.15 s. An idle agent's 4.4 s leave 0.6 s for its handshake.
+
+| Option | Result |
+| --- | --- |
+| 0.8 s instead of 1.2 for an idle agent's pong | Not built. A large worker's stalls of a second would then cost sessions. |
+| A worker with up to 1,500 connections sends twice the pongs, and says so in their payload. Its idle agents leave after 2.8 s. | Failed. With 1,333 a worker, the p99 of releases in a pause rose from 0.87, 0.80 and 0.82 s to 1.78, 1.49 and 1.31, and one run had 188 unanswered requests for a grant instead of 21 to 28. Presumably senders queued behind the 880 handshakes a second and worker. The [runs](failure-latency.md#the-slow-reads) had other changes too. |
+| **The same up to 750 connections** | Chosen. That is at most 500 handshakes a second, which two workers accept. It is tested in virtual time; **neither run was repeated with it**. |
+
 ## What remains
 
-- A campaign of 1,500 loops (seed 852, 53ef262) on 8 cores **failed the check of failovers** in one of nine faults. Two earlier pauses had left 1,192 agents on the third node.
-  After its pause, they had all closed their connections within 4.7 s, but 89 needed over 5 s for a new session, at most 5.15 s. An idle agent's 4.4 s leave little time for that many handshakes.
+- Above 750 connections a worker, and with agents of earlier releases, the 4.4 s remain.
 - On pinned cores, 300 to 400 handshakes take 2 to 3 s. A campaign there without restarts before its faults also had sessions
   out for over 5 s in 5 of 12 faults, at most 6.7 s.
 - Reads are measured on every other node, so a node that does not listen yet counts. Start-up is now mostly Python's imports.

@@ -148,9 +148,30 @@ The method is that of the first section, with seed 853 and 10 cores for the load
 | 1,000 readers: void experiments | all; two runs did not finish within 310 s | none |
 | Reads a second | 415, 508, 476 | 588, 544, 552 |
 
-**The slower reads here, and the slower grants of the previous section, were not traced.** We suspected etcd's threads: a node now counts only the cores that it may use,
+**The slower grants of the previous section were not traced.** For them and for [the slower reads](#the-slow-reads), we first suspected etcd's threads: a node now counts only the cores that it may use,
 so one pinned to four runs 2 instead of 8. We ran c69db13 with and without `GOMAXPROCS=8`, alternately three times, for the first 20 to 30 s of leases and without a pause.
 An interval's p99 of reads was 26 to 38 ms with 8 threads, and 28 to 35 with 2. That of grants was 15 to 100 (median 15), and 15 to 50 (median 25).
 So the threads may explain part of the grants, but not the reads at that stage. The saves and the pauses were not compared. With 2 threads, a run took 6% less CPU time.
 
 The [capacity in real time](overload.md#capacity-in-real-time) stays at about 100,000 loops, since its limit is the rate of agents' handshakes.
+
+## The slow reads
+
+We timed each stage of every read, with `--loops 8000 --seed 853 --rounds 0 --delays 5 55`, alternately with e847266. Two limits against overload delayed reads below it:
+
+- **The 15 ms between head reads.** A request to etcd took 4 ms at the median, but a read waited 12 for its result. A token bucket now has the same rate, and a burst of 16.
+- **The limit of concurrent reads** fell to 4 or 5 after a pause, and stayed there in two runs of three. An interval's p99 of the wait for a slot was then mostly 10 to 35 ms.
+  It now returns to 8 as soon as no more reads than that are present.
+
+| median interval's read, p50 / p99 in ms | | | |
+| --- | --- | --- | --- |
+| e847266, seed 853 | 7 / 57 | 7 / 32 | 8 / 39 |
+| Before, with the timers, seed 853 | 15 / 83 | 15 / 58 | 15 / 83 |
+| 67e9a15, seed 855 | 14 / 46 | 15 / 56 | 16 / 60 |
+| 250c989, with both changes, seed 855 | 7 / 45 | 9 / 42 | 14 / 55 |
+
+Each pair of rows ran alternately. The median halves until the pauses have moved the readers to fewer workers, where they presumably exceed the 67 requests a second.
+The gain in the p99 is within the spread of the runs. The p99 of grants in the first pause was 211, 62 and 99 ms before, and 98, 271 and 126 after.
+
+A node with 1,000 readers ran beside the last two rows. Its reads had a median of about 0.5 s and a p99 of 6 to 12 s in both versions. All six runs exceeded
+our timeout of 230 s before their round ended, so their voids are unknown.
