@@ -34,6 +34,13 @@ What failed:
 A slow part that is about as large as the fast one, or slower than 300 s, is still missed in about 4 of 10 weak couplings. Covering it needs a
 long push for every coupling, or errors of about 40% instead of 11%.
 
+A lower trigger is a cheaper candidate. These are 15 fleets of 6 loops each at 037785f. It was not adopted, because its cost on large fleets is not measured.
+
+| `MIN_EXPECTED_INCREASE` | beyond two errors, of 45: 8 + 8 over 300 s | 4 + 12 over 600 s | held hours without a slow part: effects of 4 | of 16 |
+| --- | --- | --- | --- | --- |
+| **0.004** | 25 | 17 | 54 | 54 |
+| 0.001 | 8 | 6 | 58 | 54 |
+
 Errors at a time constant of 600 s had the right spread but heavy tails, with 165 of 180 within two. The factor for slow noise rose from 1.5 to 1.7.
 
 ## The undecided contract case

@@ -54,7 +54,7 @@ its evidence. With a quantum of 40 times the noise, 23 of 23 couplings of 1.5 to
 
 ## Left as it is
 
-- **Error codes among the readings.** With 65535 in 1% of them, the noise unit is thousands of times the noise, by its definition, and 11 of 23 couplings were cleared with such a bound.
+- **Error codes among the readings** cleared 11 of 23 couplings, until they got [their own rule](error-codes.md).
   Dropping changes of over 50 times the 80th percentile would cut the unit of 4 of 15 recorded CloudWatch series by a factor of 50 or more. Their spikes are real.
 - **A percentage that rests at 100.** A rounded sensor can rest there too. `min_effect_absolute` decides it.
 - **Bounds of histogram buckets** lie on no even lattice. Most pairs end as `coarse_sensor`; with `min_effect_absolute` at one bucket, all were decided in 6 hours.

@@ -89,3 +89,18 @@ Most of the rise comes from the longer pushes that [size a slow part](effect-siz
 4746d02 also lengthened the first holds by 12 readings. With that, `test_immediate_responses_do_not_enter_the_noise_unit` missed 3 of 240 couplings on four loops.
 Without it, that test and those of 4746d02 pass, so it was removed. The cause was not traced, and the 1,008 couplings above were not measured again.
 On 100 further seeds, both versions missed none of 1,200. So the miss is rare, and the removal may only have changed which seeds show it.
+
+### The cause
+
+All three misses were on one receiver of seed 4. The second step probably also caused the size of 1e36 above, whose fleet was not run again.
+
+1. The channel has no own response. Four alternating responses of neighbours followed its own pulses, and `learn_own_shape` fitted them as an undamped, delayed oscillation.
+   Only first-order delays had been tested for such an imitation.
+2. With the wrong lags, the design had a condition number of 8e14. Multiplying by its explicit inverse gave a sender's equations an eigenvalue of -2e-4, and an effect of 2e18 with an error of 7e35.
+3. The noise is at least 1e-4 of the largest response, so the unit became 2e14 and cleared every test.
+
+A shape's own response must now survive all of the neighbours' pulses as regressors, and an ill-conditioned design is solved without its inverse. Each has a test that fails at 67e9a15.
+Requiring the shape's *gain over a lag* to survive rejected real shapes: `two_parts` had 7 of 36 sizes off by over 25%, against none.
+
+A search for further such sizes found another fault, which remains. Of the first 100 dense fleets at 67e9a15, four cleared 9 couplings. All four had a channel delay of 20 s.
+On the receivers that were traced, the neighbours' responses hid the own one, so the channel had no lag, and responses went to the wrong senders or into the unit.
