@@ -118,6 +118,49 @@ of pages for 14 KB of keys after its sweep, which only a defragmentation would r
 At the first version of these changes, 300 fault schedules (seeds from 960000) had no violation, and the upgrade from e847266 passed (16 loops, seed 851).
 So did 100 schedules (from 961000, at d40bae8) whose store was compacted every 5 s instead of 120.
 
+### Cursors without etcd's history
+
+With a paged read always in progress, the pages peaked at 62 to 98 KB a loop, because its pin suspended every early compaction.
+
+| option | decision |
+| --- | --- |
+| Cursors expire with the next compaction | Not built. A client would have 10 s for all pages. |
+| Compact up to the oldest cursor | No gain, since a cursor lasts 5 minutes. Chosen for exports and backups, which read the store within seconds. |
+| Replaced values in each worker's memory | Not built: up to 1 GB a worker at 440 saves a second (calculated). |
+| **An undo log in SQLite on each node** | Chosen. It needs no new stored format. |
+
+A read of a compacted revision takes a value from the log, or from etcd if its key has not changed since. Each row states the revisions for which it holds,
+so a gap gives HTTP 410 and never a wrong page. The first page is still a linearizable read. The costs:
+
+- A node that restarted or missed changes refuses older cursors, and so does a node of 67e9a15 beside upgraded ones. The other nodes continue them.
+- For 5 minutes after a first page, each node reads and writes every replaced receiver once. That was not measured on a large fleet.
+- Revisions repeat after a restore. So the recorder empties the log when it starts, and a worker ignores rows from before its own start, by the wall clock.
+
+`benchmarks/store_pages.py` ran 200 real agents (seed 814) for 7 minutes, on an overloaded machine and only to 10% of the pairs. All 126 pages that it continued
+on three nodes after 60 and 270 s were unchanged. The pages peaked at 17.4 KB.
+
+### What the peak consists of
+
+We wrote the model of the pages again, and gave it the writes of 67e9a15. On seed 813 it was within 1.1% of etcd. These are its peaks in a second sweep, in KB a loop:
+
+| | 400 loops, seed 813 | varied seed 12 |
+| --- | --- | --- |
+| Current entries, with etcd's headers | 12.1 | 16.5 |
+| Uncompacted revisions | 9.7 | 7.4 |
+| Unused space in pages | 12.5 | 15.5 |
+| **Pages** | 34.4 | 39.5 |
+| The archived map, which comes on top | 0.3 | 0.9 |
+| Pages if a compaction kept no history | 34.1 | 39.4 |
+| With a save's small and large values in turn (chosen) | 32.8 | 38.6 |
+| With its values by descending size | 33.1 | 36.9 |
+| With values cut to 1,200 bytes | 31.0 | 39.5 |
+| With traces of half the size | 33.3 | 35.8 |
+| With verdicts at 55%, records and couplings at 70%, the ledger at 50% and traces at 30% | 21.1 | 26.0 |
+
+We had suspected archives, fixed overhead and the retention, but each is under 1 KB. The history is one round's saves, which a small fleet makes within one interval of the compactor.
+On etcd, the new order gained only 0.1 KB in the first sweep of seed 813, and 1.2 in the second. The descending order was modelled after that choice, and may be as good.
+Rounding traces to 12 bits of their range saves 28% of them, and was not built. So **the pages still miss the target**: it would take a format of half the size.
+
 ## Throughput
 
 `benchmarks/analysis_throughput.py`: 2,000 loops (seed 5) at speed 40, three nodes of two workers and the load on one virtual machine of 8 AMD EPYC cores.

@@ -91,7 +91,7 @@ After its pause, they had all closed their connections within 4.7 s, but 89 need
 
 ## What remains
 
-- Above 750 connections a worker, and with agents of earlier releases, the 4.4 s remain.
+- Above 750 connections a worker, and with agents of earlier releases, the 4.4 s remain. A campaign has one worker a node by default, so the one above **may still fail**.
 - On pinned cores, 300 to 400 handshakes take 2 to 3 s. A campaign there without restarts before its faults also had sessions
   out for over 5 s in 5 of 12 faults, at most 6.7 s.
 - Reads are measured on every other node, so a node that does not listen yet counts. Start-up is now mostly Python's imports.
