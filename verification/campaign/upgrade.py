@@ -18,9 +18,12 @@ from verification.campaign.runner import (
     wait_for_sweep,
 )
 from verification.recorder import PAGE_SIZE
+from verification.records import REQUESTS_FILE, append_row
 
 ARCHIVED_SWEEP_ID = 1
 UPGRADED_SWEEP_ID = 2
+MAX_ATTEMPT_COUNT = 30
+RETRY_SECONDS = 1
 # They describe a response, not the stored data.
 VOLATILE_FIELDS = frozenset({"revision", "next_cursor", "age_seconds"})
 
@@ -137,7 +140,13 @@ class _Upgrade:
         return {f"{row['sender']} -> {row['receiver']}": row for row in rows}
 
     async def _fetch_result(self, node: int, route: str, **arguments: Any) -> Any:
-        request = await self._injector.client.send_request(node, route, **arguments)
+        """Repeat a read that an overloaded node refuses. `check_statuses` checks each refusal."""
+        client = self._injector.client
+        for _ in range(MAX_ATTEMPT_COUNT):
+            if (request := await client.send_request(node, route, **arguments)).status != 429:
+                break
+            append_row(client.directory / REQUESTS_FILE, request)
+            await asyncio.sleep(RETRY_SECONDS)
         if not request.is_successful:
             raise CampaignError(f"{request} failed")
         return request.result
