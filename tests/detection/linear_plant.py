@@ -4,8 +4,7 @@ import bisect
 
 import numpy as np
 
-from tests.detection.sweeps import build_scenario
-from vantra.simulation.ideal_sweep import IdealSweep
+from tests.detection.sweeps import StrictSweep, build_scenario
 
 TRIAL_SECONDS = 15.0
 MAX_TRIAL_COUNT = 100_000
@@ -73,7 +72,7 @@ def create_sweep(step_responses, seed, gain_range=(3, 12), averaged_count=1, loo
     rng, shape = np.random.default_rng(seed), (len(loop_ids), len(loop_ids))
     gains = (rng.random(shape) < 0.25) * rng.uniform(*gain_range, shape)
     np.fill_diagonal(gains, 40)
-    sweep = IdealSweep(build_scenario(loop_ids, [], **scenario), seed)
+    sweep = StrictSweep(build_scenario(loop_ids, [], **scenario), seed)
     sweep.plant = LinearPlant(loop_ids, gains, step_responses, averaged_count, seed)
     return sweep, {
         (sender, receiver): float(gains[row, column])

@@ -28,7 +28,17 @@ def build_scenario(
     return Scenario(fleet, PlantModel(models, tuple(couplings), **plant))
 
 
-class ChangingSweep(IdealSweep):
+class StrictSweep(IdealSweep):
+    """Fails on a withdrawn clearance, which `run_rounds` omits although readers have seen it."""
+
+    def run_rounds(self, *arguments, **options):
+        verdicts = super().run_rounds(*arguments, **options)
+        withdrawn = [x for state in self.states.values() for x in state.verdicts if x.is_withdrawn]
+        assert not withdrawn, f"the sweep withdrew clearances: {withdrawn}"
+        return verdicts
+
+
+class ChangingSweep(StrictSweep):
     def change_scenario(self, scenario, changed_loops):
         """Open the pairs of `changed_loops` again, as the driver does for a new fleet version."""
         self.topology, self.plant = Topology(scenario.fleet), Plant(scenario, self._round_id)

@@ -6,12 +6,11 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
+from tests.detection.sweeps import MODEL, ChangingSweep, StrictSweep, build_coupling, build_scenario
 from vantra.detection.inference.confirmation import MAX_TRAIN_COUNT
 from vantra.fleet.model import Channel, Parameter, Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.simulation.contract_cases import CONTRACT_CASES, ContractCase, build_case_scenario, count_outcomes
-from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.plant import Plant
 from vantra.simulation.scenario import Disturbance, Scenario
 from vantra.simulation.scoring import exceeds_rate
@@ -24,7 +23,7 @@ pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 def run_case(case, factor, tuner_kind="exploring"):
     """Check the error rates on 12 couplings of `case`. Return the counts and the held seconds."""
     scenario, couplings = build_case_scenario(case, factor, 2, 0)
-    sweep = IdealSweep(replace_tuners(scenario, tuner_kind, 0), 0)
+    sweep = StrictSweep(replace_tuners(scenario, tuner_kind, 0), 0)
     counts = count_outcomes(scenario, couplings, sweep.run_rounds())
     assert not exceeds_rate(counts["missed"], counts["coupled"], 0.1)
     assert not exceeds_rate(counts["false"], counts["uncoupled"], Settings().false_alarm_rate)
@@ -77,7 +76,7 @@ def test_load_of_batch_size_over_interval_is_found():
     parameters = {"batch_size": Parameter(50, 100, 200), "interval": Parameter(50, 100, 200)}
     loops = tuple(replace(loop, parameters=parameters) for loop in scenario.fleet.loops)
     scenario = Scenario(replace(scenario.fleet, loops=loops), scenario.plant)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     sweep.plant = RatioPlant(scenario, 0)
     [verdict] = [verdict for verdict in sweep.run_rounds().values() if verdict.coupled]
     assert (verdict.sender, verdict.receiver) == ("b", "a")
@@ -90,7 +89,7 @@ def test_periodic_job_hides_no_coupling_and_imitates_none(interval_seconds, dura
         disturbances=(Disturbance("shared", "periodic", interval_seconds, 8, duration_seconds),)
     )
     scenario = build_uniform_scenario(kind, Settings(), 12, 0.15, 2, 0)
-    verdicts = IdealSweep(scenario, 0).run_rounds()
+    verdicts = StrictSweep(scenario, 0).run_rounds()
     detected = {pair for pair, verdict in verdicts.items() if verdict.coupled}
     planted = {(x.sender, x.receiver) for x in scenario.plant.couplings}
     assert len(verdicts) == 12 * 11
@@ -106,7 +105,7 @@ def test_coupled_pair_lists_every_effect_on_every_channel_and_under_every_probe(
         build_coupling("ba", 30, channel="errors", side="low", moment="variance"),
     ]
     channels = tuple(Channel(name, goal="minimize") for name in ("load", "latency", "errors", "idle"))
-    verdict = IdealSweep(build_scenario("abcd", couplings, channels=channels), 0).run_rounds()["b", "a"]
+    verdict = StrictSweep(build_scenario("abcd", couplings, channels=channels), 0).run_rounds()["b", "a"]
     effects = list_effects(verdict)
     assert effects.pop(("errors", 1, "variance")) == pytest.approx(30, rel=0.6)
     expected = {("load", 0, "mean"): -12, ("load", 1, "mean"): 6, ("latency", 0, "mean"): 25}
@@ -120,7 +119,7 @@ def test_small_harm_is_listed_beside_help_under_the_other_probe(helpful_gain):
     couplings = [build_coupling(pair, helpful_gain, side="high") for pair in pairs]
     couplings += [build_coupling(pair, 2, shape="quadratic", side="low") for pair in pairs]
     for seed in range(8):
-        verdicts = IdealSweep(build_scenario("abcdefgh", couplings), seed).run_rounds()
+        verdicts = StrictSweep(build_scenario("abcdefgh", couplings), seed).run_rounds()
         miss_count += sum(("load", 1, "mean") not in list_effects(verdicts[tuple(pair)]) for pair in pairs)
     assert not exceeds_rate(miss_count, 8 * len(pairs), 0.1)
 
@@ -130,7 +129,7 @@ def test_verdict_states_its_sizes_on_the_scale_of_the_noise(sigma):
     couplings = [build_coupling(pair, sigma * gain) for pair, gain in (("ab", 3), ("cd", 30), ("ef", 3000))]
     model = replace(MODEL, sigma=sigma, own_gain=300 * sigma, offset=500 * sigma)
     for verdict in (
-        IdealSweep(build_scenario("abcdef", couplings, "xy", model=model), 0).run_rounds().values()
+        StrictSweep(build_scenario("abcdef", couplings, "xy", model=model), 0).run_rounds().values()
     ):
         assert verdict.probe_count == 4
         assert 0.03 < verdict.effect_error / sigma < 3
@@ -143,7 +142,7 @@ def test_verdict_states_its_sizes_on_the_scale_of_the_noise(sigma):
 
 def test_verdict_names_the_loop_that_could_not_be_held():
     scenario = build_scenario("abcd", [build_coupling("ba", 5)], unavailable_loops={"d": "excluded"})
-    verdicts = IdealSweep(scenario, 0).run_rounds()
+    verdicts = StrictSweep(scenario, 0).run_rounds()
     assert [verdict.unheld_loops for verdict in verdicts.values()] == [("d",)] * 6
     assert verdicts["b", "a"].coupled
 
@@ -151,11 +150,11 @@ def test_verdict_names_the_loop_that_could_not_be_held():
 @pytest.mark.parametrize(("reason", "least", "largest"), [("excluded", 0, 3), ("offline", 5, math.inf)])
 def test_exploration_counts_as_noise_only_if_it_is_not_reported(reason, least, largest):
     scenario = build_scenario("abcd", [build_coupling("da", 30)], unavailable_loops={"d": reason})
-    assert least < IdealSweep(scenario, 0).run_rounds()["b", "a"].ruled_out_effect < largest
+    assert least < StrictSweep(scenario, 0).run_rounds()["b", "a"].ruled_out_effect < largest
 
 
 def test_no_pair_is_cleared_before_the_lag_of_its_channel_is_known():
-    sweep = IdealSweep(build_scenario("abcd", []), 0)
+    sweep = StrictSweep(build_scenario("abcd", []), 0)
     sweep.constraints["a"] = LoopConstraint(can_send=False)
     sweep.run_rounds()
     assert [verdict.ruled_out_lag_seconds for verdict in sweep.states["a"].verdicts] == [200] * 3
@@ -173,7 +172,7 @@ def test_verdict_cites_every_train_of_its_attempt():
 
 def test_attempt_whose_level_grows_is_not_ended_by_its_train_count():
     settings = Settings(max_hold_seconds=180, false_alarm_rate=1e-10)
-    sweep = IdealSweep(build_scenario("ab", [build_coupling("ba", 30)], settings=settings), 0)
+    sweep = StrictSweep(build_scenario("ab", [build_coupling("ba", 30)], settings=settings), 0)
     verdict = sweep.run_rounds()["b", "a"]
     assert verdict.coupled
     assert len(verdict.tokens) > MAX_TRAIN_COUNT
@@ -181,7 +180,7 @@ def test_attempt_whose_level_grows_is_not_ended_by_its_train_count():
 
 def test_undecidable_pair_has_a_reason_and_the_bound_reached():
     scenario = build_scenario("ab", [], model=replace(MODEL, own_gain=0.0, walk_sigma=3.0))
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     assert sweep.run_rounds() == {}
     [bound] = sweep.states["a"].undecided_bounds["b"]
     assert sweep.states["a"].undecided == {"b": "unknown_lag"}
@@ -190,7 +189,7 @@ def test_undecidable_pair_has_a_reason_and_the_bound_reached():
 
 def test_neighbor_that_no_probe_reveals_stays_out_of_the_noise_unit():
     scenario, _ = build_case_scenario(CONTRACT_CASES["beside_midrange_peak"], 1, 4, 0)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     inflated_receivers = {
         verdict.receiver
         for verdict in sweep.run_rounds().values()

@@ -9,13 +9,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.detection.sweeps import StrictSweep
 from vantra.detection.inference.cfar import Steps, evaluate_edges
 from vantra.experiment.demand import compute_held_limit
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
-from vantra.simulation.ideal_sweep import IdealSweep, NullConfirmationSweep
+from vantra.simulation.ideal_sweep import NullConfirmationSweep
 from vantra.simulation.plant import Plant
 from vantra.simulation.scenario import ChannelModel, Scenario
 from vantra.simulation.scoring import exceeds_rate
@@ -56,7 +57,7 @@ def test_rates_hold_at_exactly_min_effect(name):
     loop_count = 12 if SIGNAL_KINDS[name].max_held_fraction == 1 else 20
     fraction = 33 / math.perm(loop_count, 2)
     scenario = build_uniform_scenario(SIGNAL_KINDS[name], Settings(), loop_count, fraction, 2, 0)
-    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+    check_rates(scenario, StrictSweep(scenario, 0).run_rounds())
 
 
 def test_pooled_miss_rate_has_not_doubled():
@@ -64,14 +65,14 @@ def test_pooled_miss_rate_has_not_doubled():
     results = []
     for seed in range(28):
         scenario = build_uniform_scenario(SIGNAL_KINDS["white"], Settings(), 12, 0.25, 2, seed)
-        verdicts = IdealSweep(scenario, seed).run_rounds()
+        verdicts = StrictSweep(scenario, seed).run_rounds()
         results += (verdicts[x.sender, x.receiver].coupled for x in scenario.plant.couplings)
     assert results.count(False) <= 0.066 * len(results)
 
 
 def test_more_coupled_neighbors_than_may_hold_leave_couplings_undecided():
     scenario = build_uniform_scenario(SIGNAL_KINDS["held_fraction"], Settings(), 12, 0.25, 2, 0)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     verdicts = sweep.run_rounds()
     check_clearances(scenario, verdicts)
     assert len(verdicts) + len(list_reasons(sweep)) == 12 * 11
@@ -89,7 +90,7 @@ def test_more_coupled_neighbors_than_may_hold_leave_couplings_undecided():
 def test_effect_that_a_quantizer_hides_is_not_cleared(own_gain):
     kind = SignalKind(ChannelModel(1, 100, own_gain, quantum=30), max_lag_seconds=0)
     scenario = build_uniform_scenario(kind, Settings(), 10, 0.3, 2, 0)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     verdicts = sweep.run_rounds()
     check_clearances(scenario, verdicts)
     assert len(verdicts) + len(list_reasons(sweep)) == 10 * 9
@@ -100,7 +101,7 @@ def test_coarse_sensor_is_measured_until_its_level_drifts_and_its_errors_include
     undecided_count, deviations = 0, []
     for seed in range(3):
         scenario = build_uniform_scenario(SIGNAL_KINDS["coarsely_quantized"], Settings(), 8, 0.2, 2, seed)
-        verdicts = IdealSweep(scenario, seed).run_rounds()
+        verdicts = StrictSweep(scenario, seed).run_rounds()
         undecided_count += 8 * 7 - len(verdicts)
         for coupling in scenario.plant.couplings:
             if (verdict := verdicts.get((coupling.sender, coupling.receiver))) and verdict.coupled:
@@ -139,26 +140,26 @@ def test_coarse_sensor_is_measured_until_its_level_drifts_and_its_errors_include
 )
 def test_lag_that_the_own_loop_does_not_show_causes_no_misses(kind, effect):
     scenario = build_uniform_scenario(kind, Settings(), 12, 0.25, effect, 0)
-    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+    check_rates(scenario, StrictSweep(scenario, 0).run_rounds())
 
 
 def test_strong_neighbor_slower_than_the_own_loop_is_not_cleared():
     scenario = build_uniform_scenario(
         SignalKind(coupling_time_constant_seconds=60), Settings(), 8, 0.15, 30, 0
     )
-    check_clearances(scenario, IdealSweep(scenario, 0).run_rounds(100))
+    check_clearances(scenario, StrictSweep(scenario, 0).run_rounds(100))
 
 
 def test_loop_that_never_pushes_does_not_trust_its_declared_lag():
     scenario = build_uniform_scenario(SIGNAL_KINDS["undeclared_lag"], Settings(), 2, 1, 4, 0)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     sweep.constraints["loop-0"] = LoopConstraint(can_send=False)
     assert sweep.run_rounds()["loop-1", "loop-0"].coupled
 
 
 def test_drift_that_hides_a_slow_effect_leaves_no_uncoupled_verdict():
     scenario = build_uniform_scenario(SignalKind(ChannelModel(1, walk_sigma=1.5)), Settings(), 4, 0.25, 5, 0)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     assert sweep.run_rounds().keys() == {(c.sender, c.receiver) for c in scenario.plant.couplings}
     assert list_reasons(sweep) == [UndecidedReason.UNKNOWN_LAG] * 9
 
@@ -176,7 +177,7 @@ def test_drift_that_hides_a_slow_effect_leaves_no_uncoupled_verdict():
 def test_rates_hold_at_extreme_scales(model, effect):
     kind = SignalKind(model, declared_lag_seconds=model.time_constant_seconds)
     scenario = build_uniform_scenario(kind, Settings(), 8, 0.5, effect, 0)
-    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+    check_rates(scenario, StrictSweep(scenario, 0).run_rounds())
 
 
 @pytest.mark.parametrize("lag_seconds", [0, 30])
@@ -185,12 +186,12 @@ def test_noiseless_plant_is_mapped(lag_seconds):
     scenario = build_uniform_scenario(kind, Settings(), 10, 0.2, 0, 0)
     couplings = tuple(replace(coupling, gain=5.0) for coupling in scenario.plant.couplings)
     scenario = Scenario(scenario.fleet, replace(scenario.plant, couplings=couplings))
-    check_rates(scenario, IdealSweep(scenario, 0).run_rounds())
+    check_rates(scenario, StrictSweep(scenario, 0).run_rounds())
 
 
 def test_later_sweep_finds_new_couplings_and_clears_resolved_ones():
     first, second = (build_uniform_scenario(SignalKind(), Settings(), 10, 0.3, 2, seed) for seed in (0, 1))
-    sweep = IdealSweep(first, 0)
+    sweep = StrictSweep(first, 0)
     old_verdicts = sweep.run_rounds()
     sweep.plant = Plant(second, 1)
     sweep.start_sweep()
@@ -265,7 +266,7 @@ def test_edges_must_exceed_the_standard_error_of_all_trains_of_an_attempt(train_
     ],
 )
 def test_uninformative_sensor_neither_flags_nor_clears(model, reason):
-    sweep = IdealSweep(build_uniform_scenario(SignalKind(model), Settings(), 3, 0, 0, 0), 0)
+    sweep = StrictSweep(build_uniform_scenario(SignalKind(model), Settings(), 3, 0, 0, 0), 0)
     assert not sweep.run_rounds()
     assert [list(state.undecided.values()) for state in sweep.states.values()] == [[reason] * 2] * 3
 
@@ -275,7 +276,7 @@ def test_sparse_readings_do_not_clear_couplings():
     scenario = build_uniform_scenario(
         SignalKind(ChannelModel(1, dropout=0.7)), Settings(max_hold_seconds=400), 8, 1, 2, 0
     )
-    verdicts = IdealSweep(scenario, 0).run_rounds(150)
+    verdicts = StrictSweep(scenario, 0).run_rounds(150)
     assert not exceeds_rate(sum(not verdict.coupled for verdict in verdicts.values()), 8 * 7, 0.1)
 
 
@@ -283,7 +284,7 @@ def test_sparse_readings_do_not_clear_couplings():
 def test_corrupt_readings_cause_no_error_and_no_invalid_number(seed):
     rng = random.Random(seed)
     kind = rng.choice(list(SIGNAL_KINDS.values()))
-    sweep = IdealSweep(build_uniform_scenario(kind, Settings(), 4, 0.5, 6, seed), seed)
+    sweep = StrictSweep(build_uniform_scenario(kind, Settings(), 4, 0.5, 6, seed), seed)
     for _ in range(30):
         results = sweep.execute_round(plan) if (plan := sweep.plan_round()) else []
         for observation, _ in results:
@@ -300,13 +301,13 @@ def test_hold_cap_too_short_for_a_sufficient_pulse_still_decides_every_pair():
     model = ChannelModel(1, 100, 1000, time_constant_seconds=45, ar_sigma=0.7, ar_seconds=60)
     kind = SignalKind(model, declared_lag_seconds=112.5, max_hold_seconds=630)
     scenario = build_uniform_scenario(kind, Settings(), 14, 0.2, 2, 0)
-    assert len(IdealSweep(scenario, 0).run_rounds()) == 14 * 13
+    assert len(StrictSweep(scenario, 0).run_rounds()) == 14 * 13
 
 
 def test_pulses_that_need_many_holds_fill_them():
     """The widest pulse has the most gain per second, but only one fits between its references."""
     model = ChannelModel(1, 100, 1000, time_constant_seconds=90, ar_sigma=2, ar_seconds=200)
-    sweep = IdealSweep(build_uniform_scenario(SignalKind(model), Settings(), 14, 0.2, 2, 0), 0)
+    sweep = StrictSweep(build_uniform_scenario(SignalKind(model), Settings(), 14, 0.2, 2, 0), 0)
     sweep.run_rounds(10)
     pushed_seconds = 0.0
     for _ in range(10):

@@ -3,9 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
+from tests.detection.sweeps import StrictSweep
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import LoopConstraint
-from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scenario import ChannelModel, Coupling, Scenario
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, SignalKind, build_uniform_scenario
 
@@ -31,14 +31,14 @@ def build_monitor_scenario(model, gains):
 @pytest.mark.parametrize("seed", range(6))
 def test_exploring_neighbors_are_not_taken_for_drift(seed):
     gains = [0, 8, 0, -6, 0, 9, 0, 7]
-    sweep = IdealSweep(build_monitor_scenario(ChannelModel(1), gains), seed)
+    sweep = StrictSweep(build_monitor_scenario(ChannelModel(1), gains), seed)
     sweep.run_rounds(60)
     assert [verdict.coupled for verdict in sweep.states[MONITOR].verdicts] == list(map(bool, gains))
     assert not sweep.states[MONITOR].undecided
 
 
 def test_default_bound_is_covered_under_drift_while_a_sender_is_offline():
-    sweep = IdealSweep(build_monitor_scenario(ChannelModel(1, walk_sigma=0.35), [0] * 4), 0)
+    sweep = StrictSweep(build_monitor_scenario(ChannelModel(1, walk_sigma=0.35), [0] * 4), 0)
     sweep.constraints["loop-4"] = LoopConstraint(is_available=False, can_send=False)
     sweep.run_rounds()
     state = sweep.states[MONITOR]
@@ -59,7 +59,7 @@ def test_default_bound_is_covered_under_drift_while_a_sender_is_offline():
     ],
 )
 def test_uncoupled_verdict_reports_the_lag_that_was_screened(kind, expected_seconds):
-    verdicts = IdealSweep(build_uniform_scenario(kind, Settings(), 3, 0.2, 5, 0), 0).run_rounds().values()
+    verdicts = StrictSweep(build_uniform_scenario(kind, Settings(), 3, 0.2, 5, 0), 0).run_rounds().values()
     assert [x.ruled_out_lag_seconds for x in verdicts if x.coupled] == [None]
     lags = [x.ruled_out_lag_seconds for x in verdicts if not x.coupled]
     assert lags == pytest.approx([expected_seconds] * 5, rel=0.1)

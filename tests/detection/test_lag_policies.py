@@ -5,7 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.sweeps import build_scenario
+from tests.detection.sweeps import StrictSweep, build_scenario
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import apply_lag_policies
 from vantra.detection.signal.own_lag import OwnLag
@@ -15,7 +15,6 @@ from vantra.experiment.lag import Lag
 from vantra.planning.rounds.policies import update_policies
 from vantra.protocol.verdicts import ReceiverDemand
 from vantra.simulation.contract_cases import ContractCase, build_case_scenario, count_outcomes
-from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scoring import exceeds_rate
 from vantra.simulation.virtual.runner import run_simulation
 
@@ -84,7 +83,7 @@ def test_long_delays_are_screened_only_while_a_coupling_has_one():
     ("are_neighbors_slower", "is_cleared"), [(None, False), (False, False), (True, True)]
 )
 def test_pair_with_an_unmeasured_own_range_stays_open_or_gets_a_verdict(are_neighbors_slower, is_cleared):
-    sweep = IdealSweep(build_scenario("ab", []), 0)
+    sweep = StrictSweep(build_scenario("ab", []), 0)
     ledger = Ledger(sweep.topology, sweep.states["a"])
     (channel,) = ledger.channels
     channel.model.own_lag = OwnLag(Lag(30.0), 0.01, is_verified=True)
@@ -98,7 +97,7 @@ def test_pair_with_an_unmeasured_own_range_stays_open_or_gets_a_verdict(are_neig
 
 
 def run_ideal_sweep(scenario):
-    return IdealSweep(scenario, 0).run_rounds()
+    return StrictSweep(scenario, 0).run_rounds()
 
 
 def run_driver(scenario):

@@ -3,10 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.sweeps import ChangingSweep, build_coupling, build_scenario
+from tests.detection.sweeps import ChangingSweep, StrictSweep, build_coupling, build_scenario
 from vantra.detection.inference.recurrence import Look, assess_looks
 from vantra.protocol.verdicts import DAY_SECONDS
-from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.plant import Plant
 from vantra.simulation.scoring import exceeds_rate
 
@@ -78,7 +77,7 @@ def list_couplings(verdicts):
 
 @pytest.mark.parametrize("active_hours", [(16.6, 0.6), (23.9, 7.9)], ids=["ends", "starts"])
 def test_coupling_that_shows_near_the_edge_of_its_hours_is_confirmed_and_stays(active_hours):
-    sweep = IdealSweep(build_timed_scenario(active_hours), 0)
+    sweep = StrictSweep(build_timed_scenario(active_hours), 0)
     couplings = list_couplings(sweep.run_rounds())
     assert len(couplings) >= 4
     sweep.time = 7 * DAY_SECONDS + NOON
@@ -125,7 +124,7 @@ def test_intermittent_coupling_that_a_whole_pulse_shows_is_confirmed():
     results = []
     for seed in range(10):
         scenario = build_scenario("abcdef", [])
-        sweep = IdealSweep(scenario, seed)
+        sweep = StrictSweep(scenario, seed)
         sweep.plant, sweep.time = PeriodicPlant(scenario, seed), 120.0 * seed
         shown_times = sweep.plant.shown_times = {loop_id: [] for loop_id in "abcdef"}
         verdicts = sweep.run_rounds()
@@ -140,7 +139,7 @@ def test_intermittent_coupling_that_four_readings_show_is_confirmed():
     results = []
     for seed in range(4):
         scenario = build_scenario("abcdef", [])
-        sweep = IdealSweep(scenario, seed)
+        sweep = StrictSweep(scenario, seed)
         sweep.plant, sweep.time = PeriodicPlant(scenario, seed), 300.0 * seed
         sweep.plant.shown_times = {loop_id: [] for loop_id in "abcdef"}
         verdicts = sweep.run_rounds()

@@ -5,10 +5,9 @@ import random
 
 import pytest
 
-from tests.detection.sweeps import build_coupling, build_scenario
+from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
 from vantra.detection.receiver import summarize_channels
 from vantra.fleet.model import Settings
-from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scenario import ChannelModel
 from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
 
@@ -24,7 +23,7 @@ from vantra.simulation.signal_kinds import SignalKind, build_uniform_scenario
 def test_strong_neighbors_distort_neither_the_noise_unit_nor_the_lag(model):
     kind = SignalKind(model, declared_lag_seconds=30, strong_fraction=0.3)
     scenario = build_uniform_scenario(kind, Settings(), 18, 0, 0, 0)
-    sweep = IdealSweep(scenario, 0)
+    sweep = StrictSweep(scenario, 0)
     verdicts = sweep.run_rounds()
     assert len(verdicts) == 18 * 17
     assert all(verdicts[coupling.sender, coupling.receiver].coupled for coupling in scenario.plant.couplings)
@@ -45,5 +44,5 @@ def test_channel_that_never_settles_between_short_pulses_clears_no_coupling(dela
     couplings = [build_coupling(pair, rng.choice((-800, 800)) * 25 ** rng.random()) for pair in pairs]
     model = ChannelModel(1, own_gain=300, time_constant_seconds=30, delay_seconds=delay_seconds)
     scenario = build_scenario("abcd", couplings, model=model, settings=Settings(min_effect=200))
-    verdicts = IdealSweep(scenario, seed).run_rounds()
+    verdicts = StrictSweep(scenario, seed).run_rounds()
     assert all(verdicts[pair].coupled for pair in pairs)
