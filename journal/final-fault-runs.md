@@ -257,3 +257,20 @@ At c69db13, two of 10,000 seeds from 970000 failed, and none of the first 1,077 
 
 - 973051: a second writer changed the sender during its ramp back, and again 1 s after it had reached neutral. A stop ended the hold 9 s later. The experiment still counted, although its last phase was not neutral.
 - 976083: a duplicate process's tuner wrote during a hold. The first process then ramped from its last known position, so its first step exceeded the slew limit.
+
+Both [are fixed](remaining-promise-holes.md#outdated-read-backs).
+
+## Review of the changes from 67e9a15 to b2c61ec
+
+The author of none of them planted 27 faults, and their tests caught each one.
+
+| change | planted faults | other findings |
+| --- | --- | --- |
+| a0e5c31 and 6512bdc, expiring read-backs | 8 | A pause during a read hid another writer for 0.76 trials, and varying latency voided 3 of 20 experiments. 6512bdc fixes both. |
+| 2a34659, the undo log | 7 | A scan ends too soon for a history to read a compacted revision. Since 20a2e9c the recorder repeats old pages, and a test compacts a real etcd between all pages. That test fails if the log returns a later value. |
+| 2b4d521, frequent pongs | 3 | |
+| 2125ad3, the admission of reads | 5 | The test of even spacing now exempts a burst, by design. It fails for a burst of 1.5 times the limit. |
+| bf19343, 304be5e and 037785f, the detector | 4 | An error code is learned from runs outside the drawn pulses, and dropped from the same hold. So in that hold, a train's readings depend on its draw. The off state did so before. This is not fixed. |
+
+The detector's tests of error rates and contract cases now use `StrictSweep`, which fails on any withdrawn clearance. The 245 tests in the affected files passed at 2a34659.
+`convert_verdicts` still omits a withdrawn clearance, so a simulation counts its pair as undecided.
