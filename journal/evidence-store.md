@@ -141,7 +141,7 @@ on three nodes after 60 and 270 s were unchanged. The pages peaked at 17.4 KB.
 
 ### What the peak consists of
 
-We wrote the model of the pages again, and gave it the writes of 67e9a15. On seed 813 it was within 1.1% of etcd. These are its peaks in a second sweep, in KB a loop:
+We wrote the model of the pages again, and gave it the writes of 67e9a15. On seed 813 it was within 1.1% of etcd, and in the first sweep of varied seed 12 it was 8% too low. These are its peaks in a second sweep, in KB a loop:
 
 | | 400 loops, seed 813 | varied seed 12 |
 | --- | --- | --- |
@@ -158,7 +158,7 @@ We wrote the model of the pages again, and gave it the writes of 67e9a15. On see
 | With verdicts at 55%, records and couplings at 70%, the ledger at 50% and traces at 30% | 21.1 | 26.0 |
 
 We had suspected archives, fixed overhead and the retention, but each is under 1 KB. The history is one round's saves, which a small fleet makes within one interval of the compactor.
-On etcd, the new order gained only 0.1 KB in the first sweep of seed 813, and 1.2 in the second. The descending order was modelled after that choice, and may be as good.
+On etcd, the new order gained only 0.1 KB in the first sweep of each fleet, and 1.2 in the second of seed 813. The descending order was modelled after that choice, and may be as good.
 Rounding traces to 12 bits of their range saves 28% of them, and was not built. So **the pages still miss the target**: it would take a format of half the size.
 
 ## Throughput
