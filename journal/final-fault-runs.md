@@ -253,7 +253,7 @@ The history checker counts a withdrawn clearance as an incomplete sweep, and doe
 
 One of 1,500 failed at fb39bb8. In 960221, a hung restore landed 2 s into the next hold and split it. An agent now refuses a hold while such a write may take effect (c69db13).
 
-At c69db13, two of 10,000 seeds from 970000 failed, and none of the first 1,077 from 980000. Neither failure is fixed, and their causes are inferred from the writes alone.
+At c69db13, two of 10,000 seeds from 970000 failed, and none of the first 1,077 from 980000. [Both are fixed](remaining-promise-holes.md#outdated-read-backs).
 
 - 973051: a second writer changed the sender during its ramp back, and again 1 s after it had reached neutral. A stop ended the hold 9 s later. The experiment still counted, although its last phase was not neutral.
 - 976083: a duplicate process's tuner wrote during a hold. The first process then ramped from its last known position, so its first step exceeded the slew limit.

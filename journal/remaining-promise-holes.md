@@ -101,3 +101,16 @@ Readings now expire. A ramp repeats one after two steps. An edge and the planned
 
 At a0e5c31, 1,500 schedules with two or three loops and mostly faults of tuners and actuators broke no invariant. They had 1,639 duplicate processes and 1,357 second writers.
 They were not run on the earlier code. The schedules' read-backs are instantaneous and never fail, so only `tests/agent/test_readback.py` covers slow and failing ones.
+
+## Schedules from seed 1000000
+
+10,000 on one commit were planned. The machine was overloaded, so batches of 250 followed the main branch, and every finished batch is counted.
+
+| commit | seeds | schedules | failures | recall | false detections |
+| --- | --- | --- | --- | --- | --- |
+| a0e5c31 | 1000000 to 1000749 | 750 | 0 | 0.979 of 3,871 | 0 of 20,109 |
+| 6512bdc | 1000750 to 1001249 | 500 | 0 | 0.981 of 2,434 | 0 of 13,314 |
+| 250c989 | 1010000 to 1010499 | 500 | 0 | 0.982 of 2,514 | 0 of 13,888 |
+| 037785f | 1001250 to 1001499, 1010500 to 1010749 | 500 | 0 | 0.977 of 2,373 | 0 of 13,337 |
+| 8b98225 | 1020000 to 1020499, 1030000 to 1030499 | 1,000 | 0 | 0.980 of 5,144 | 0 of 26,975 |
+| total |  | 3,250 | 0 | 0.980 of 16,336 | 0 of 87,623 |
