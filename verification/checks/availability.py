@@ -120,16 +120,14 @@ def check_failovers(failovers: list[Failover], limit_seconds: float) -> Iterator
 def check_statuses(history: History) -> Iterator[str]:
     """A fault causes only the documented errors. Equal reads share their wait, and so their refusal."""
     min_seconds = MIN_REFUSAL_WAIT_SECONDS * history.recording.speed
-    waiting_reads = [
-        x
-        for x in history.requests
-        if x.status == 429 and x.route in REFUSABLE_ROUTES and x.end - x.start >= min_seconds
-    ]
+    waiting_reads: dict[tuple[int, str, str], list[tuple[float, float]]] = {}
+    for x in history.requests:
+        if x.status == 429 and x.route in REFUSABLE_ROUTES and x.end - x.start >= min_seconds:
+            waiting_reads.setdefault((x.node, x.route, str(x.arguments)), []).append((x.start, x.end))
     for request in history.requests:
         if request.status == 429 and any(
-            (x.node, x.route, x.arguments) == (request.node, request.route, request.arguments)
-            and x.start <= request.start <= x.end
-            for x in waiting_reads
+            start <= request.start <= end
+            for start, end in waiting_reads.get((request.node, request.route, str(request.arguments)), ())
         ):
             continue
         if request.status >= 400 and request.status not in (410, 503, 507):
