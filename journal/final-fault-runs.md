@@ -274,3 +274,26 @@ The author of none of them planted 27 faults, and their tests caught each one.
 
 The detector's tests of error rates and contract cases now use `StrictSweep`, which fails on any withdrawn clearance. The 245 tests in the affected files passed at 2a34659.
 `convert_verdicts` still omits a withdrawn clearance, so a simulation counts its pair as undecided.
+
+## Real processes, at commit b2c61ec
+
+The campaign (seed 870) and both upgrades ran beside a sweep of 40,000 loops, on 32 cores with 92 runnable threads on average. That was too much for speed 100.
+Of 13,399 experiments, 6,314 were void for `late_grant`, 914 for `late_push` and 409 for `actuator_error`, and 40,857 reads got HTTP 429.
+
+**The campaign passed P1 to P7, and failed the checks of failover, guardrails and emergency stops.** [The promises](../docs/promises.md#measured-on-real-processes) have the figures.
+No failure was traced, and the run was not repeated. The agent's timeout (2b4d521) and its read-backs (a0e5c31) have changed since c69db13, so the same seed should be run on idle cores.
+
+Of the repeated pages, 216 were answered, all unchanged and up to 302 s after their first read. 379 got HTTP 410, and 503 another error or no response.
+The history does not show which of them came from the undo log.
+
+The check of statuses took quadratic time in the refusals. The result is from an equivalent, indexed version, on the same history.
+
+Both upgrades first aborted, after their first node: the driver's own comparison got a documented HTTP 429, after 0.44 and 0.50 s. It now repeats such a read, and
+records the refusal for the check of statuses (d232a66). With the same seeds and load, both then passed every check and decided all 240 pairs.
+
+| from | seed | map reads | acknowledged writes | leases | longest outage of reads | of agent sessions |
+| --- | --- | --- | --- | --- | --- | --- |
+| f012e28 | 872 | 68,286 | 3,247 | 366 | 0.30 s | 0.88 s |
+| e847266 | 873 | 74,499 | 3,480 | 445 | 0.14 s | 0.42 s |
+
+No upgrade from 67e9a15 was run.
