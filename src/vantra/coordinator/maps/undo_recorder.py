@@ -38,15 +38,18 @@ class UndoRecorder:
     async def run(self) -> None:
         while True:
             try:
-                # A failed watch may mean that the store was restored.
-                await self._run_blocking(self._log.delete_versions, -math.inf)
+                # Read first, because the worker serves pages while the log is being opened.
                 revision = (await self._store.get_range(CURSOR_PIN_KEY)).revision
+                await self._run_blocking(self._log.delete_versions, -math.inf)
                 pending: dict[str, deque[Change]] = {prefix: deque() for prefix in _WATCHED_PREFIXES}
                 async with asyncio.TaskGroup() as group:
                     for prefix, queue in pending.items():
                         group.create_task(self._collect_changes(prefix, revision, queue))
                     await self._record_periodically(list(pending.values()))
             except* StoreError:
+                # A failed watch may mean that the store was restored.
+                with suppress(StoreError):
+                    await self._run_blocking(self._log.delete_versions, -math.inf)
                 await asyncio.sleep(INTERVAL_SECONDS)
 
     async def _collect_changes(self, prefix: str, after_revision: int, queue: deque[Change]) -> None:
