@@ -112,5 +112,5 @@ They were not run on the earlier code. The schedules' read-backs are instantaneo
 | 6512bdc | 1000750 to 1001249 | 500 | 0 | 0.981 of 2,434 | 0 of 13,314 |
 | 250c989 | 1010000 to 1010499 | 500 | 0 | 0.982 of 2,514 | 0 of 13,888 |
 | 037785f | 1001250 to 1001499, 1010500 to 1010749 | 500 | 0 | 0.977 of 2,373 | 0 of 13,337 |
-| 8b98225 | 1020000 to 1020499, 1030000 to 1030499 | 1,000 | 0 | 0.980 of 5,144 | 0 of 26,975 |
-| total |  | 3,250 | 0 | 0.980 of 16,336 | 0 of 87,623 |
+| 8b98225 | 1020000 to 1021499, 1030000 to 1031499 | 3,000 | 0 | 0.978 of 15,093 | 0 of 81,137 |
+| total |  | 5,250 | 0 | 0.979 of 26,285 | 0 of 141,785 |
