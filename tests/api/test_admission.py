@@ -88,21 +88,6 @@ async def test_read_limit_falls_while_grants_are_slow_and_recovers():
 
 
 @use_virtual_time
-async def test_read_limit_is_restored_when_a_burst_has_ended():
-    control, limits = ReadAdmission(), []
-    task = asyncio.create_task(control.run())
-    reads = asyncio.gather(
-        *(control.share_read(Priority.READ, str(x), lambda: asyncio.sleep(0.1)) for x in range(30))
-    )
-    for _ in range(200):
-        control.record_latency(LEASE_GRANT, 0.2)
-        limits.append(await asyncio.sleep(0.01, control.read_limit))
-    await reads
-    task.cancel()
-    assert (min(limits), limits[-1]) == (admission.MIN_READ_COUNT, admission.INITIAL_READ_COUNT)
-
-
-@use_virtual_time
 async def test_operator_is_admitted_before_waiting_readers():
     control, admitted = ReadAdmission(), []
     control.read_limit = 1

@@ -135,9 +135,7 @@ class ReadAdmission:
             self._has_slow_grant = False
             due_time = event_loop.time() + CONTROL_INTERVAL_SECONDS
             await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
-            if self._read_count + self._waiter_count <= INITIAL_READ_COUNT:  # The overload has ended.
-                self.read_limit = max(self.read_limit, INITIAL_READ_COUNT)
-            elif self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
+            if self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
                 used_count = min(self.read_limit, max(self._read_count, INITIAL_READ_COUNT))
                 self.read_limit = max(int(DECREASE_FACTOR * used_count), MIN_READ_COUNT)
             elif self._waiter_count:

@@ -1,7 +1,6 @@
 """One linearizable read of the map's head keys, shared by concurrent queries."""
 
 import asyncio
-import math
 
 from vantra.store.fleets import FLEET_HEAD_KEY
 from vantra.store.interface import Entry, Store, StoreError
@@ -9,10 +8,8 @@ from vantra.store.receivers import COUPLING_HEAD_KEY
 
 # Each request is a Raft proposal, which costs as much as a grant. These bound the readers' share of the log.
 # With one request at a time, most queries would wait for an earlier request as well as their own.
-MAX_CONCURRENT_REQUESTS = 4
-# A token bucket: queries below this rate are not delayed, and requests above it are evenly spaced.
-MIN_INTERVAL_SECONDS = 0.015
-BURST_REQUEST_COUNT = 16
+MAX_CONCURRENT_REQUESTS = 2
+MIN_INTERVAL_SECONDS = 0.015  # Between the starts of any two requests.
 
 
 class HeadReader:
@@ -22,7 +19,6 @@ class HeadReader:
         self._store = store
         self._waiters: list[asyncio.Future[list[Entry | None] | StoreError]] = []
         self._has_waiters = asyncio.Event()
-        self._due_time = -math.inf
 
     async def run(self) -> None:
         start_lock = asyncio.Lock()
@@ -31,16 +27,13 @@ class HeadReader:
                 group.create_task(self._serve_waiters(start_lock))
 
     async def _serve_waiters(self, start_lock: asyncio.Lock) -> None:
-        event_loop = asyncio.get_running_loop()
         while True:
             await start_lock.acquire()
             while not self._waiters:
                 self._has_waiters.clear()
                 await self._has_waiters.wait()
             waiters, self._waiters = self._waiters, []
-            earliest_time = event_loop.time() - BURST_REQUEST_COUNT * MIN_INTERVAL_SECONDS
-            self._due_time = max(self._due_time, earliest_time) + MIN_INTERVAL_SECONDS
-            event_loop.call_later(max(0.0, self._due_time - event_loop.time()), start_lock.release)
+            asyncio.get_running_loop().call_later(MIN_INTERVAL_SECONDS, start_lock.release)
             outcome: list[Entry | None] | StoreError
             try:
                 outcome = await self._store.get_many([FLEET_HEAD_KEY, COUPLING_HEAD_KEY])
