@@ -193,3 +193,5 @@ The runs of da514bb voided 3, 4 and 36 of about 2,300 experiments, and those of 
 | none | 44 | 0 | 923 |
 | after round 2 | 46 | 0 | 1,231 |
 | after rounds 1, 2, 3, 4, 6 and 8 | 48 | 0 | 1,819 |
+
+The ordering of a save's values (250c989) is reverted, which supersedes its figures above; see [the reason](failure-latency.md).

@@ -9,7 +9,6 @@ The evidence is a bundle of items outside etcd. It is written before the compare
 
 import asyncio
 import zlib
-from collections import deque
 from collections.abc import Sequence
 
 import msgspec
@@ -304,7 +303,7 @@ class ReceiverRepository:
             [*operations, *_list_operations(write.records)], _list_operations(write.traces)
         )
         revision = await save_compressed(
-            self.store, key, write.state.compressed_record, compares, _alternate_by_size(first_batch)
+            self.store, key, write.state.compressed_record, compares, first_batch
         )
         if revision is not None:
             # Traces beyond one transaction's limits. Losing them loses plots, and no verdict.
@@ -358,13 +357,6 @@ def _split_writes(required: list[Put | Delete], optional: list[Put | Delete]) ->
             byte_count = _count_bytes(write)
         batches[-1].append(write)
     return batches
-
-
-def _alternate_by_size(writes: list[Put | Delete]) -> list[Put | Delete]:
-    """Separate the large values: etcd appends at least two values to a page, and rounds it up to 4 KiB."""
-    puts = deque(sorted((write for write in writes if isinstance(write, Put)), key=_count_bytes))
-    alternating = [puts.pop() if index % 2 else puts.popleft() for index in range(len(puts))]
-    return [*alternating, *(write for write in writes if isinstance(write, Delete))]
 
 
 def _count_bytes(write: Put | Delete) -> int:
