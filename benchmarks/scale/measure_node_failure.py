@@ -13,6 +13,7 @@ import statistics
 import subprocess
 import sys
 import time
+from collections.abc import Callable
 from contextlib import AsyncExitStack, closing, suppress
 from pathlib import Path
 from typing import Any
@@ -33,6 +34,13 @@ HOST = "127.0.0.1"
 PLANT_PORT_OFFSET = 100
 POLL_SECONDS = 2.0
 RECOVERY_SECONDS = 10.0  # A pause's interval includes this much of the node's return.
+
+
+def signal_process_tree(process_id: int, send_signal: Callable[[psutil.Process], None]) -> None:
+    root = psutil.Process(process_id)
+    for process in [root, *root.children(recursive=True)]:
+        with suppress(psutil.NoSuchProcess):
+            send_signal(process)
 
 
 class Processes:
@@ -69,10 +77,7 @@ class Processes:
         while self._processes:
             _, process = self._processes.popitem()
             if process.poll() is None:
-                root = psutil.Process(process.pid)
-                for member in [root, *root.children(recursive=True)]:
-                    with suppress(psutil.NoSuchProcess):
-                        member.kill()
+                signal_process_tree(process.pid, psutil.Process.kill)
                 process.wait()
 
 

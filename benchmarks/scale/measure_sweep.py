@@ -16,6 +16,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import psutil
+from measure_node_failure import signal_process_tree
 from pause_leader import wait_for_lease
 
 from vantra.cluster.config import load_node_config
@@ -48,10 +49,7 @@ def read_process_ids(name: str) -> list[int]:
 def signal_machine(name: str, send_signal: Callable[[psutil.Process], None]) -> None:
     for process_id in read_process_ids(name):
         with suppress(psutil.NoSuchProcess):
-            root = psutil.Process(process_id)
-            for process in [root, *root.children(recursive=True)]:
-                with suppress(psutil.NoSuchProcess):
-                    send_signal(process)
+            signal_process_tree(process_id, send_signal)
 
 
 def kill_machine(name: str) -> None:

@@ -21,10 +21,6 @@ from vantra.store.sqlite import Database
 DIGEST_BYTES = 16
 
 _SCHEMA = """
-PRAGMA auto_vacuum = INCREMENTAL;
-PRAGMA journal_mode = WAL;
-PRAGMA secure_delete = FAST;
-PRAGMA journal_size_limit = 16777216;
 CREATE TABLE IF NOT EXISTS bundles (
     key TEXT, root BLOB, guard_revision INTEGER, guard_key TEXT, digests BLOB,
     PRIMARY KEY (key, root, guard_revision)
@@ -95,7 +91,7 @@ class BundleStore(Protocol):
 
 class ItemStore(Database):
     def __init__(self, path: Path | None = None, *, synchronizes: bool = False) -> None:
-        super().__init__(path, _SCHEMA, synchronizes=synchronizes)
+        super().__init__(path, _SCHEMA, auto_vacuum="INCREMENTAL", synchronizes=synchronizes)
 
     def write_bundles(self, writes: Sequence[BundleWrite]) -> list[bool]:
         """Return, for each write, False if it omits an item that this store lacks."""

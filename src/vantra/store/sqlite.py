@@ -6,6 +6,7 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
+from typing import Literal
 
 from vantra.store.interface import StoreUnavailableError
 
@@ -13,16 +14,29 @@ logger = logging.getLogger(__name__)
 
 LOCK_TIMEOUT_SECONDS = 2.0
 
+_PRAGMAS = """
+PRAGMA auto_vacuum = {auto_vacuum};
+PRAGMA journal_mode = WAL;
+PRAGMA secure_delete = FAST;
+PRAGMA journal_size_limit = 16777216;
+"""
 _CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
 class Database:
     """Calls block, are thread-safe, and raise `StoreUnavailableError`. A corrupt file is replaced."""
 
-    def __init__(self, path: Path | None, schema: str, *, synchronizes: bool = False) -> None:
+    def __init__(
+        self,
+        path: Path | None,
+        schema: str,
+        *,
+        auto_vacuum: Literal["FULL", "INCREMENTAL"],
+        synchronizes: bool = False,
+    ) -> None:
         """Without `path`, the data is in memory. Unless it `synchronizes`, a power loss undoes writes."""
         self._path = path
-        self._schema = schema
+        self._schema = _PRAGMAS.format(auto_vacuum=auto_vacuum) + schema
         self._synchronizes = synchronizes
         self._lock = threading.Lock()
         self._connection: sqlite3.Connection | None = None

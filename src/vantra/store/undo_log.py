@@ -22,10 +22,6 @@ KeyGroup = Sequence[str]
 ReadVersions = Callable[[list[str], int], Awaitable[dict[str, list[Entry]]]]
 
 _SCHEMA = """
-PRAGMA auto_vacuum = FULL;
-PRAGMA journal_mode = WAL;
-PRAGMA secure_delete = FAST;
-PRAGMA journal_size_limit = 16777216;
 CREATE TABLE IF NOT EXISTS versions (
     key TEXT, start_revision INTEGER, end_revision INTEGER, written_at REAL, entries BLOB,
     UNIQUE (key, start_revision)
@@ -60,12 +56,11 @@ class UndoLog(Database):
         get_unix_time: Callable[[], float] = time.time,
         max_bytes: int = MAX_LOG_BYTES,
     ) -> None:
-        super().__init__(path, _SCHEMA)
+        super().__init__(path, _SCHEMA, auto_vacuum="FULL")
         self._get_unix_time = get_unix_time
         self._max_bytes = max_bytes
-        self._created_at = (
-            get_unix_time()
-        )  # Earlier rows may precede a restore, after which revisions repeat.
+        # Earlier rows may precede a restore, after which revisions repeat.
+        self._created_at = get_unix_time()
 
     def write_versions(self, versions: Sequence[Version]) -> None:
         now = self._get_unix_time()
