@@ -176,4 +176,6 @@ The gain in the p99 is within the spread of the runs. The p99 of grants in the f
 A node with 1,000 readers ran beside the last two rows. Its reads had a median of about 0.5 s and a p99 of 6 to 12 s in both versions. All six runs exceeded
 our timeout of 230 s before their round ended, so their voids are unknown.
 
-2125ad3 is reverted, which supersedes its figures above. Its gain at p99 was within noise, and its effect on voids under 1,000 readers was unmeasured. From 250c989 on, `test_later_sweep_uses_only_fresh_evidence` left one pair undecided. That fault is untraced, and probably remains under other timings.
+**Both changes (2125ad3) are reverted.** Their gain at p99 was within noise, and their effect on voids under 1,000 readers was unmeasured.
+From 250c989 on, `test_later_sweep_uses_only_fresh_evidence` left one pair undecided. It still failed without 2125ad3, and passed without both commits.
+Reverting only 250c989 was not tried. That fault is untraced, and probably remains under other timings.

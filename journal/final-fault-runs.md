@@ -258,8 +258,6 @@ At c69db13, two of 10,000 seeds from 970000 failed, and none of the first 1,077 
 - 973051: a second writer changed the sender during its ramp back, and again 1 s after it had reached neutral. A stop ended the hold 9 s later. The experiment still counted, although its last phase was not neutral.
 - 976083: a duplicate process's tuner wrote during a hold. The first process then ramped from its last known position, so its first step exceeded the slew limit.
 
-Both [are fixed](remaining-promise-holes.md#outdated-read-backs).
-
 ## Review of the changes from 67e9a15 to b2c61ec
 
 The author of none of them planted 27 faults, and their tests caught each one.
@@ -277,7 +275,7 @@ The detector's tests of error rates and contract cases now use `StrictSweep`, wh
 
 ## Real processes, at commit b2c61ec
 
-The campaign (seed 870) and both upgrades ran beside a sweep of 40,000 loops, on 32 cores with 92 runnable threads on average. That was too much for speed 100.
+The campaign (seed 870) and both upgrades ran beside a sweep of 20,000 loops, on 32 cores with 92 runnable threads on average. That was too much for speed 100.
 Of 13,399 experiments, 6,314 were void for `late_grant`, 914 for `late_push` and 409 for `actuator_error`, and 40,857 reads got HTTP 429.
 
 **The campaign passed P1 to P7, and failed the checks of failover, guardrails and emergency stops.** [The promises](../docs/promises.md#measured-on-real-processes) have the figures.
