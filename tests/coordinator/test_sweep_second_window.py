@@ -1,0 +1,33 @@
+"""A removed coupling is cleared although faults void every look in one of its two windows."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+
+
+@pytest.mark.xfail(strict=True, reason="N1")
+def test_look_on_the_last_day_replaces_the_second_window():
+    loops, snapshots = [build_loop(x) for x in "ab"], []
+    first = SweepHarness(loops)
+
+    @first.run_script
+    async def run_first_sweep():
+        await first.finish_sweep()
+        await first.assert_complete_map()
+        snapshots.append(await first.take_snapshot())
+
+    harness = SweepHarness(loops, gain=0.0, previous=snapshots[0])
+
+    @harness.run_script
+    async def run_second_sweep():
+        await asyncio.sleep(14 * HOUR - harness.event_loop.now)
+        sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=3 * DAY)
+        [(start, _), *_] = (await harness.read_verdicts())["ab"].evidence_spans
+        for day in range(1, 4):
+            await asyncio.sleep(day * DAY + start % DAY - harness.event_loop.now)
+            await harness.restart_coordinators(6 * HOUR)
+        await harness.finish_sweep(sweep)
+        assert await harness.read_reasons() == {}
+        assert not (await harness.read_verdicts())["ab"].coupled
