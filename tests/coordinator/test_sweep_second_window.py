@@ -2,12 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 
 
-@pytest.mark.xfail(strict=True, reason="N1")
 def test_look_on_the_last_day_replaces_the_second_window():
     loops, snapshots = [build_loop(x) for x in "ab"], []
     first = SweepHarness(loops)
@@ -22,6 +19,7 @@ def test_look_on_the_last_day_replaces_the_second_window():
 
     @harness.run_script
     async def run_second_sweep():
+        await harness.restart_coordinators(HOUR)
         await asyncio.sleep(14 * HOUR - harness.event_loop.now)
         sweep = await harness.call_service("sweeps.start_sweep", deadline_seconds=3 * DAY)
         [(start, _), *_] = (await harness.read_verdicts())["ab"].evidence_spans
