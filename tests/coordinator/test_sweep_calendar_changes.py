@@ -16,7 +16,6 @@ async def sleep_until(harness, time):
     await asyncio.sleep(time - harness.event_loop.now)
 
 
-@pytest.mark.xfail(strict=True, reason="diagnosis_outside_measurement_hours")
 def test_scheduled_diagnosis_keeps_to_the_measurement_hours():
     harness = SweepHarness()
 
@@ -33,7 +32,6 @@ def test_scheduled_diagnosis_keeps_to_the_measurement_hours():
         assert intervals and all(14 <= time % DAY / HOUR <= 18 for x in intervals for time in x)
 
 
-@pytest.mark.xfail(strict=True, reason="lifted_blackout_counts_toward_deadline")
 @pytest.mark.parametrize("outage_seconds", [0, 60])
 def test_time_in_a_lifted_blackout_does_not_count(outage_seconds):
     harness = SweepHarness()
@@ -52,7 +50,6 @@ def test_time_in_a_lifted_blackout_does_not_count(outage_seconds):
         assert sweep.progress.active_seconds == pytest.approx(expected_seconds, abs=30)
 
 
-@pytest.mark.xfail(strict=True, reason="manual_sweep_drops_scheduled_start")
 @pytest.mark.parametrize("event", ["cancelled_sweep", "completed_sweep", "blackout"])
 def test_delayed_scheduled_start_survives(event):
     """The second start of a schedule for 02:00 is at 14:00."""

@@ -2,8 +2,6 @@
 
 import asyncio
 
-import pytest
-
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -15,7 +13,6 @@ async def abort_holds(harness, loop_id):
             harness.loops[loop_id].agent.abort_experiment()
 
 
-@pytest.mark.xfail(strict=True, reason="veto_wait_exceeds_day")
 def test_wait_for_a_vetoing_loop_does_not_grow_with_the_trial_length():
     settings = {"trial_seconds": 250.0, "lease_seconds": 2000.0, "max_hold_seconds": 15_000.0}
     harness = SweepHarness([*map(build_loop, "ab")], min_rest_seconds=1000.0, **settings)

@@ -68,23 +68,29 @@ class SweepCalendar:
         )
         return next(start for start in starts if start > after)
 
-    def find_varied_start(self, after: float, earliest: float, previous: Sequence[float]) -> float | None:
+    def find_varied_start(
+        self, after: float, earliest: float, previous: Sequence[float], not_before: float = 0.0
+    ) -> float | None:
         """Return the first result of `vary_start` from `earliest` on, for a weekly time after `after`."""
         start = self.find_next_start(max(after, earliest - DAY_SECONDS))
-        while start is not None and self.vary_start(start, previous) < earliest:
+        while start is not None and self.vary_start(start, previous, not_before) < earliest:
             start = self.find_next_start(start)
-        return start and self.vary_start(start, previous)
+        return start and self.vary_start(start, previous, not_before)
 
-    def vary_start(self, start: float, previous: Sequence[float]) -> float:
-        """Return the time in the day from `start` whose time of day is farthest from all of `previous`."""
+    def vary_start(self, start: float, previous: Sequence[float], not_before: float = 0.0) -> float:
+        """Return the time in the day from `start` whose time of day is farthest from all of `previous`.
+
+        If `not_before` is in that day, only the times from then on are considered.
+        """
 
         def count_distance_steps(time: float) -> int:
             seconds = min(abs(math.remainder(time - other, DAY_SECONDS)) for other in previous)
             return round(seconds / START_STEP_SECONDS)
 
         times = [start + seconds for seconds in range(0, DAY_SECONDS, START_STEP_SECONDS) if previous]
-        times.sort(key=count_distance_steps, reverse=True)
-        return next((x for x in times if not self.has_blackout(x, x + START_STEP_SECONDS)), start)
+        first = not_before if start < not_before < start + DAY_SECONDS else start
+        times = sorted((x for x in times if x >= first), key=count_distance_steps, reverse=True)
+        return next((x for x in times if not self.has_blackout(x, x + START_STEP_SECONDS)), first)
 
     def find_window(self, earliest: float, min_seconds: float = 0.0) -> tuple[float, float] | None:
         """Return the first interval from `earliest` on that has no blackout and exceeds `min_seconds`.

@@ -73,6 +73,8 @@ class SweepControl(msgspec.Struct, frozen=True):
     policy: SweepPolicy = msgspec.field(default_factory=SweepPolicy)
     scheduled_after: float = 0.0  # Scheduled starts up to this time are done or skipped.
     scheduled_starts: tuple[float, ...] = ()  # When the last few scheduled sweeps could first measure.
+    # The policy changed at this time while a start was pending, so that start is not varied to before it.
+    earliest_scheduled_start: float = 0.0
 
     @property
     def active_sweep(self) -> Sweep | None:
@@ -161,8 +163,14 @@ class SweepRepository:
             raise CompactedError(f"key {_LIMITS_KEY!r} was deleted with its sweep")
         return _LIMITS_CODEC.decode(entry.value)
 
+    async def load_progress(self) -> tuple[SweepProgress | None, Compare]:
+        """Return the active sweep's saved progress, and a compare that is true until it changes."""
+        if (entry := await self._store.get(_PROGRESS_KEY)) is None:
+            return None, Compare(_PROGRESS_KEY, 0)
+        return _PROGRESS_CODEC.decode(entry.value), Compare(_PROGRESS_KEY, entry.revision)
+
     async def save_progress(self, progress: SweepProgress, compares: Sequence[Compare]) -> int | None:
-        return await self._store.commit(compares, [Put(_PROGRESS_KEY, _PROGRESS_CODEC.encode(progress))])
+        return await self._store.commit(compares, [build_progress_put(progress)])
 
     async def load_efforts(self) -> dict[str, ComponentEffort]:
         page = await load_prefix(self._store, _EFFORT_PREFIX)
@@ -205,6 +213,10 @@ class SweepRepository:
             require_commit(
                 await self._store.commit(compares, writes[start : start + MAX_TRANSACTION_OPERATIONS])
             )
+
+
+def build_progress_put(progress: SweepProgress) -> Put:
+    return Put(_PROGRESS_KEY, _PROGRESS_CODEC.encode(progress))
 
 
 def list_progress_deletes() -> list[Delete]:

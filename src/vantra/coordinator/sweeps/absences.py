@@ -133,10 +133,7 @@ class LoopAbsences:
 
     async def _start_retest(self, context: SweepContext, loop_ids: list[str], pair_count: int) -> None:
         now, scope = self._cluster.service_clock.get_time(), PairScope(tuple(loop_ids))
-        hours = context.control.policy.measurement_hours or ()
-        control = build_started_control(
-            context.control, context.fleet, now, RETURN_ACTOR, scope, measurement_hours=hours
-        )
+        control = build_started_control(context.control, context.fleet, now, RETURN_ACTOR, scope)
         # The pairs themselves may not fit the control record, so the next step selects them again.
         sweep = control.sweep and replace(
             control.sweep, progress=SweepProgress(pair_count, pair_count, counted_at=now)

@@ -86,9 +86,12 @@ class ComponentTiming:
         end = awaited_time + WINDOW_MARGIN_SECONDS - self.component.topology.settings.min_rest_seconds
         return window[0], min(window[1], end)
 
+    def find_last_hold_end(self) -> float:
+        """Return when the component's last hold ends. That is later than now if a loop may still hold."""
+        hold_ends = map(self.ledger.get_last_hold_end, self.component.topology.loops)
+        return max(filter(None, hold_ends), default=-math.inf)
+
     def _find_earliest_start(self) -> float:
         """Return when all loops have rested, and a round that is planned now could have reached them."""
-        topology = self.component.topology
-        hold_ends = map(self.ledger.get_last_hold_end, topology.loops)
-        rest_end = max(filter(None, hold_ends), default=-math.inf) + topology.settings.min_rest_seconds
+        rest_end = self.find_last_hold_end() + self.component.topology.settings.min_rest_seconds
         return max(self.cluster.service_clock.get_time() + self.compute_lead_seconds(), rest_end)

@@ -25,9 +25,10 @@ from vantra.coordinator.sweeps.context import (
 )
 from vantra.coordinator.sweeps.fleet_change import FleetChange
 from vantra.coordinator.sweeps.operations import (
-    build_schedule_calendar,
     build_started_control,
+    find_scheduled_start,
     record_scheduled_start,
+    skip_scheduled_starts,
 )
 from vantra.coordinator.sweeps.progress import ProgressPublisher
 from vantra.coordinator.sweeps.receivers import SweepReceivers
@@ -224,15 +225,12 @@ class SweepDriver:
         earliest, last = clock.get_time() - MAX_SCHEDULE_DELAY_SECONDS, control.sweep
         if last and last.finished_at and last.finished_at > earliest:  # A retest only postpones a start.
             earliest = min(earliest, last.started_at - MAX_SCHEDULE_DELAY_SECONDS)
-        calendar = build_schedule_calendar(control.policy, context.unix_offset)
-        start = calendar.find_varied_start(control.scheduled_after, earliest, control.scheduled_starts)
+        start = find_scheduled_start(control, context.unix_offset, earliest)
         await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
         control = replace(control, scheduled_after=clock.get_time())
         if context.fleet.version:
-            hours, now = control.policy.measurement_hours or (), clock.get_time()
-            control = build_started_control(
-                control, context.fleet, now, SCHEDULE_ACTOR, measurement_hours=hours
-            )
+            now = clock.get_time()
+            control = build_started_control(control, context.fleet, now, SCHEDULE_ACTOR)
             control = record_scheduled_start(control, now, context.unix_offset)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
 
@@ -357,9 +355,10 @@ class SweepDriver:
         if sweep.kind == "full":
             # It replaces a scheduled sweep that became due in the meantime, unless its own late start in the
             # day explains the overlap.
-            is_delayed = sweep.started_by == SCHEDULE_ACTOR and state is SweepState.COMPLETED
-            replaced_until = now - DAY_SECONDS if is_delayed else now
-            control = replace(control, scheduled_after=max(control.scheduled_after, replaced_until))
+            if sweep.started_by == SCHEDULE_ACTOR and state is SweepState.COMPLETED:
+                control = replace(control, scheduled_after=max(control.scheduled_after, now - DAY_SECONDS))
+            else:
+                control = skip_scheduled_starts(control, context.unix_offset, now)
         # A sweep that decided few of its pairs says little about the cost of the next.
         if (
             sweep.kind == "full"

@@ -15,6 +15,7 @@ from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_calendar import AVOIDED_START_COUNT, SweepCalendar
+from vantra.planning.sweeps.deadline import advance_progress
 from vantra.planning.sweeps.estimate import estimate_scope
 from vantra.planning.sweeps.idling import explain_idling
 from vantra.planning.sweeps.requests import convert_plan, validate_measurement_hours, validate_policy
@@ -23,6 +24,7 @@ from vantra.planning.sweeps.scope import count_pairs, expand_scope, merge_scopes
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
+    RETURN_ACTOR,
     SCHEDULE_ACTOR,
     ConflictError,
     DailyInterval,
@@ -35,6 +37,7 @@ from vantra.protocol.sweeps import (
     SweepState,
     SweepStatus,
 )
+from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.protocol.views import HeldLoop
 from vantra.store.format import has_current_format
 from vantra.store.history import HistoryRepository
@@ -45,6 +48,7 @@ from vantra.store.sweeps import (
     CONTROL_KEY,
     SweepControl,
     SweepRepository,
+    build_progress_put,
     list_progress_deletes,
 )
 
@@ -63,6 +67,8 @@ def build_started_control(
     measurement_hours: tuple[DailyInterval, ...] = (),
 ) -> SweepControl:
     """Return `control` with a new sweep: a retest of `scope`, or else a full sweep."""
+    if actor in (SCHEDULE_ACTOR, RETURN_ACTOR):
+        measurement_hours = measurement_hours or control.policy.measurement_hours or ()
     sweep_id = control.sweep.id + 1 if control.sweep else 1
     sweep = Sweep(
         sweep_id,
@@ -88,6 +94,22 @@ def record_scheduled_start(control: SweepControl, now: float, unix_offset: float
 
 def build_schedule_calendar(policy: SweepPolicy, unix_offset: float) -> SweepCalendar:
     return SweepCalendar(policy, unix_offset, policy.measurement_hours or ())
+
+
+def find_scheduled_start(control: SweepControl, unix_offset: float, earliest: float) -> float | None:
+    """Return the start of the next scheduled sweep from `earliest` on, or None without a schedule."""
+    return build_schedule_calendar(control.policy, unix_offset).find_varied_start(
+        control.scheduled_after, earliest, control.scheduled_starts, control.earliest_scheduled_start
+    )
+
+
+def skip_scheduled_starts(control: SweepControl, unix_offset: float, until: float) -> SweepControl:
+    """Return `control` without the scheduled starts up to `until`. One that is varied to later remains."""
+    # A start is less than a day after its weekly time.
+    start = find_scheduled_start(control, unix_offset, until)
+    is_pending = start is not None and start < until + DAY_SECONDS
+    skipped_until = start - DAY_SECONDS if start and is_pending else until
+    return replace(control, scheduled_after=max(control.scheduled_after, skipped_until))
 
 
 def _select_deadline(policy: SweepPolicy, deadline_seconds: float | None) -> float:
@@ -157,7 +179,7 @@ class SweepService:
             detail = plan.fleet_digest if plan else ""
             audit_put = self._build_audit_put(actor, "start_sweep", control.sweep, detail)
             if control.sweep and await self._save_control(
-                control, guard, [audit_put, *list_progress_deletes()], limits
+                control, [guard], [audit_put, *list_progress_deletes()], limits
             ):
                 return control.sweep
 
@@ -177,7 +199,7 @@ class SweepService:
             sweep = control.sweep and replace(control.sweep, kind="retest", diagnosis=request)
             writes: list[Put | Delete] = [self._build_audit_put(actor, "start_diagnosis", sweep, request)]
             if sweep and await self._save_control(
-                replace(control, sweep=sweep, is_opened=True), guard, writes
+                replace(control, sweep=sweep, is_opened=True), [guard], writes
             ):
                 return sweep
 
@@ -243,7 +265,7 @@ class SweepService:
                     control, sweep=sweep, pending_scope=merge_scopes(control.pending_scope, scope)
                 )
             audit_put = self._build_audit_put(actor, "retest_pairs", control.sweep, scope)
-            if control.sweep and await self._save_control(control, guard, [audit_put]):
+            if control.sweep and await self._save_control(control, [guard], [audit_put]):
                 return control.sweep
 
     async def pause_sweep(self, actor: str = "", sweep_id: int | None = None) -> Sweep:
@@ -280,8 +302,16 @@ class SweepService:
                 _validate_deadline(topology, policy.deadline_seconds)
             if (policy.schedule, policy.timezone) != (previous.schedule, previous.timezone):
                 control = replace(control, scheduled_after=now)
-            audit_put = self._build_audit_put(actor, "set_schedule", None, policy)
-            if await self._save_control(replace(control, policy=policy), guard, [audit_put]):
+            elif policy != previous:  # New blackouts must not move a pending start into the past.
+                start = find_scheduled_start(control, self._clock.get_unix_offset(), now)
+                if start is not None and start < now + DAY_SECONDS:
+                    control = replace(control, earliest_scheduled_start=now)
+            writes: list[Put | Delete] = [self._build_audit_put(actor, "set_schedule", None, policy)]
+            progress, progress_guard = await self.repository.load_progress()
+            if sweep := control.active_sweep:
+                calendar = SweepCalendar(previous, self._clock.get_unix_offset(), sweep.measurement_hours)
+                writes.append(build_progress_put(advance_progress(progress or sweep.progress, calendar, now)))
+            if await self._save_control(replace(control, policy=policy), [guard, progress_guard], writes):
                 return policy
 
     async def get_sweep(self, sweep_id: int) -> Sweep:
@@ -323,9 +353,7 @@ class SweepService:
             loop_count,
             sum(self._count_held_loops(active_round, now) for active_round in self._rounds.rounds.values()),
             control.sweep,
-            build_schedule_calendar(control.policy, unix_offset).find_varied_start(
-                control.scheduled_after, now, control.scheduled_starts
-            ),
+            find_scheduled_start(control, unix_offset, now),
             window_start if window_start > now else None,
             next_round_at,
             idle_reason,
@@ -387,7 +415,7 @@ class SweepService:
     async def _save_control(
         self,
         control: SweepControl,
-        guard: Compare,
+        compares: list[Compare],
         operations: list[Put | Delete],
         limits: dict[str, LoopLimit] | None = None,
     ) -> bool:
@@ -396,4 +424,4 @@ class SweepService:
                 f"the ids in the policy and in pending retests take {byte_count:,} bytes: "
                 f"the limit is {MAX_CONTROL_BYTES:,}"
             )
-        return await self.repository.save_control(control, [guard], limits, operations) is not None
+        return await self.repository.save_control(control, compares, limits, operations) is not None

@@ -4,7 +4,10 @@ import itertools
 import math
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from vantra.planning.sweep_calendar import SweepCalendar
+from vantra.protocol.sweeps import SweepProgress
 
 MAX_SEARCHED_WINDOW_COUNT = 400
 
@@ -12,6 +15,14 @@ MAX_SEARCHED_WINDOW_COUNT = 400
 def count_active_seconds(calendar: SweepCalendar, start: float, end: float) -> float:
     """Return the time from `start` to `end` that is outside of blackouts."""
     return math.fsum(last - first for first, last in iterate_active_intervals(calendar, start, end))
+
+
+def advance_progress(progress: SweepProgress, calendar: SweepCalendar, now: float) -> SweepProgress:
+    """Count the time until `now` under `calendar`, so that a later calendar does not apply to it."""
+    if progress.counted_at is None or progress.counted_at >= now:
+        return progress
+    seconds = count_active_seconds(calendar, progress.counted_at, now)
+    return replace(progress, active_seconds=progress.active_seconds + seconds, counted_at=now)
 
 
 def iterate_active_intervals(
