@@ -1,12 +1,15 @@
 """Alerts reach a real Alertmanager and its webhook."""
 
+import asyncio
 import base64
 import json
 import shutil
+import time
 from collections import Counter
 from datetime import UTC, datetime
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -19,8 +22,9 @@ from vantra.api.settings import AlertmanagerSettings
 from vantra.cluster.process import ManagedProcess, reserve_port
 from vantra.coordinator.alerts import tracker
 from vantra.protocol.diagnoses import ChannelHarm, Operation, RemovedHarm
-from vantra.store.alerts import load_alerts
+from vantra.store.alerts import Alert, AlertIdentity, AlertKind, load_alerts, save_alerts
 from vantra.store.diagnoses import DiagnosisRepository
+from vantra.store.interface import Compare, Put
 
 COUPLING, GROWTH = "VantraHarmfulCoupling", "VantraHarmfulCouplingGrew"
 
@@ -60,6 +64,7 @@ async def alertmanager(tmp_path, monkeypatch):
             )
             yield SimpleNamespace(
                 process=process,
+                url=f"http://{address}/api/v2/alerts",
                 settings=settings,
                 notifications=notifications,
                 wait_for_notification=wait_for_notification,
@@ -158,6 +163,8 @@ async def recorder(monkeypatch):
     posts, credentials = Counter(), set()
 
     async def record_alerts(request):
+        if request.method != "POST":
+            return web.Response(status=405)
         credentials.add(base64.b64decode(request.headers["Authorization"].split()[1]).decode())
         for alert in await request.json():
             is_resolved = datetime.fromisoformat(alert["endsAt"]) < datetime.now(UTC)
@@ -218,3 +225,62 @@ async def test_unreadable_ca_file_fails_only_the_delivery(recorder, tmp_path):
         await save_verdicts(server, EFFECTS)
         await wait_until(lambda: server.coordinator.statistics.counters["alert_delivery_failures"] > 1)
         assert (await server.operator.get("/v1/couplings"))["total_count"] == len(EFFECTS)
+
+
+@pytest.mark.xfail(strict=True, reason="stalled_alertmanager_keeps_resolved_alert")
+async def test_alert_that_a_late_post_fires_again_is_resolved_again(alertmanager, tmp_path, monkeypatch):
+    monkeypatch.setattr(delivery, "RESEND_SECONDS", 0.5)
+    async with (
+        serve_api(tmp_path, alertmanager=alertmanager.settings, cluster_id="east") as server,
+        aiohttp.ClientSession(raise_for_status=True) as session,
+    ):
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        labels = (await alertmanager.wait_for_notification(COUPLING, "a", "c", "firing"))["labels"]
+        await save_verdicts(server, {("a", "b"): EFFECTS["a", "b"]})
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
+        late_alerts = [
+            {"labels": labels | {"cluster_id": x}, "endsAt": "2100-01-01T00:00:00Z"} for x in ("east", "west")
+        ]
+        await session.post(alertmanager.url, json=late_alerts)
+
+        async def has_expected_alerts():
+            alerts = await (await session.get(alertmanager.url)).json()
+            firing = {(x["labels"]["cluster_id"], x["labels"]["receiver"]) for x in alerts}
+            return firing == {("east", "b"), ("west", "c")}
+
+        await wait_until(has_expected_alerts)
+
+
+@pytest.mark.xfail(strict=True, reason="deposed_leader_retries_resolved_alert")
+async def test_leader_that_has_not_noticed_its_successor_posts_nothing(recorder, store, tmp_path):
+    async with serve_api(tmp_path, store) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        fence = Compare("test/leader", await store.commit([], [Put("test/leader", b"first")]))
+        coordinator = SimpleNamespace(**vars(server.coordinator))
+        coordinator.election = SimpleNamespace(leadership=SimpleNamespace(fence=fence))
+        task = asyncio.create_task(delivery.AlertPublisher(coordinator, recorder.settings, "").run())
+        try:
+            await recorder.wait_for_repetitions("b")
+            await store.commit([], [Put("test/leader", b"second")])
+            post_count = recorder.posts["b", "firing"]
+            await asyncio.sleep(20 * delivery.RESEND_SECONDS)
+            assert recorder.posts["b", "firing"] <= post_count + 1  # One may have been in flight.
+        finally:
+            task.cancel()
+
+
+@pytest.mark.xfail(strict=True, reason="leader_restart_repeats_resolution")
+async def test_delivery_of_a_resolution_is_saved_at_once(recorder, store, tmp_path, monkeypatch):
+    monkeypatch.setattr(tracker, "UPDATE_INTERVAL_SECONDS", 3600.0)
+    identity = AlertIdentity(AlertKind.COUPLING, "a", "b", "", "", "temperature", "mean")
+    alert = Alert(identity, "", 1.0, time.time() - 600, resolved_at=time.time())
+    await save_alerts(store, {("a", "b"): (alert,)}, Compare("test/absent", 0))
+    async with serve_api(tmp_path, store, alertmanager=recorder.settings):
+
+        async def is_delivery_saved():
+            return (await load_alerts(store))["a", "b"][0].notified_destinations
+
+        await wait_until(is_delivery_saved)
+    assert recorder.posts == {("b", "resolved"): 1}
