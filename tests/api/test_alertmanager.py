@@ -227,7 +227,6 @@ async def test_unreadable_ca_file_fails_only_the_delivery(recorder, tmp_path):
         assert (await server.operator.get("/v1/couplings"))["total_count"] == len(EFFECTS)
 
 
-@pytest.mark.xfail(strict=True, reason="stalled_alertmanager_keeps_resolved_alert")
 async def test_alert_that_a_late_post_fires_again_is_resolved_again(alertmanager, tmp_path, monkeypatch):
     monkeypatch.setattr(delivery, "RESEND_SECONDS", 0.5)
     async with (
@@ -252,7 +251,6 @@ async def test_alert_that_a_late_post_fires_again_is_resolved_again(alertmanager
         await wait_until(has_expected_alerts)
 
 
-@pytest.mark.xfail(strict=True, reason="deposed_leader_retries_resolved_alert")
 async def test_leader_that_has_not_noticed_its_successor_posts_nothing(recorder, store, tmp_path):
     async with serve_api(tmp_path, store) as server:
         await server.operator.put("/v1/fleet", FLEET)
@@ -271,7 +269,6 @@ async def test_leader_that_has_not_noticed_its_successor_posts_nothing(recorder,
             task.cancel()
 
 
-@pytest.mark.xfail(strict=True, reason="leader_restart_repeats_resolution")
 async def test_delivery_of_a_resolution_is_saved_at_once(recorder, store, tmp_path, monkeypatch):
     monkeypatch.setattr(tracker, "UPDATE_INTERVAL_SECONDS", 3600.0)
     identity = AlertIdentity(AlertKind.COUPLING, "a", "b", "", "", "temperature", "mean")

@@ -1,7 +1,10 @@
-"""Sends the leader's alerts to each Alertmanager, through version 2 of its API."""
+"""Sends the leader's alerts to each Alertmanager, through version 2 of its API.
+
+Posts carry no order, and one that timed out or came from a former leader can be handled after a resolution.
+So each post follows a check of the leadership, and resolutions are compared with Alertmanager's own state.
+"""
 
 import asyncio
-import base64
 import functools
 import logging
 import math
@@ -9,8 +12,8 @@ import ssl
 import time
 import zlib
 from datetime import UTC, datetime
-from typing import NamedTuple
-from urllib.parse import unquote_to_bytes, urlencode, urlsplit
+from typing import Any, NamedTuple
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -20,6 +23,7 @@ from vantra.coordinator.alerts.rules import ALERT_LIFETIME_SECONDS
 from vantra.coordinator.alerts.tracker import AlertTracker
 from vantra.coordinator.node import Coordinator
 from vantra.documents.errors import redact_urls
+from vantra.documents.urls import split_credentials
 from vantra.store.alerts import Alert, AlertKind
 
 logger = logging.getLogger(__name__)
@@ -38,10 +42,18 @@ _NAMES = {
 }
 
 
+class _ActiveAlert(msgspec.Struct):
+    labels: dict[str, str]
+
+
+def _format_labels(alert: Alert, cluster_id: str) -> dict[str, str]:
+    labels = msgspec.structs.asdict(alert.identity)
+    labels.update(alertname=_NAMES[labels.pop("kind")], severity="warning", cluster_id=cluster_id)
+    return {name: str(value) for name, value in labels.items() if value}
+
+
 def format_alert(alert: Alert, web_url: str, cluster_id: str, now: float) -> dict[str, object]:
     identity = alert.identity
-    labels = msgspec.structs.asdict(identity)
-    labels.update(alertname=_NAMES[labels.pop("kind")], severity="warning", cluster_id=cluster_id)
     query = urlencode({"sender": identity.sender, "receiver": identity.receiver})
     link = f"{web_url.rstrip('/')}/#/pair?{query}"
     end = (
@@ -50,7 +62,7 @@ def format_alert(alert: Alert, web_url: str, cluster_id: str, now: float) -> dic
         else alert.resolved_at - CLOCK_MARGIN_SECONDS
     )
     return {
-        "labels": {name: str(value) for name, value in labels.items() if value},
+        "labels": _format_labels(alert, cluster_id),
         "annotations": {
             "summary": _summarize_alert(alert),
             "size": _format_size(alert.size, alert.unit),
@@ -96,12 +108,8 @@ class _Destination(NamedTuple):
 
 
 def _parse_destination(url: str) -> _Destination:
-    """Credentials are sent as the URL's bytes. aiohttp would use Latin-1, but Alertmanager expects UTF-8."""
-    parts, headers = urlsplit(url), {"Content-Type": "application/json"}
-    if parts.username is not None:
-        credentials = unquote_to_bytes(f"{parts.username}:{parts.password or ''}")
-        headers["Authorization"] = f"Basic {base64.b64encode(credentials).decode()}"
-    return _Destination(parts._replace(netloc=parts.netloc.rpartition("@")[2]).geturl().rstrip("/"), headers)
+    url, headers = split_credentials(url)
+    return _Destination(url.rstrip("/"), {"Content-Type": "application/json", **headers})
 
 
 class AlertPublisher:
@@ -138,6 +146,8 @@ class AlertPublisher:
     async def _deliver_alerts(self, session: aiohttp.ClientSession, url: str, tracker: AlertTracker) -> None:
         """Send what has changed, and the firing alerts again after a failure or `RESEND_SECONDS`."""
         delivered, resend_time, last_failure = tracker.alerts, -math.inf, ""
+        # A late post is most likely soon after a takeover or a failure, so comparisons start often.
+        comparison_time, comparison_seconds = -math.inf, POLL_SECONDS
         while True:
             if time.monotonic() >= resend_time:
                 delivered, resend_time = {}, time.monotonic() + RESEND_SECONDS
@@ -151,32 +161,74 @@ class AlertPublisher:
                     for alert in group
                     if tracker.is_delivery_due(alert, destination.key)
                 ]
-                for start in range(0, len(alerts), ALERTS_PER_REQUEST):
-                    batch = alerts[start : start + ALERTS_PER_REQUEST]
-                    await self._post_alerts(session, destination, batch)
-                    tracker.record_delivery(batch, destination.key)
+                await self._post_alerts(session, destination, tracker, alerts)
                 delivered, last_failure = groups, ""
+                if time.monotonic() >= comparison_time:
+                    alerts = await self._list_lost_resolutions(session, destination, tracker)
+                    await self._post_alerts(session, destination, tracker, alerts)
+                    comparison_time = time.monotonic() + comparison_seconds
+                    comparison_seconds = min(2 * comparison_seconds, RESEND_SECONDS)
             except Exception as error:  # No failure of a delivery may end the worker.
                 self._coordinator.statistics.counters["alert_delivery_failures"] += 1
-                failure = redact_urls(
-                    f"{url} did not accept the alerts: {str(error) or type(error).__name__}"
-                )
+                failure = redact_urls(f"{url} did not get the alerts: {str(error) or type(error).__name__}")
                 if failure != last_failure:
                     logger.warning("Alertmanager at %s", failure)
                 resend_time, last_failure = -math.inf, failure
+                comparison_time, comparison_seconds = -math.inf, POLL_SECONDS
             await asyncio.sleep(POLL_SECONDS)
 
+    async def _list_lost_resolutions(
+        self, session: aiohttp.ClientSession, destination: _Destination, tracker: AlertTracker
+    ) -> list[Alert]:
+        """Return the delivered resolutions whose alerts fire in Alertmanager; none if that is unknown."""
+
+        def list_resolutions() -> list[Alert]:
+            alerts = (alert for group in tracker.alerts.values() for alert in group if not alert.is_silent)
+            return [x for x in alerts if not tracker.is_delivery_due(x, destination.key)]
+
+        if not list_resolutions():
+            return []
+        query = {"filter": f'alertname=~"{"|".join(_NAMES.values())}"'}
+        try:
+            body = await self._send_request(session, destination, "GET", params=query)
+            active_alerts = msgspec.json.decode(body, type=list[_ActiveAlert])
+        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+            self._coordinator.statistics.counters["alert_comparison_failures"] += 1
+            failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
+            logger.warning("Cannot read the alerts of Alertmanager at %s", failure)
+            return []
+        active = {frozenset(x.labels.items()) for x in active_alerts}
+        return [
+            x for x in list_resolutions() if frozenset(_format_labels(x, self._cluster_id).items()) in active
+        ]
+
     async def _post_alerts(
-        self, session: aiohttp.ClientSession, destination: _Destination, alerts: list[Alert]
+        self,
+        session: aiohttp.ClientSession,
+        destination: _Destination,
+        tracker: AlertTracker,
+        alerts: list[Alert],
     ) -> None:
-        body = [format_alert(x, self._settings.web_url, self._cluster_id, time.time()) for x in alerts]
-        async with session.post(
+        for start in range(0, len(alerts), ALERTS_PER_REQUEST):
+            batch = alerts[start : start + ALERTS_PER_REQUEST]
+            # Dated before the check, it expires before the record of a successor's resolution does.
+            body = [format_alert(x, self._settings.web_url, self._cluster_id, time.time()) for x in batch]
+            await tracker.require_leadership()
+            await self._send_request(session, destination, "POST", data=msgspec.json.encode(body))
+            tracker.record_delivery(batch, destination.key)
+            self._coordinator.statistics.counters["alerts_delivered"] += len(batch)
+
+    async def _send_request(
+        self, session: aiohttp.ClientSession, destination: _Destination, method: str, **options: Any
+    ) -> bytes:
+        async with session.request(
+            method,
             f"{destination.url}/api/v2/alerts",
-            data=msgspec.json.encode(body),
             headers=destination.headers,
             allow_redirects=False,
             ssl=self._ssl_context,
+            **options,
         ) as response:
             if response.status // 100 != 2:
                 raise aiohttp.ClientError(f"status {response.status}, {await response.content.read(200)!r}")
-        self._coordinator.statistics.counters["alerts_delivered"] += len(alerts)
+            return await response.read() if method == "GET" else b""

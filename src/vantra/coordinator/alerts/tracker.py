@@ -11,6 +11,7 @@ from vantra.coordinator.alerts.rules import EffectKey, compute_alerts
 from vantra.coordinator.diagnosis.selection import is_verdict_current
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
+from vantra.coordinator.tasks import wait_for_event
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import ChannelHarm, RemovedHarm
 from vantra.protocol.verdicts import Verdict
@@ -46,6 +47,13 @@ class AlertTracker:
         self._changed_pairs: set[Pair] = set()  # Their removed harms have changed since the last update.
         # The destinations that have accepted a resolution, by its identity and time, until that is saved.
         self._deliveries: dict[tuple[AlertIdentity, float | None], set[int]] = {}
+        self._has_deliveries = asyncio.Event()
+
+    async def require_leadership(self) -> None:
+        """Raise `StoreError` unless the store confirms that no other node has changed `alerts`."""
+        entry = await self._store.get(self._fence.key)
+        if (entry.revision if entry else 0) != self._fence.revision:
+            raise StoreUnavailableError("another node has become the leader")
 
     def is_delivery_due(self, alert: Alert, destination: int) -> bool:
         """Each destination gets a resolution once, because Alertmanager notifies of every repetition."""
@@ -55,6 +63,7 @@ class AlertTracker:
         for alert in alerts:
             if alert.resolved_at is not None:
                 self._deliveries.setdefault((alert.identity, alert.resolved_at), set()).add(destination)
+                self._has_deliveries.set()
 
     def _add_deliveries(self, alert: Alert) -> Alert:
         if not (destinations := self._deliveries.get((alert.identity, alert.resolved_at))):
@@ -86,8 +95,10 @@ class AlertTracker:
             try:
                 self.alerts = await load_alerts(self._store)  # A save that failed may have committed.
                 for index in itertools.count():
+                    self._has_deliveries.clear()
                     await self._update_alerts(is_full_update=index % UPDATES_PER_FULL_UPDATE == 0)
-                    await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+                    # A successor repeats a resolution whose delivery is not saved.
+                    await wait_for_event(self._has_deliveries, UPDATE_INTERVAL_SECONDS)
             except StoreError as error:
                 logger.warning("Alerts are delayed: %s", error)
             except Exception:  # A corrupt record must not stop the leader's other work.
