@@ -8,8 +8,10 @@ from contextlib import AsyncExitStack, asynccontextmanager, suppress
 
 import psutil
 
+from vantra.cluster.children import create_member_process
 from vantra.cluster.config import ClusterConfig
 from vantra.cluster.etcd.admin import MemberClient
+from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.initialization import initialize_cluster
 from vantra.cluster.local import allocate_addresses
@@ -63,6 +65,21 @@ class NodeCluster:
             log_path = config.directory / f"run-{len(list(config.directory.glob('*.log'))):03}.log"
             self.processes[index] = ManagedProcess(config.name, [*command, *options], log_path=log_path)
             self.processes[index].start()
+
+    def start_member(self, index, **extra_options):
+        """Start etcd without a supervisor. Its bootstrap token is `cluster.id`, as in release 0.3.0."""
+        config = self.configs[index]
+        self.processes[index] = create_member_process(
+            config,
+            locate_etcd(),
+            self.get_current_copy(index),
+            extra_options=extra_options,
+            log_path=config.directory / "etcd.log",
+        )
+        self.processes[index].start()
+
+    def get_current_copy(self, index):
+        return MemberDisk(self.configs[index]).get_current_copy()
 
     async def kill_nodes(self, *indices):
         processes = [self.processes[index] for index in indices]

@@ -15,7 +15,7 @@ from vantra.cluster.errors import ClusterError
 from vantra.cluster.store_format import READABLE_FORMATS, RESTORING, read_format
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.snapshot_reads import PIN_PREFIX
@@ -88,6 +88,42 @@ async def test_damaged_backup_is_refused(backup_path):
         backup_path.write_bytes(damaged)
         with pytest.raises(ClusterError, match="backup file"):
             verify_backup(backup_path)
+
+
+@pytest.mark.xfail(strict=True, reason="ops_zeroed_backup_sector")
+async def test_backup_with_damage_at_any_offset_is_whole_or_refused(tmp_path):
+    store, path = MemoryStore(), tmp_path / "backup"
+    expected = {f"test/{index:02}": b"%d" % index for index in range(60)}  # Three frames.
+    await store.commit([], [Put(*item) for item in expected.items()])
+    await write_backup(store, path)
+    data = path.read_bytes()
+    for offset in range(len(data)):
+        head, tail = data[:offset], data[offset:]
+        zeroed = (head + bytes(512) + tail[512:])[: len(data)]
+        for damaged in (head, zeroed, *(head + bytes([tail[0] ^ 1 << bit]) + tail[1:] for bit in range(8))):
+            path.write_bytes(damaged)
+            try:
+                verify_backup(path)
+            except ClusterError:
+                continue
+            restored = MemoryStore()
+            await load_backup(restored, path, UNIX_TIME)
+            assert {x.key: x.value for x in (await restored.get_range("test/")).entries} == expected
+
+
+@pytest.mark.xfail(strict=True, reason="K17")
+async def test_backup_has_the_format_of_its_snapshot(tmp_path):
+    class SwitchingStore(MemoryStore):
+        async def get_range(self, prefix, **options):
+            if not prefix:
+                await self.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
+            return await super().get_range(prefix, **options)
+
+    original, restored = SwitchingStore(), MemoryStore()
+    await original.commit([], [Put(FORMAT_KEY, FIRST_FORMAT_VALUE)])
+    await write_backup(original, tmp_path / "backup")
+    await load_backup(restored, tmp_path / "backup", UNIX_TIME)
+    assert await read_format(restored) == FORMAT_VALUE
 
 
 async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):

@@ -5,7 +5,10 @@ import shutil
 import pytest
 
 from tests.cluster.harness import create_node_cluster, wait_until
-from vantra.cluster.etcd.membership import register_learner
+from vantra.cluster.etcd import wal
+from vantra.cluster.etcd.member_disk import MemberDisk
+from vantra.cluster.etcd.membership import promote_learner, register_learner
+from vantra.cluster.etcd.protobuf import encode_message
 from vantra.cluster.etcd.raft_log import read_log_state
 from vantra.cluster.etcd.recovery_rules import NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
@@ -133,3 +136,60 @@ async def test_node_rejoins_while_another_learner_is_down(tmp_path):
         cluster.start_nodes(4)
         await cluster.wait_for_voters(4)
         await cluster.check_acknowledged_keys(1, 2, 3, 4)
+
+
+@pytest.mark.xfail(strict=True, reason="promoted_member_loses_write")
+async def test_write_of_member_that_has_not_applied_its_promotion_survives(cluster):
+    await cluster.kill_nodes(2)
+    learner_id = await wait_until(lambda: register_learner(cluster.configs[2], cluster.clients[0]))
+    commit_index = (await cluster.clients[0].get_status()).raft_index
+    disk = MemberDisk(cluster.configs[2])
+    disk.set_current_copy(disk.get_unused_copy())
+    cluster.start_member(2, **{"initial-cluster-state": "existing"})
+    await promote_learner(learner_id, cluster.processes[2], *cluster.clients[::-2], lambda: None)
+    await cluster.check_acknowledged_keys(1, 2)
+    await cluster.kill_nodes(1)
+    await cluster.write_keys()
+    await cluster.kill_nodes(0, 2)
+    cluster.replace_disk(0)
+    for copy in map(cluster.get_current_copy, (1, 2)):  # Raft does not synchronize the commit index.
+        state = encode_message({1: read_log_state(copy).position.term, 2: 0, 3: commit_index})
+        wal.append_records(wal.list_segments(copy)[0], [(wal.STATE_RECORD, state)])
+        (copy / "member/snap/db").unlink()  # The log is complete, so etcd rebuilds the database.
+
+    cluster.start_nodes(0, 1, 2)
+    await cluster.wait_for_voters(0, 1, 2)
+    await cluster.check_acknowledged_keys(0, 1, 2)
+    assert len(await list_voter_ids(cluster, 0)) == 3
+
+
+@pytest.mark.xfail(strict=True, reason="ops_assume_lost_learner")
+@pytest.mark.parametrize("node_count", [3, 5])
+async def test_operator_can_recover_without_lost_nodes_during_rejoin(tmp_path, node_count):
+    indices, learner = range(node_count), node_count - 1
+    lost = indices[node_count // 2 : learner]
+    async with create_node_cluster(tmp_path, node_count) as cluster:
+        cluster.start_nodes(*indices)
+        await cluster.wait_for_voters(*indices)
+        await cluster.kill_nodes(learner)
+        await wait_until(lambda: register_learner(cluster.configs[learner], cluster.clients[0]))
+        await cluster.write_keys()
+        await cluster.kill_nodes(*lost)
+        cluster.start_nodes(learner, options=[f"--assume-lost=node-{index}" for index in lost])
+        await cluster.wait_for_voters(learner)
+        await cluster.write_keys()
+        cluster.start_nodes(*lost)
+        await cluster.wait_for_voters(*indices)
+        await cluster.check_acknowledged_keys(*indices)
+        assert len(await list_voter_ids(cluster, 0)) == node_count
+
+
+@pytest.mark.xfail(strict=True, reason="ops_damaged_database")
+async def test_intact_disks_form_quorum_beside_damaged_database(cluster):
+    await cluster.kill_nodes(0, 1, 2)
+    _, newest = max((read_log_state(cluster.get_current_copy(x)).position, x) for x in range(3))
+    with (cluster.get_current_copy(newest) / "member/snap/db").open("r+b") as file:
+        file.write(bytes(8192))
+    cluster.start_nodes(0, 1, 2)
+    await cluster.wait_for_voters(0, 1, 2)
+    await cluster.check_acknowledged_keys(0, 1, 2)
