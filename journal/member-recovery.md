@@ -46,8 +46,7 @@ Chosen: every node reports, and exactly a quorum starts, newest log first. Any e
 - On full file systems, writes stopped and resumed as intended, but an emergency stop could not be saved locally.
   Each node now keeps a 4 MiB file to delete.
 
-## Known gap
+## Later changes
 
-Found by reasoning, not observed: a promoted member acknowledges a write before its log records the promotion as
-committed, the cluster loses power at that moment, and the write's other copies are destroyed. That member then
-reports itself as a learner, and an election can go ahead without it.
+A [promoted member's write](bug-promoted_member_loses_write.md), which this entry first listed as a known gap, a
+[disk from before a restore](bug-ops_predating_disk.md) and a [damaged database](bug-ops_damaged_database.md) extended these rules.

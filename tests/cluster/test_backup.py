@@ -12,10 +12,10 @@ from vantra.api.credentials import Role, issue_credential
 from vantra.api.errors import ApiError
 from vantra.cluster.backup import StoreNotEmptyError, load_backup, verify_backup, write_backup
 from vantra.cluster.errors import ClusterError
-from vantra.cluster.store_format import READABLE_FORMATS, RESTORING, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.store.chunks import CHUNK_BYTES, load_chunked, save_chunked
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING
 from vantra.store.interface import Put, StoreUnavailableError
 from vantra.store.memory import MemoryStore
 from vantra.store.snapshot_reads import PIN_PREFIX
@@ -90,7 +90,6 @@ async def test_damaged_backup_is_refused(backup_path):
             verify_backup(backup_path)
 
 
-@pytest.mark.xfail(strict=True, reason="ops_zeroed_backup_sector")
 async def test_backup_with_damage_at_any_offset_is_whole_or_refused(tmp_path):
     store, path = MemoryStore(), tmp_path / "backup"
     expected = {f"test/{index:02}": b"%d" % index for index in range(60)}  # Three frames.
@@ -111,19 +110,18 @@ async def test_backup_with_damage_at_any_offset_is_whole_or_refused(tmp_path):
             assert {x.key: x.value for x in (await restored.get_range("test/")).entries} == expected
 
 
-@pytest.mark.xfail(strict=True, reason="K17")
 async def test_backup_has_the_format_of_its_snapshot(tmp_path):
     class SwitchingStore(MemoryStore):
         async def get_range(self, prefix, **options):
             if not prefix:
-                await self.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
+                await self.commit([], [Put(FORMAT_KEY, FORMAT_VALUE), Put("format-2", b"")])
             return await super().get_range(prefix, **options)
 
     original, restored = SwitchingStore(), MemoryStore()
     await original.commit([], [Put(FORMAT_KEY, FIRST_FORMAT_VALUE)])
     await write_backup(original, tmp_path / "backup")
     await load_backup(restored, tmp_path / "backup", UNIX_TIME)
-    assert await read_format(restored) == FORMAT_VALUE
+    assert (await read_format(restored) == FORMAT_VALUE) == bool(await restored.get("format-2"))
 
 
 async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):

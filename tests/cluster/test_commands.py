@@ -16,7 +16,7 @@ from vantra.cli.errors import CommandError
 from vantra.cli.main import create_app
 from vantra.cluster.config import ExternalEtcd, load_node_config
 from vantra.cluster.local import LocalCluster
-from vantra.cluster.store_format import FORMAT_KEY, RESTORING
+from vantra.store.format import FORMAT_KEY, RESTORING
 from vantra.store.interface import Put
 
 

@@ -68,7 +68,6 @@ async def create_two_histories(cluster, backup_path, restore):
     return old_disks
 
 
-@pytest.mark.xfail(strict=True, reason="ops_predating_disk")
 @pytest.mark.parametrize("restore", [restore_with_supervisors, restore_with_repeated_token])
 async def test_disk_from_before_restore_is_outvoted_and_kept(tmp_path, backup_path, restore):
     async with create_node_cluster(tmp_path / "cluster") as cluster:
@@ -84,7 +83,6 @@ async def test_disk_from_before_restore_is_outvoted_and_kept(tmp_path, backup_pa
         assert str(retained) in cluster.read_log(2)
 
 
-@pytest.mark.xfail(strict=True, reason="ops_predating_disk")
 async def test_majority_from_before_restore_does_not_start(tmp_path, backup_path):
     async with create_node_cluster(tmp_path / "cluster") as cluster:
         old_disks = await create_two_histories(cluster, backup_path, restore_with_repeated_token)
@@ -97,7 +95,6 @@ async def test_majority_from_before_restore_does_not_start(tmp_path, backup_path
             assert not cluster.has_member_process(index)
 
 
-@pytest.mark.xfail(strict=True, reason="ops_renewed_restore")
 async def test_nodes_with_different_cluster_ids_are_restored(tmp_path, backup_path):
     async with create_node_cluster(tmp_path / "cluster") as cluster:
         for config in cluster.configs:  # Release 0.3.0 draws an id with each renewal of a certificate.

@@ -138,7 +138,6 @@ async def test_node_rejoins_while_another_learner_is_down(tmp_path):
         await cluster.check_acknowledged_keys(1, 2, 3, 4)
 
 
-@pytest.mark.xfail(strict=True, reason="promoted_member_loses_write")
 async def test_write_of_member_that_has_not_applied_its_promotion_survives(cluster):
     await cluster.kill_nodes(2)
     learner_id = await wait_until(lambda: register_learner(cluster.configs[2], cluster.clients[0]))
@@ -163,7 +162,6 @@ async def test_write_of_member_that_has_not_applied_its_promotion_survives(clust
     assert len(await list_voter_ids(cluster, 0)) == 3
 
 
-@pytest.mark.xfail(strict=True, reason="ops_assume_lost_learner")
 @pytest.mark.parametrize("node_count", [3, 5])
 async def test_operator_can_recover_without_lost_nodes_during_rejoin(tmp_path, node_count):
     indices, learner = range(node_count), node_count - 1
@@ -184,7 +182,6 @@ async def test_operator_can_recover_without_lost_nodes_during_rejoin(tmp_path, n
         assert len(await list_voter_ids(cluster, 0)) == node_count
 
 
-@pytest.mark.xfail(strict=True, reason="ops_damaged_database")
 async def test_intact_disks_form_quorum_beside_damaged_database(cluster):
     await cluster.kill_nodes(0, 1, 2)
     _, newest = max((read_log_state(cluster.get_current_copy(x)).position, x) for x in range(3))

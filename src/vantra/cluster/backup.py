@@ -14,10 +14,10 @@ import msgspec
 
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
-from vantra.cluster.store_format import READABLE_FORMATS, RESTORING, read_format
+from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, RESTORING
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -47,14 +47,16 @@ async def write_backup(store: Store, path: Path) -> int:
         raise ClusterError(f"backup file {path} already exists")
     if not path.parent.is_dir():
         raise ClusterError(f"directory {path.parent} of the backup file does not exist")
-    if (stored_format := await read_format(store) or FIRST_FORMAT_VALUE) == RESTORING:
-        raise ClusterError("the store holds an incomplete restore")
     key_count = 0
     # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
     with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
-        stream.write(_HEADERS[stored_format])
         async with pin_revisions(store):
-            async for entries in _iterate_snapshot(store):
+            revision = (await retry_read(partial(store.get_range, FORMAT_KEY))).revision
+            stored_format = await retry_read(partial(read_format, store, revision)) or FIRST_FORMAT_VALUE
+            if stored_format == RESTORING:
+                raise ClusterError("the store holds an incomplete restore")
+            stream.write(_HEADERS[stored_format])
+            async for entries in _iterate_snapshot(store, revision):
                 pairs = [
                     (x.key, x.value)
                     for x in entries
@@ -104,9 +106,9 @@ async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | De
     return revision
 
 
-async def _iterate_snapshot(store: Store) -> AsyncIterator[list[Entry]]:
+async def _iterate_snapshot(store: Store, revision: int = 0) -> AsyncIterator[list[Entry]]:
     """Yield pages whose size adapts to the values, which range from bytes to megabytes."""
-    start_after, revision, page_size = "", 0, _MIN_PAGE_SIZE
+    start_after, page_size = "", _MIN_PAGE_SIZE
     while True:
         read_page = partial(store.get_range, "", start_after=start_after, revision=revision)
         try:
@@ -140,8 +142,10 @@ def _iterate_batches(path: Path) -> Iterator[list[Put | Delete]]:
     try:
         with gzip.open(path) as stream:
             _read_header(stream, path)
-            while length := int.from_bytes(stream.read(_LENGTH_BYTES)):
-                for key, value in msgspec.msgpack.decode(stream.read(length), type=list[tuple[str, bytes]]):
+            # Only the read at the end of the file verifies gzip's checksum, so no length may end the loop.
+            while length_bytes := stream.read(_LENGTH_BYTES):
+                frame = stream.read(int.from_bytes(length_bytes))
+                for key, value in msgspec.msgpack.decode(frame, type=list[tuple[str, bytes]]):
                     size = len(key.encode()) + len(value)
                     if len(batch) == MAX_TRANSACTION_OPERATIONS or byte_count + size > MAX_REQUEST_BYTES // 2:
                         yield batch

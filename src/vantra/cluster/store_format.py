@@ -1,16 +1,15 @@
 """The key that records the stored format's version, and whether a restore is incomplete."""
 
 from vantra.cluster.errors import ClusterError
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, UPGRADED_NODE_PREFIX
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING, UPGRADED_NODE_PREFIX
 from vantra.store.interface import Compare, Put, Store
 
 READABLE_FORMATS = (FIRST_FORMAT_VALUE, FORMAT_VALUE)
-RESTORING = b"restoring"
 
 
-async def read_format(store: Store) -> bytes | None:
+async def read_format(store: Store, revision: int = 0) -> bytes | None:
     """Return one of `READABLE_FORMATS`, `RESTORING`, or None for a new store."""
-    entry = await store.get(FORMAT_KEY)
+    entry = await store.get(FORMAT_KEY, revision=revision)
     if entry and entry.value not in (*READABLE_FORMATS, RESTORING):
         raise ClusterError(f"the store has format {entry.value!r}; this version reads {READABLE_FORMATS!r}")
     return entry.value if entry else None

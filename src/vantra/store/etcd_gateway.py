@@ -31,6 +31,7 @@ class NotProposedError(StoreUnavailableError):
 
 class ReplyHeader(msgspec.Struct):
     revision: int = 0
+    cluster_id: int = 0
     member_id: int = 0
     raft_term: int = 0
 

@@ -10,6 +10,7 @@ FORMAT_KEY = "format"
 FORMAT_VERSION = 2
 FORMAT_VALUE = b"%d" % FORMAT_VERSION
 FIRST_FORMAT_VALUE = b"1"
+RESTORING = b"restoring"  # The value of `FORMAT_KEY` until a restore is complete.
 # By node name: written in format 1 by an upgraded node that has no worker, and so no heartbeat.
 UPGRADED_NODE_PREFIX = "cluster/upgraded/"
 # Nodes of format 1 save readings below this prefix.

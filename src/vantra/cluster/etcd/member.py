@@ -3,7 +3,9 @@
 import asyncio
 import logging
 import random
+import secrets
 from collections.abc import Collection
+from contextlib import suppress
 from pathlib import Path
 
 import msgspec
@@ -12,14 +14,17 @@ from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
+from vantra.cluster.etcd.history import History, read_history
+from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.etcd.membership import promote_learner, register_learner
 from vantra.cluster.etcd.peer_timeouts import maintain_peer_timeouts, reset_peer_streams
 from vantra.cluster.etcd.raft_log import LogState, read_log_state
-from vantra.cluster.etcd.recovery_rules import MemberState, Start, decide_start
+from vantra.cluster.etcd.recovery_rules import MemberState, Repair, Start, Stop, decide_running, decide_start
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.process import ManagedProcess
+from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import StoreError
 
@@ -28,6 +33,10 @@ RESTART_DELAY_SECONDS = 1.0
 LAG_CHECK_SECONDS = 1.0
 # A member reports its membership only after this time without a quorum, when it has replayed its log.
 ELECTION_TIMEOUT_SECONDS = 5.0
+# A disk counts as damaged after this many consecutive errors of etcd, each within the stable uptime.
+MAX_FAILURE_COUNT = 3
+STABLE_UPTIME_SECONDS = 60.0
+DAMAGED_RETRY_SECONDS = 10.0
 
 logger = logging.getLogger(__name__)
 
@@ -40,19 +49,23 @@ class MemberSupervisor:
         self._executable = executable
         self._exchange = exchange
         self._report = exchange.local
-        self._lost_names = lost_names
+        self._report.lost_names = tuple(lost_names)
+        self._report.bootstrap_token = secrets.token_hex(16)
+        self._store = config.open_store()
         self._disk = MemberDisk(config)
         self._gateway = EtcdGateway(config.create_etcd_context())
         self._client, *self._peers = (MemberClient(self._gateway, url) for url in config.etcd_endpoints)
         self._process: ManagedProcess | None = None
         self._is_disk_verified = False
+        self._failure_count = 0
         self._last_blocker = ""
 
     async def run(self) -> None:
         try:
             while True:
                 try:
-                    await self._monitor_member(await self._start_member())
+                    if repair := await self._monitor_member(await self._start_member()):
+                        await self._repair_membership(repair)
                 except (ClusterError, StoreError, OSError) as error:
                     logger.warning("starting the etcd member failed and will be retried: %s", error)
                 finally:
@@ -60,36 +73,61 @@ class MemberSupervisor:
                 await asyncio.sleep(RESTART_DELAY_SECONDS)
         finally:
             await self._gateway.close()
+            await self._store.close()
 
     async def _start_member(self) -> ManagedProcess:
-        while not self._disk.has_free_space():
-            self._log_blocker(
-                f"{self._config.data_directory} has less free space than "
-                f"min_free_bytes={self._config.settings.min_free_bytes}"
-            )
-            await asyncio.sleep(RESTART_DELAY_SECONDS)
+        await self._wait_for_free_space()
         if self._disk.consume_shutdown_record(await self._read_log_state()):
+            await self._read_history()
             self._is_disk_verified = True
             return self._start_voter("its log is unchanged since it stopped")
+        is_history_read = False  # That reads the whole database, so a rejoin does not wait for it.
         while True:
-            self._report.state = MemberState.WAITING
             if peer := await find_quorum_member(self._peers):
                 # Each node announces before it reads, so two connected nodes never both proceed.
                 self._report.state = MemberState.REJOINING
                 reports = await self._exchange.collect_reports()
                 if sum(report.state is MemberState.REJOINING for report in reports.values() if report) == 1:
                     return await self._rejoin_cluster(peer)
-                self._report.state = MemberState.WAITING
+                self._report.state = MemberState.WAITING if is_history_read else MemberState.STOPPED
                 self._log_blocker("another node is rejoining")
             else:
+                if not is_history_read:
+                    await self._read_history()
+                    is_history_read = True
+                self._report.state = MemberState.WAITING
                 reports = await self._exchange.collect_reports()
-                decision = decide_start(self._config.name, reports, self._lost_names)
+                decision = decide_start(self._config.name, reports, self._report.lost_names)
                 if isinstance(decision, Start):
-                    if decision.existing_members:
-                        self._disk.set_current_copy(self._disk.get_unused_copy())
-                    return self._start_voter("no waiting voter has a newer log", decision.existing_members)
+                    return self._apply_start(decision)
                 self._log_blocker(decision.reason, reports=msgspec.to_builtins(reports))
+                if decision.has_too_few_disks and self._report.is_damaged:
+                    await asyncio.sleep(DAMAGED_RETRY_SECONDS)  # The cause may lie outside the disk.
+                    self._report.state, self._failure_count = MemberState.STOPPED, MAX_FAILURE_COUNT - 1
+                    raise ClusterError("too few disks are intact, so the damaged one is tried again")
             await asyncio.sleep(POLL_SECONDS * random.uniform(0.5, 1.5))
+
+    async def _wait_for_free_space(self) -> None:
+        while not self._disk.has_free_space():
+            if peer := await find_quorum_member(self._peers):
+                await self._discard_other_copies(await self._fetch_history(peer))
+            elif await self._read_log_state():
+                await self._discard_other_copies(await self._read_history())
+            if not self._disk.has_free_space():
+                self._log_blocker(
+                    f"{self._config.data_directory} has less free space than "
+                    f"min_free_bytes={self._config.settings.min_free_bytes}"
+                )
+                await asyncio.sleep(RESTART_DELAY_SECONDS)
+
+    def _apply_start(self, start: Start) -> ManagedProcess:
+        if start.existing_members:
+            self._set_current_copy(self._disk.get_unused_copy())
+            self._report.position, self._report.member_id, self._report.history = None, 0, History()
+        elif self._report.position is None:  # Members with different tokens have different cluster ids.
+            self._report.bootstrap_token = start.bootstrap_token or self._config.cluster.id
+            self._disk.save_bootstrap_token(self._report.bootstrap_token)
+        return self._start_voter("no waiting voter has a newer log", start.existing_members)
 
     def _start_voter(self, reason: str, existing_members: Collection[str] | None = None) -> ManagedProcess:
         logger.info("starting the etcd member at %s: %s", self._report.position or "an empty log", reason)
@@ -104,26 +142,39 @@ class MemberSupervisor:
             self._executable,
             copy,
             peer_urls={node.name: node.etcd_peer_url for node in nodes},
-            extra_options={"initial-cluster-state": "existing" if existing_members else "new"},
+            extra_options={
+                "initial-cluster-state": "existing" if existing_members else "new",
+                "initial-cluster-token": self._report.bootstrap_token,
+            },
         )
         self._process.start()
         return self._process
 
     async def _rejoin_cluster(self, peer: MemberClient) -> ManagedProcess:
         logger.info("the other members have a quorum; copying their data as a learner")
+        history = await self._fetch_history(peer)
+        await self._discard_other_copies(history)  # Left by interrupted attempts.
         learner_id = await register_learner(self._config, peer)
-        await asyncio.to_thread(self._disk.delete_other_copies)  # Left by interrupted attempts.
         copy = self._disk.get_unused_copy()
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
         # The copy becomes current before the promotion, after which it acknowledges writes.
-        await promote_learner(
-            learner_id, process, self._client, peer, lambda: self._disk.set_current_copy(copy)
-        )
+        await promote_learner(learner_id, process, self._client, peer, lambda: self._set_current_copy(copy))
         await self._read_log_state()
-        self._report.state = MemberState.VOTING
+        self._report.state, self._report.history = MemberState.VOTING, history
         return process
 
-    async def _monitor_member(self, process: ManagedProcess) -> None:
+    def _set_current_copy(self, copy: Path) -> None:
+        self._disk.set_current_copy(copy)
+        self._failure_count, self._report.is_damaged = 0, False
+
+    async def _repair_membership(self, repair: Repair) -> None:
+        logger.warning("the etcd member has the newest log; making %s a voter", repair.voter_name)
+        await self._stop_member()
+        peer_urls = {node.name: node.etcd_peer_url for node in self._config.cluster.nodes}
+        await asyncio.to_thread(repair_log, self._disk.get_current_copy(), repair, peer_urls)
+
+    async def _monitor_member(self, process: ManagedProcess) -> Repair | None:
+        repair = None
         async with asyncio.TaskGroup() as group:
             maintainer = SpaceMaintainer(self._config, self._client, self._disk, self._exchange)
             tasks = [group.create_task(maintainer.run())]
@@ -132,11 +183,12 @@ class MemberSupervisor:
                 tasks.append(group.create_task(maintain_peer_timeouts(pid, client_port)))
                 tasks.append(group.create_task(self._reset_stalled_streams(pid)))
             try:
-                await self._monitor_quorum(process)
+                repair = await self._monitor_quorum(process)
             except OSError as error:
                 logger.error("the etcd member's data is inaccessible: %s", error)
             for task in tasks:
                 task.cancel()
+        return repair
 
     async def _reset_stalled_streams(self, pid: int) -> None:
         """Reset the member's streams while it lags behind a quorum, with backoff for a slow link."""
@@ -155,36 +207,65 @@ class MemberSupervisor:
                 reset_peer_streams(pid, address.etcd_client_port, address.etcd_peer_port)
                 delay_seconds *= 2
 
-    async def _monitor_quorum(self, process: ManagedProcess) -> None:
-        """Return when the member has to be started again."""
+    async def _monitor_quorum(self, process: ManagedProcess) -> Repair | None:
+        """Return when the member has to be started again, after the repair if one is returned."""
         loop = asyncio.get_running_loop()
-        last_quorum_time = loop.time()
+        start_time = last_quorum_time = loop.time()
         has_recovered = False
         while process.is_running:
             has_quorum = await self._client.has_quorum()
             if not self._report.has_history:
                 await self._read_log_state()
+            if loop.time() - start_time > STABLE_UPTIME_SECONDS:
+                self._failure_count = 0
             if has_quorum:
                 last_quorum_time, self._report.members = loop.time(), None
-                if not has_recovered:
-                    has_recovered = True
-                    await self._complete_recovery()
-            elif loop.time() - last_quorum_time > ELECTION_TIMEOUT_SECONDS:
-                await self._read_log_state()
-                self._report.members = await self._exchange.fetch_local_members()
-                role = (self._report.members or {}).get(self._config.name)
-                if role and role.is_learner and await find_quorum_member(self._peers):
-                    logger.warning("the etcd member's promotion was interrupted; it will rejoin")
-                    return
+                with suppress(StoreError):
+                    if not (has_recovered and self._report.history.epoch_id):
+                        self._report.history = await self._fetch_history(self._client)
+                    if not has_recovered:
+                        await self._complete_recovery()
+                        has_recovered = True
+            elif loop.time() - last_quorum_time > ELECTION_TIMEOUT_SECONDS and (
+                decision := await self._decide_without_quorum()
+            ):
+                self._is_disk_verified = False  # A shutdown record would bypass the rules.
+                if isinstance(decision, Repair):
+                    return decision
+                logger.warning("stopping the etcd member: %s", decision.reason)
+                return None
             await asyncio.sleep(RESTART_DELAY_SECONDS if has_recovered else POLL_SECONDS)
         logger.error("the etcd member exited with code %s", process.exit_code)
+        # A signal has a negative code, and a member that was removed exits with 0.
+        if (process.exit_code or 0) > 0:
+            self._failure_count += 1
+            if self._failure_count >= MAX_FAILURE_COUNT:
+                logger.error("etcd fails on %s, which counts as damaged", self._disk.get_current_copy())
+        return None
+
+    async def _decide_without_quorum(self) -> Stop | Repair | None:
+        await self._read_log_state()
+        self._report.members = await self._exchange.fetch_local_members()
+        role = (self._report.members or {}).get(self._config.name)
+        if role and role.is_learner and await find_quorum_member(self._peers):
+            return Stop("its promotion was interrupted, so it will rejoin")
+        if self._report.position and not self._report.history.cluster_id:  # It started with an empty log.
+            await self._read_history()
+        reports = await self._exchange.collect_reports()
+        if isinstance(decision := decide_running(self._config.name, reports), Repair):
+            # The decision accepted these nodes as lost, and the restart has to as well.
+            self._report.lost_names = tuple(name for name, report in reports.items() if report is None)
+        return decision
 
     async def _complete_recovery(self) -> None:
-        await asyncio.to_thread(self._disk.delete_other_copies)
+        await self._discard_other_copies(self._report.history)
         self._is_disk_verified = True
-        self._lost_names = ()  # The operator's assertion covers one recovery.
+        self._report.lost_names = ()  # The operator's assertion covers one recovery.
         self._last_blocker = ""
         logger.info("the etcd member is up to date and voting")
+
+    async def _discard_other_copies(self, history: History) -> None:
+        await asyncio.to_thread(self._disk.discard_other_copies, history)
 
     async def _stop_member(self) -> None:
         self._report.state, self._report.members = MemberState.STOPPED, None
@@ -198,10 +279,26 @@ class MemberSupervisor:
         self._is_disk_verified = False
 
     async def _read_log_state(self) -> LogState | None:
-        log_state = await asyncio.to_thread(read_log_state, self._disk.get_current_copy())
+        is_damaged, log_state = self._failure_count >= MAX_FAILURE_COUNT, None
+        if not is_damaged:
+            log_state = await asyncio.to_thread(read_log_state, self._disk.get_current_copy())
+        self._report.is_damaged = is_damaged
         self._report.position = log_state.position if log_state else None
         self._report.member_id = log_state.member_id if log_state else 0
+        if log_state:
+            self._report.bootstrap_token = self._disk.read_bootstrap_token() or self._config.cluster.id
         return log_state
+
+    async def _read_history(self) -> History:
+        copy = self._disk.get_current_copy()
+        self._report.history = (
+            await asyncio.to_thread(read_history, copy) if self._report.position else History()
+        )
+        return self._report.history
+
+    async def _fetch_history(self, member: MemberClient) -> History:
+        """Return the history of the quorum that `member` belongs to."""
+        return History((await member.get_status()).header.cluster_id, await load_epoch_id(self._store))
 
     def _log_blocker(self, blocker: str, **fields: object) -> None:
         if blocker != self._last_blocker:

@@ -2,7 +2,9 @@
 
 import fcntl
 import hashlib
+import logging
 import os
+import secrets
 import shutil
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -12,12 +14,15 @@ import msgspec
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.history import History, read_history
 from vantra.cluster.etcd.raft_log import LogState
 from vantra.files import write_atomically
 
 # A memory file system: it is cleared at boot, and is in no disk snapshot or backup.
 _VOLATILE_DIRECTORY = Path("/dev/shm")
 _RESERVE_BYTES = 4 * 1024**2
+
+logger = logging.getLogger(__name__)
 
 
 @contextmanager
@@ -38,6 +43,7 @@ class MemberDisk:
         self._directory = config.data_directory
         self._min_free_bytes = config.settings.min_free_bytes
         self._pointer_path = self._directory / "member"
+        self._token_path = self._directory / "bootstrap-token"
         digest = hashlib.sha256(os.fsencode(f"{config.cluster.id}:{self._directory.resolve()}")).hexdigest()
         self.shutdown_record_path = _VOLATILE_DIRECTORY / f"vantra-{digest[:32]}"
 
@@ -62,10 +68,27 @@ class MemberDisk:
     def set_current_copy(self, copy: Path) -> None:
         write_atomically(self._pointer_path, copy.name.encode())
 
-    def delete_other_copies(self) -> None:
+    def discard_other_copies(self, history: History) -> None:
+        """Delete the other copies of the cluster's `history`, and rename those of any other history."""
         for path in self._list_copies().values():
-            if path != self.get_current_copy():
+            if path == self.get_current_copy():
+                continue
+            other = read_history(path)
+            if other.conflicts_with(history) or other.epoch_id > history.epoch_id:
+                target = path.rename(self._directory / f"retained-{secrets.token_hex(4)}")
+                logger.warning(
+                    "%s has data of another history of the cluster, as from before a restore; "
+                    "it is not in use, so delete it unless you need that data",
+                    target,
+                )
+            else:
                 shutil.rmtree(path)
+
+    def read_bootstrap_token(self) -> str | None:
+        return self._token_path.read_text(errors="replace") if self._token_path.exists() else None
+
+    def save_bootstrap_token(self, token: str) -> None:
+        write_atomically(self._token_path, token.encode())
 
     def save_shutdown_record(self, log_state: LogState) -> None:
         """Record the log of an up-to-date member that has exited. Without a record, it is rebuilt."""

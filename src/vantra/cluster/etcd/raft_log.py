@@ -10,6 +10,8 @@ import msgspec
 from vantra.cluster.etcd import wal
 from vantra.cluster.etcd.protobuf import decode_message
 
+_SEGMENT_HEAD_BYTES = 512  # A segment starts with a checksum record and the metadata.
+
 
 class LogPosition(msgspec.Struct, frozen=True, order=True):
     """The last entry of a log, ordered as in a Raft election."""
@@ -52,3 +54,13 @@ def read_log_state(member_directory: Path) -> LogState | None:
         if snapshot.index <= commit_index and (snapshot > position or snapshot.index > position.index):
             position = snapshot
     return LogState(member_id, position, checksums[0]) if position.index else None
+
+
+def read_cluster_id(member_directory: Path) -> int:
+    """Return etcd's cluster id, or 0 if the directory has no readable log."""
+    for segment in wal.list_segments(member_directory):
+        with segment.open("rb") as file:
+            for record_type, _, data, _ in wal.iterate_records(file.read(_SEGMENT_HEAD_BYTES)):
+                if record_type == wal.METADATA_RECORD:
+                    return decode_message(data)[0].get(2, 0)
+    return 0

@@ -1,0 +1,20 @@
+"""The id of the token epoch, which identifies a store's data: each restore starts a higher one."""
+
+from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
+from vantra.store.codec import StoredFormatError
+from vantra.store.format import FORMAT_KEY, RESTORING
+from vantra.store.interface import Store
+
+EPOCH_ID_KEYS = (FORMAT_KEY, EPOCH_KEY)
+
+
+def decode_epoch_id(format_value: bytes | None, epoch_value: bytes | None) -> int:
+    """Return 0 without a readable epoch, and during a restore, when the epoch may be the backup's."""
+    try:
+        return EPOCH_CODEC.decode(epoch_value).id if epoch_value and format_value != RESTORING else 0
+    except StoredFormatError:
+        return 0
+
+
+async def load_epoch_id(store: Store) -> int:
+    return decode_epoch_id(*(entry.value if entry else None for entry in await store.get_many(EPOCH_ID_KEYS)))
