@@ -1,0 +1,105 @@
+"""A revocation cannot pass unless it takes effect, and no credential outlives it or reaches a log."""
+
+import asyncio
+import json
+import secrets
+
+import msgspec
+import pytest
+
+from tests.api.harness import SIGNING_KEY, create_credential, wait_until
+from tests.api.sample_map import FLEET
+from vantra.api import credentials
+from vantra.api.client import ApiClient
+from vantra.api.credentials import Principal, Role, verify_credential
+from vantra.api.errors import ApiError
+
+
+def create_earlier_credential(role, subject):
+    """Return a credential of release 0.3.0, whose id is random."""
+    principal = Principal(role, subject, secrets.token_hex(8), 0)
+    content = b"vantra1." + credentials._encode_base64(msgspec.json.encode(principal))
+    return (content + b"." + credentials._compute_signature(SIGNING_KEY, content)).decode()
+
+
+def is_refused(server, credential):
+    try:
+        server.services.access.authenticate_header(f"Bearer {credential}")
+    except ApiError:
+        return True
+    return False
+
+
+@pytest.mark.xfail(strict=True, reason="revocation_accepts_wrong_id")
+async def test_wrong_id_subject_or_role_is_not_reported_as_revoked(server):
+    await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["alice"]})
+    issued, _ = await server.operator.post(
+        "/v1/credentials", {"role": "operator", "subjects": ["alice", "bob"]}
+    )
+    credential_id = issued["credential_id"]
+    body = {"role": "operator", "subject": "alice", "credential_id": credential_id}
+    typos = [
+        {"credential_id": credential_id[:index] + "01"[digit == "0"] + credential_id[index + 1 :]}
+        for index, digit in enumerate(credential_id)
+    ]
+    for mistake in (*typos, {"subject": "bob"}, {"role": "reader"}):
+        with pytest.raises(ApiError, match="nothing was revoked"):
+            await server.operator.post("/v1/credentials/revoke", body | mistake)
+    await server.operator.post("/v1/credentials/revoke", body)
+    await wait_until(lambda: is_refused(server, issued["credential"]))
+
+
+@pytest.mark.parametrize("source", ["shown", "audited", "forced"])
+async def test_credential_of_earlier_release_is_revocable_by_id(server, source):
+    credential = create_earlier_credential(Role.LOOP, "a")
+    credential_id = verify_credential(SIGNING_KEY, credential).credential_id
+    if source == "shown":
+        async with ApiClient(server.url, credential) as client:
+            assert (await client.get("/v1/identity"))["credential_id"] == credential_id
+    elif source == "audited":
+        detail = f"b (0123456789abcdef), a ({credential_id})"
+        await server.coordinator.audit.append_record("operator", "issue_credentials", "loop", detail)
+    body = {"role": "loop", "subject": "a", "credential_id": credential_id, "force": source == "forced"}
+    for _ in range(2):
+        await server.operator.post("/v1/credentials/revoke", body)
+    await wait_until(lambda: is_refused(server, credential))
+
+
+@pytest.mark.xfail(strict=True, reason="ops_revoked_pending_request")
+@pytest.mark.parametrize(
+    ("route", "body"),
+    [
+        ("POST /v1/credentials", {"role": "operator", "subjects": ["successor"]}),
+        ("POST /v1/stops", {"reason": "late"}),
+        ("PUT /v1/fleet", FLEET),
+    ],
+)
+async def test_request_whose_body_follows_the_revocation_is_refused(server, route, body):
+    credential, data = create_credential(Role.OPERATOR, "former"), json.dumps(body, default=str).encode()
+    reader, writer = await asyncio.open_connection("127.0.0.1", server.settings.port)
+    headers = f"Host: a\r\nAuthorization: Bearer {credential}\r\nContent-Length: {len(data)}"
+    writer.write(f"{route} HTTP/1.1\r\n{headers}\r\nExpect: 100-continue\r\n\r\n".encode())
+    assert b" 100 " in await reader.readuntil(b"\r\n\r\n")
+    revocation = {"role": "operator", "subject": "former", "force": True}
+    await server.operator.post("/v1/credentials/revoke", revocation)
+    await wait_until(lambda: is_refused(server, credential))
+    writer.write(data)
+    status_line = await reader.readline()
+    writer.close()
+    assert b" 401 " in status_line
+    assert (await server.operator.get("/v1/audit"))["items"][0]["action"] == "revoke_credentials"
+
+
+@pytest.mark.xfail(strict=True, reason="malformed_header_logs_credential")
+@pytest.mark.parametrize(
+    "header", ["Authorization: Bearer {}\r", "Authorization : Bearer {}", "Authorization: Bearer {}\n", "{}"]
+)
+async def test_malformed_header_is_logged_without_its_text(empty_server, caplog, header):
+    credential = create_credential(Role.OPERATOR)
+    reader, writer = await asyncio.open_connection("127.0.0.1", empty_server.settings.port)
+    writer.write(f"GET /v1/status HTTP/1.1\r\nHost: a\r\n{header.format(credential)}\r\n\r\n".encode())
+    status_line = await reader.readline()
+    writer.close()
+    assert b" 400 " in status_line
+    assert "127.0.0.1" in caplog.text
+    assert credential.rpartition(".")[2] not in caplog.text

@@ -1,0 +1,76 @@
+"""A signing key that was replaced never returns (X5)."""
+
+import shutil
+
+import pytest
+
+from tests.cluster.harness import create_node_cluster, run_vantra, wait_until
+from vantra.api.client import ApiClient
+from vantra.api.credentials import Role, generate_signing_key, issue_credential
+from vantra.api.errors import ApiError
+from vantra.cluster.config import load_node_config
+
+
+async def wait_for_outcome(config, signing_key, expected):
+    """Wait until a request with a credential of `signing_key` is "accepted", or fails with that text."""
+    credential = issue_credential(signing_key, Role.OPERATOR, "test")
+
+    async def has_outcome():
+        async with ApiClient(config.cluster.format_api_url(config.address), credential) as client:
+            try:
+                await client.get("/v1/audit")
+            except ApiError as error:
+                return expected in str(error)
+        return expected == "accepted"
+
+    await wait_until(has_outcome)
+
+
+@pytest.mark.xfail(strict=True, reason="ops_leaked_key_returns")
+async def test_key_is_retired_once_a_majority_has_replaced_it(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        last = cluster.configs[2]
+        leaked_key, new_key = last.read_signing_key(), generate_signing_key()
+        cluster.start_nodes(0, 1)
+        cluster.start_nodes(2, worker_count=1)
+        for index in (0, 1):
+            await wait_for_outcome(last, leaked_key, "accepted")
+            await cluster.wait_for_message(index, "the cluster uses this node's signing key")
+            await cluster.processes[index].stop()
+            (cluster.configs[index].directory / "signing.key").write_text(new_key)
+            cluster.start_nodes(index)
+            await cluster.wait_for_voters(index)
+        await wait_for_outcome(last, leaked_key, "was retired")
+
+        await cluster.processes[2].stop()
+        cluster.start_nodes(2)
+        await wait_until(lambda: cluster.processes[2].exit_code == 1)
+        assert "signing.key was retired" in cluster.read_log(2)
+        (last.directory / "signing.key").write_text(new_key)
+        cluster.start_nodes(2, worker_count=1)
+        await wait_for_outcome(last, new_key, "accepted")
+
+
+@pytest.mark.xfail(strict=True, reason="ops_leaked_key_returns")
+@pytest.mark.parametrize("event", ["renewal", "empty disk"])
+async def test_key_that_the_store_never_saw_does_not_return(tmp_path, event):
+    """Release 0.3.0 kept no record of a replaced key."""
+    async with create_node_cluster(tmp_path / "cluster", node_count=3) as cluster:
+        for config in cluster.configs:
+            (config.directory / "signing.key").write_text("replaced" * 5)
+        cluster.start_nodes(0, 1, 2)
+        await cluster.wait_for_message(2, "the cluster uses this node's signing key")
+        await cluster.wait_for_voters(0, 1, 2)
+        await cluster.processes[2].stop()
+        directory, authority = cluster.configs[2].directory, tmp_path / "cluster/authority"
+        assert (await run_vantra("init", tmp_path / "renewed", "--authority", authority))[0] == 0
+        assert load_node_config(tmp_path / "renewed/node-2").cluster.id == cluster.configs[2].cluster.id
+        for name in ["signing.key", *(["node.pem", "node.key"] if event == "renewal" else [])]:
+            shutil.copy(tmp_path / "renewed/node-2" / name, directory)
+        if event == "empty disk":
+            cluster.replace_disk(2)
+        cluster.start_nodes(2)
+        await wait_until(lambda: cluster.processes[2].exit_code == 1)
+        assert "is not the cluster's signing key" in cluster.read_log(2)
+        cluster.start_nodes(2, options=["--new-signing-key"])
+        await cluster.wait_for_message(2, "replaces the cluster's once a majority")
