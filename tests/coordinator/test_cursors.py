@@ -16,7 +16,6 @@ async def save_history(nodes, unix_time):
     await save_random_map(nodes[0], random.Random(unix_time), 1)
 
 
-@pytest.mark.xfail(strict=True, reason="cursor_survives_restore")
 @pytest.mark.parametrize("name", ["couplings", "verdicts", "pairs", "loops", "resources"])
 async def test_cursor_from_before_a_restore_expires(name):
     async with open_nodes() as nodes:
@@ -29,7 +28,6 @@ async def test_cursor_from_before_a_restore_expires(name):
             await getattr(nodes[0].maps, f"list_{name}")(cursor=cursor)
 
 
-@pytest.mark.xfail(strict=True, reason="changes_cursor_switches_baseline")
 async def test_cursor_of_changes_keeps_its_baseline():
     async with open_nodes() as nodes:
         await archive_map(nodes[0], 1)

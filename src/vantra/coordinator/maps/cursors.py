@@ -1,4 +1,4 @@
-"""Opaque cursors: the revision of a snapshot, and the position of the last item that was returned."""
+"""Opaque cursors: what identifies a snapshot, and the position of the last item that was returned."""
 
 import base64
 from bisect import bisect_right
@@ -9,6 +9,7 @@ import msgspec
 
 from vantra.documents.errors import format_value
 from vantra.protocol.views import MAX_PAGE_SIZE, ResultPage
+from vantra.store.interface import CompactedError
 
 Item = TypeVar("Item")
 Position = tuple[float, str, str]
@@ -17,19 +18,28 @@ Position = tuple[float, str, str]
 class Cursor(msgspec.Struct, frozen=True, array_like=True):
     revision: Annotated[int, msgspec.Meta(ge=0, le=2**63 - 1)] = 0
     after: Position | None = None
+    epoch_id: int = 0  # Revisions repeat after a restore, which starts a new epoch.
+    since: int | None = None  # The sweep that a list of changes compares with.
 
 
-def parse_cursor(text: str | None, limit: int) -> Cursor:
-    """Validate the paging parameters of a request."""
+def parse_cursor(text: str | None, limit: int, epoch_id: int) -> Cursor:
+    """Validate the paging parameters of a request to the store whose epoch is `epoch_id`."""
     check_limit(limit)
+    if not text:
+        return Cursor(epoch_id=epoch_id)
     try:
-        return msgspec.msgpack.decode(base64.urlsafe_b64decode(text), type=Cursor) if text else Cursor()
+        cursor = msgspec.msgpack.decode(base64.urlsafe_b64decode(text), type=Cursor)
     except (ValueError, msgspec.DecodeError):
         raise ValueError(f"cursor is {format_value(text)}: must be the next_cursor of a page") from None
+    if cursor.epoch_id != epoch_id:
+        raise CompactedError(f"the cursor is of epoch {cursor.epoch_id}, and the store of epoch {epoch_id}")
+    return cursor
 
 
-def encode_cursor(revision: int, after: Position) -> str:
-    return base64.urlsafe_b64encode(msgspec.msgpack.encode(Cursor(revision, after))).decode()
+def encode_cursor(start: Cursor, revision: int, after: Position) -> str:
+    """Return the cursor that follows the page that began at `start`."""
+    cursor = msgspec.structs.replace(start, revision=revision, after=after)
+    return base64.urlsafe_b64encode(msgspec.msgpack.encode(cursor)).decode()
 
 
 def check_limit(limit: int) -> None:
@@ -39,13 +49,16 @@ def check_limit(limit: int) -> None:
 
 def build_page(
     items: list[Item],
+    start: Cursor,
     limit: int,
     total_count: int | None,
     revision: int,
     get_position: Callable[[Item], Position],
 ) -> ResultPage[Item]:
     """`items` has more than `limit` entries if another page follows."""
-    next_cursor = encode_cursor(revision, get_position(items[limit - 1])) if len(items) > limit else None
+    next_cursor = (
+        encode_cursor(start, revision, get_position(items[limit - 1])) if len(items) > limit else None
+    )
     return ResultPage(items[:limit], total_count, revision, next_cursor)
 
 
@@ -54,4 +67,4 @@ def slice_page(
 ) -> ResultPage[Item]:
     """Return the page after `start` of all `items`, which are sorted by position."""
     index = bisect_right(items, start.after, key=get_position) if start.after else 0
-    return build_page(items[index : index + limit + 1], limit, len(items), revision, get_position)
+    return build_page(items[index : index + limit + 1], start, limit, len(items), revision, get_position)

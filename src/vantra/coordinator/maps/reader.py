@@ -6,6 +6,8 @@ from contextlib import aclosing
 from itertools import islice
 from operator import attrgetter
 
+from msgspec.structs import replace
+
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.maps import views as map_views
 from vantra.coordinator.maps.changes import (
@@ -15,6 +17,7 @@ from vantra.coordinator.maps.changes import (
     select_previous_sweep,
 )
 from vantra.coordinator.maps.cursors import (
+    Cursor,
     Position,
     build_page,
     check_limit,
@@ -36,6 +39,7 @@ from vantra.coordinator.maps.pairs import (
 )
 from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
 from vantra.coordinator.maps.suspects import find_suspects
+from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol import views
@@ -59,6 +63,8 @@ class MapReader:
         self, store: Store, fleets: FleetRegistry, snapshots: MapSnapshots, run_blocking: RunBlocking
     ) -> None:
         self.exporter = MapExporter(store)
+        self._store = store
+        self._epoch_id = 0
         self._snapshots = snapshots
         self._run_blocking = run_blocking
         self._directory = FleetDirectory(fleets.topology)
@@ -74,7 +80,7 @@ class MapReader:
         limit: int = DEFAULT_PAGE_SIZE,
     ) -> ResultPage[views.VerdictView]:
         """Return couplings, ranked by their largest relative effect that matches `selection`."""
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_couplings(sweep_id, start.revision)
         selection = resolve_filter(snapshot.fleet, selection or views.CouplingFilter())
         keys: Iterable[RankKey]
@@ -84,7 +90,9 @@ class MapReader:
         else:
             ranking = await self._load_ranking(snapshot, selection)
             keys, count = snapshot.view_couplings().iterate_ranking(ranking, start.after)
-        page = build_page(list(islice(keys, limit + 1)), limit, count, snapshot.revision, lambda key: key)
+        page = build_page(
+            list(islice(keys, limit + 1)), start, limit, count, snapshot.revision, lambda key: key
+        )
         return ResultPage(_describe_couplings(snapshot, page.items), count, page.revision, page.next_cursor)
 
     async def get_loop_couplings(self, loop_id: str, *, sweep_id: int | None = None) -> views.LoopCouplings:
@@ -172,13 +180,13 @@ class MapReader:
         limit: int = DEFAULT_PAGE_SIZE,
     ) -> ResultPage[views.PairSummary]:
         """Return the candidate pairs that match a `PairFilter`, by receiver and sender."""
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(sweep_id, start.revision)
         selection = resolve_filter(snapshot.fleet, views.PairFilter(status, reason, loop, resource))
         items, count = await find_pairs(snapshot, selection, start.after, limit + 1), None
         if status is PairStatus.UNDECIDED and is_count_cheap(snapshot.fleet.topology, selection):
             count = (await count_pairs(snapshot, selection)).pair_count
-        return build_page(items, limit, count, snapshot.revision, _get_pair_position)
+        return build_page(items, start, limit, count, snapshot.revision, _get_pair_position)
 
     async def list_suspects(
         self,
@@ -189,14 +197,14 @@ class MapReader:
         limit: int = DEFAULT_PAGE_SIZE,
     ) -> ResultPage[views.EstimateView]:
         """Return the open and undecided pairs of the live map that look coupled, by receiver and sender."""
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(None, start.revision)
         selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
         items, end = await find_suspects(snapshot, selection, start.after, limit + 1)
         if end and len(items) <= limit:
-            return ResultPage(items, None, snapshot.revision, encode_cursor(snapshot.revision, end))
+            return ResultPage(items, None, snapshot.revision, encode_cursor(start, snapshot.revision, end))
         count = None if end or start.after else len(items)
-        return build_page(items, limit, count, snapshot.revision, _get_pair_position)
+        return build_page(items, start, limit, count, snapshot.revision, _get_pair_position)
 
     async def get_coverage(
         self, *, loop: str | None = None, resource: str | None = None, sweep_id: int | None = None
@@ -216,7 +224,7 @@ class MapReader:
         self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
     ) -> ResultPage[views.VerdictRow]:
         """Return the live map's verdicts by receiver and sender."""
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         snapshot = await self._snapshots.open_map(None, start.revision)
         after, receivers = start.after or (0.0, "", ""), list(snapshot.fleet.topology.loops)
         index, batch_size, items = bisect_left(receivers, after[1]), 4, list[views.VerdictRow]()
@@ -225,7 +233,7 @@ class MapReader:
                 verdicts = sorted(state.verdicts, key=_get_pair_position)
                 items += (views.build_verdict_row(x) for x in verdicts if _get_pair_position(x) > after)
             index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ)
-        return build_page(items, limit, None, snapshot.revision, _get_pair_position)
+        return build_page(items, start, limit, None, snapshot.revision, _get_pair_position)
 
     async def export_verdicts(
         self, *, sweep_id: int | None = None, coupled_only: bool = False
@@ -267,9 +275,12 @@ class MapReader:
 
         Unconfirmed pairs are always counted, but listed only if `kind` selects them.
         """
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         if since is None:
-            since = select_previous_sweep(await self._snapshots.list_sweeps(), sweep_id)
+            since = start.since or select_previous_sweep(await self._snapshots.list_sweeps(), sweep_id)
+        if start.since not in (None, since):
+            raise ValueError(f"since is {since}: the cursor continues the changes since sweep {start.since}")
+        start = replace(start, since=since)
         if sweep_id is not None and sweep_id < since:
             raise ValueError(f"since is {since}: must not be after sweep {sweep_id}")
         before = await self._snapshots.open_map(since)
@@ -289,14 +300,14 @@ class MapReader:
     async def list_loops(
         self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
     ) -> ResultPage[views.LoopSummary]:
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         directory, revision = await self._open_directory(start.revision)
         return slice_page(directory.loops, start, limit, revision, _get_id_position)
 
     async def list_resources(
         self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE
     ) -> ResultPage[views.ResourceSummary]:
-        start = parse_cursor(cursor, limit)
+        start = await self._parse_cursor(cursor, limit)
         directory, revision = await self._open_directory(start.revision)
         return slice_page(directory.resources, start, limit, revision, _get_id_position)
 
@@ -304,6 +315,11 @@ class MapReader:
         check_limit(limit)
         directory, _ = await self._open_directory(0)
         return directory.search_entries(query, limit)
+
+    async def _parse_cursor(self, cursor: str | None, limit: int) -> Cursor:
+        # No worker outlives a restore, so the id is constant once the store has one.
+        self._epoch_id = self._epoch_id or await load_epoch_id(self._store)
+        return parse_cursor(cursor, limit, self._epoch_id)
 
     async def _open_directory(self, revision: int) -> tuple[FleetDirectory, int]:
         snapshot = await self._snapshots.open_couplings(None, revision)
