@@ -3,13 +3,10 @@
 import asyncio
 from urllib.parse import urlsplit
 
-import pytest
-
 from tests.agent.sidecar_harness import write_configuration
 from vantra.agent.sidecar.server import Sidecar
 
 
-@pytest.mark.xfail(strict=True, reason="malformed_header_logs_credential")
 async def test_malformed_header_is_logged_without_the_key(live, caplog):
     sidecar = Sidecar(write_configuration(live))
     async with sidecar.serve_api() as url:

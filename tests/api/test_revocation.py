@@ -30,7 +30,6 @@ def is_refused(server, credential):
     return False
 
 
-@pytest.mark.xfail(strict=True, reason="revocation_accepts_wrong_id")
 async def test_wrong_id_subject_or_role_is_not_reported_as_revoked(server):
     await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["alice"]})
     issued, _ = await server.operator.post(
@@ -65,7 +64,6 @@ async def test_credential_of_earlier_release_is_revocable_by_id(server, source):
     await wait_until(lambda: is_refused(server, credential))
 
 
-@pytest.mark.xfail(strict=True, reason="ops_revoked_pending_request")
 @pytest.mark.parametrize(
     ("route", "body"),
     [
@@ -90,7 +88,6 @@ async def test_request_whose_body_follows_the_revocation_is_refused(server, rout
     assert (await server.operator.get("/v1/audit"))["items"][0]["action"] == "revoke_credentials"
 
 
-@pytest.mark.xfail(strict=True, reason="malformed_header_logs_credential")
 @pytest.mark.parametrize(
     "header", ["Authorization: Bearer {}\r", "Authorization : Bearer {}", "Authorization: Bearer {}\n", "{}"]
 )

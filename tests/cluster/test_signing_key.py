@@ -26,7 +26,6 @@ async def wait_for_outcome(config, signing_key, expected):
     await wait_until(has_outcome)
 
 
-@pytest.mark.xfail(strict=True, reason="ops_leaked_key_returns")
 async def test_key_is_retired_once_a_majority_has_replaced_it(tmp_path):
     async with create_node_cluster(tmp_path) as cluster:
         last = cluster.configs[2]
@@ -51,7 +50,6 @@ async def test_key_is_retired_once_a_majority_has_replaced_it(tmp_path):
         await wait_for_outcome(last, new_key, "accepted")
 
 
-@pytest.mark.xfail(strict=True, reason="ops_leaked_key_returns")
 @pytest.mark.parametrize("event", ["renewal", "empty disk"])
 async def test_key_that_the_store_never_saw_does_not_return(tmp_path, event):
     """Release 0.3.0 kept no record of a replaced key."""

@@ -15,16 +15,18 @@ from vantra.api.credentials import (
     CredentialError,
     Principal,
     Role,
+    has_check_digits,
     issue_credential,
     validate_signing_key,
     verify_credential,
 )
 from vantra.api.errors import ApiError
+from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, compute_key_digest, find_key_defect
 from vantra.coordinator.retention import SUBJECT_PREFIX
 from vantra.files import write_atomically
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store
-from vantra.store.mirror import Mirror
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store, StoreError
+from vantra.store.mirror import RETRY_SECONDS, Mirror
 
 logger = logging.getLogger(__name__)
 
@@ -51,13 +53,18 @@ def _build_fallback_revocation(_name: str) -> Revocation:
 
 
 class AccessControl:
-    def __init__(self, store: Store, signing_key: str, directory: Path) -> None:
+    def __init__(
+        self, store: Store, signing_key: str, directory: Path, can_replace_key: bool = False
+    ) -> None:
         """`directory` has the node's copy of the revocations, for a worker that has no quorum."""
         validate_signing_key(signing_key)
         directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         self._directory = directory
         self._store = store
         self._signing_key = signing_key
+        self._can_replace_key = can_replace_key
+        self._is_key_accepted = False
+        self._key_defect: str | None = None
         self._mirror = Mirror(
             store,
             REVOCATION_PREFIX,
@@ -69,18 +76,21 @@ class AccessControl:
 
     @property
     def is_loaded(self) -> bool:
-        return self._mirror.revision > 0
+        return self._mirror.revision > 0 and self._is_key_accepted
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._mirror.run())
             group.create_task(self._save_revocations())
+            group.create_task(self._monitor_signing_key())
 
     async def wait_until_loaded(self) -> None:
         await self._mirror.wait_until_loaded()
 
     def authenticate_header(self, authorization: str) -> Principal:
         """Verify an `Authorization` header against this worker's copy of the revocation list."""
+        if self._key_defect:
+            raise ApiError(503, "not_ready", f"this node's signing.key {self._key_defect}")
         scheme, _, credential = authorization.partition(" ")
         if scheme.lower() != "bearer":
             raise ApiError(401, "unauthenticated", "expected the header 'Authorization: Bearer CREDENTIAL'")
@@ -117,6 +127,17 @@ class AccessControl:
     async def has_issued_credential(self, role: Role, subject: str) -> bool:
         return await self._store.get(SUBJECT_PREFIX + _format_name(role, subject)) is not None
 
+    async def record_credential_id(self, principal: Principal) -> None:
+        """Save an id that has no check digits, so that `is_known_credential` accepts it."""
+        if not await self.is_known_credential(principal.role, principal.subject, principal.credential_id):
+            key = _format_id_key(principal.role, principal.subject, principal.credential_id)
+            await self._store.commit([], [Put(key, b"")])
+
+    async def is_known_credential(self, role: Role, subject: str, credential_id: str) -> bool:
+        if has_check_digits(role, subject, credential_id):
+            return True
+        return await self._store.get(_format_id_key(role, subject, credential_id)) is not None
+
     async def revoke_credentials(
         self, role: Role, subject: str, credential_id: str | None, audit_record: Put
     ) -> None:
@@ -152,6 +173,25 @@ class AccessControl:
     def _get_path(self, name: str) -> Path:
         return self._directory / hashlib.sha256(name.encode()).hexdigest()
 
+    async def _monitor_signing_key(self) -> None:
+        """Refuse every credential once the store rejects this node's key."""
+        digest = compute_key_digest(self._signing_key)
+        while True:
+            try:
+                revision = (await self._store.get_range(CLUSTER_DIGEST_KEY)).revision
+                await self._check_signing_key(digest)
+                async for _ in self._store.watch(CLUSTER_DIGEST_KEY, revision):
+                    await self._check_signing_key(digest)
+            except StoreError:
+                await asyncio.sleep(RETRY_SECONDS)
+
+    async def _check_signing_key(self, digest: str) -> None:
+        self._key_defect = await find_key_defect(self._store, digest, self._can_replace_key)
+        self._is_key_accepted = self._key_defect is None
+        if self._key_defect:
+            logger.error("This node's signing.key %s", self._key_defect)
+            self.close_connections()
+
     async def _save_revocations(self) -> None:
         saved: dict[str, Revocation] | None = None
         await self._mirror.wait_until_loaded()
@@ -185,6 +225,10 @@ class AccessControl:
 
 def _format_name(role: Role, subject: str) -> str:
     return f"{role}/{quote(subject, safe='')}"
+
+
+def _format_id_key(role: Role, subject: str, credential_id: str) -> str:
+    return f"{SUBJECT_PREFIX}{_format_name(role, subject)}/{credential_id}"
 
 
 def _decode_entry(entry: Entry | None) -> Revocation:

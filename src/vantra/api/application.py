@@ -16,7 +16,15 @@ from vantra.api.errors import API_VERSION_HEADER, ApiError, ErrorBody
 from vantra.api.openapi import build_openapi_document
 from vantra.api.peer_client import PEER_PATH
 from vantra.api.routes import credentials, diagnoses, export, fleet, maps, monitoring, peers, safety, sweeps
-from vantra.api.routing import PUBLIC, RequestContext, Route, RouteTable, Services, decode_arguments
+from vantra.api.routing import (
+    AUTHORIZE_CHANGE,
+    PUBLIC,
+    RequestContext,
+    Route,
+    RouteTable,
+    Services,
+    decode_arguments,
+)
 from vantra.api.static_files import add_static_routes
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.interface import CompactedError, StoreError, StoreFullError
@@ -67,8 +75,15 @@ def _encode_openapi_document() -> bytes:
 
 def create_application(services: Services) -> web.Application:
     application = web.Application(middlewares=[_convert_router_errors])
-    for route in routes:
-        application.router.add_route(route.method, route.path, partial(_handle_request, services, route))
+    matches = {
+        application.router.add_route(
+            route.method, route.path, partial(_handle_request, services, route)
+        ): route
+        for route in routes
+    }
+    application[AUTHORIZE_CHANGE] = lambda request: _authorize_change(
+        services, matches[request.match_info.route], request
+    )
     add_static_routes(application.router)
     application.on_response_prepare.append(_add_headers)
     return application
@@ -102,7 +117,7 @@ async def _handle_request(services: Services, route: Route, request: web.Request
     try:
         if route.roles:
             principal = services.access.authenticate_header(request.headers.get("Authorization", ""))
-            await _authorize_request(services, route, principal)
+            _authorize_request(services, route, principal)
         arguments = await decode_arguments(route, request)
         response = await _run_handler(route, RequestContext(services, request, principal), arguments)
     except Exception as error:
@@ -134,7 +149,7 @@ async def _run_handler(
     return web.Response(body=body, content_type="application/json")
 
 
-async def _authorize_request(services: Services, route: Route, principal: Principal) -> None:
+def _authorize_request(services: Services, route: Route, principal: Principal) -> None:
     if principal.role not in route.roles:
         raise ApiError(
             403,
@@ -148,7 +163,12 @@ async def _authorize_request(services: Services, route: Route, principal: Princi
         return
     if not (services.is_ready if route.requires_time else services.is_readable):
         raise ApiError(503, "not_ready", "the node is starting or has no quorum")
-    if route.method != "GET":
+
+
+async def _authorize_change(services: Services, route: Route, request: web.Request) -> None:
+    principal = services.access.authenticate_header(request.headers["Authorization"])
+    _authorize_request(services, route, principal)
+    if route.requires_ready:
         try:
             await services.access.check_revocation(principal)
         except StoreError as error:

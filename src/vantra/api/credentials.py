@@ -5,6 +5,7 @@ quorum, and a fleet of any size needs no table of secrets.
 """
 
 import base64
+import hashlib
 import hmac
 import secrets
 from enum import StrEnum
@@ -14,6 +15,7 @@ import msgspec
 MIN_SIGNING_KEY_LENGTH = 32
 MAX_SUBJECT_LENGTH = 256
 _FORMAT_PREFIX = b"vantra1."
+_NONCE_DIGITS = _CHECK_DIGITS = 8  # Of a credential's id.
 
 
 class CredentialError(ValueError):
@@ -44,7 +46,9 @@ def issue_credential(signing_key: str, role: Role, subject: str, generation: int
     """Return a new bearer credential. For `Role.LOOP`, `subject` is the loop's id."""
     if not 0 < len(subject) <= MAX_SUBJECT_LENGTH:
         raise CredentialError(f"subject must have 1 to {MAX_SUBJECT_LENGTH} characters, got {len(subject)}")
-    principal = Principal(role, subject, secrets.token_hex(8), generation)
+    principal = Principal(
+        role, subject, _build_credential_id(role, subject, secrets.token_hex(_NONCE_DIGITS // 2)), generation
+    )
     content = _FORMAT_PREFIX + _encode_base64(msgspec.json.encode(principal))
     return (content + b"." + _compute_signature(signing_key, content)).decode()
 
@@ -58,11 +62,20 @@ def verify_credential(signing_key: str, credential: str) -> Principal:
     return msgspec.json.decode(payload, type=Principal)
 
 
+def has_check_digits(role: Role, subject: str, credential_id: str) -> bool:
+    """Return whether the id belongs to this role and subject. Ids of release 0.3.0 have no check digits."""
+    return credential_id == _build_credential_id(role, subject, credential_id[:_NONCE_DIGITS])
+
+
 def validate_signing_key(signing_key: str) -> None:
     if len(signing_key) < MIN_SIGNING_KEY_LENGTH:
         raise CredentialError(
             f"signing_key must have at least {MIN_SIGNING_KEY_LENGTH} characters, got {len(signing_key)}"
         )
+
+
+def _build_credential_id(role: Role, subject: str, nonce: str) -> str:
+    return nonce + hashlib.sha256(msgspec.json.encode([role, subject, nonce])).hexdigest()[:_CHECK_DIGITS]
 
 
 def _compute_signature(signing_key: str, content: bytes) -> bytes:

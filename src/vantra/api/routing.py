@@ -30,6 +30,7 @@ OPERATORS = (Role.OPERATOR,)
 
 # Raises `StoreError` unless the node's own etcd member votes and has caught up.
 MemberProbe = Callable[[], Awaitable[None]]
+AUTHORIZE_CHANGE = web.AppKey[Callable[[web.Request], Awaitable[None]]]("authorize_change")
 Handler = TypeVar("Handler", bound=Callable[..., Awaitable[Any]])
 
 
@@ -172,6 +173,7 @@ async def decode_arguments(route: Route, request: web.Request) -> tuple[Any, ...
 
 
 async def read_body(request: web.Request, max_bytes: int) -> bytes:
+    """Authorize the request once it is complete, because a client can delay its body past a revocation."""
     error = ApiError(413, "too_large", f"the body of {request.path} must have at most {max_bytes} bytes")
     if (request.content_length or 0) > max_bytes:
         raise error
@@ -180,4 +182,5 @@ async def read_body(request: web.Request, max_bytes: int) -> bytes:
         body += chunk
         if len(body) > max_bytes:
             raise error
+    await request.app[AUTHORIZE_CHANGE](request)
     return bytes(body)

@@ -27,6 +27,7 @@ from aiohttp import web
 from threadpoolctl import threadpool_limits
 
 from vantra.agent.endpoints import is_loopback_host
+from vantra.agent.sidecar.request_logs import get_server_logger
 from vantra.api.access import AccessControl
 from vantra.api.alertmanager import AlertPublisher
 from vantra.api.application import create_application
@@ -82,6 +83,7 @@ async def open_worker(
     runner = web.AppRunner(
         create_application(services),
         access_log=None,
+        logger=get_server_logger(),
         auto_decompress=False,
         timeout_ceil_threshold=math.inf,  # Otherwise pings are due together, at whole seconds.
         shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
@@ -158,7 +160,7 @@ def _create_services(
         settings.worker_id,
         store,
         coordinator,
-        AccessControl(store, settings.signing_key, state_directory / "revocations"),
+        AccessControl(store, settings.signing_key, state_directory / "revocations", settings.can_replace_key),
         WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
         StopForwarder(settings.peer_urls, node_credential, settings.ca_file),
         KeepaliveSender(),

@@ -67,7 +67,7 @@ def run_init(
 
     from vantra.api.settings import AlertmanagerSettings, TlsFiles
     from vantra.cluster.config import ClusterConfig, ExternalEtcd
-    from vantra.cluster.initialization import initialize_cluster, parse_addresses
+    from vantra.cluster.initialization import initialize_cluster, parse_addresses, read_cluster_id
     from vantra.fleet.loading import load_fleet
 
     tls_paths = [str(path) for path in (etcd_ca_file, etcd_certificate_file, etcd_key_file) if path]
@@ -78,7 +78,7 @@ def run_init(
     etcd_tls = TlsFiles(*tls_paths) if tls_paths else None
     with _convert_errors(ValueError):
         cluster = ClusterConfig(
-            id=secrets.token_hex(8),
+            id=read_cluster_id(authority) if authority else secrets.token_hex(8),
             nodes=parse_addresses(hosts or ["127.0.0.1"] * 3, port),
             speed=speed,
             quota_bytes=quota_mib * 1024**2,
@@ -117,6 +117,14 @@ def run_node(
             "This asserts that no other node's disk was rolled back."
         ),
     ] = None,
+    new_signing_key: Annotated[
+        bool,
+        typer.Option(
+            "--new-signing-key",
+            help="Replace the cluster's signing key with this node's, "
+            "although its certificate or data directory is new.",
+        ),
+    ] = False,
 ) -> None:
     """Run a coordinator node and its etcd member."""
     import asyncio
@@ -128,7 +136,7 @@ def run_node(
     with _convert_errors():
         config = load_node_config(node_directory, data_directory)
         configure_logging(node=config.name)
-        asyncio.run(node.run_node(config, workers, assume_lost or ()))
+        asyncio.run(node.run_node(config, workers, assume_lost or (), new_signing_key))
 
 
 def run_backup(

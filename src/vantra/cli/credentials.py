@@ -47,7 +47,9 @@ async def revoke_credentials(
         str | None, typer.Option("--id", help="Revoke only this credential; see `vantra credentials show`.")
     ] = None,
     reason: Annotated[str, typer.Option(help="Text for the audit log.")] = "",
-    force: Annotated[bool, typer.Option("--force", help="Accept a subject unknown to the cluster.")] = False,
+    force: Annotated[
+        bool, typer.Option("--force", help="Accept a subject or an id unknown to the cluster.")
+    ] = False,
 ) -> None:
     """Revoke all credentials that a subject has so far, or one of them."""
     body = {

@@ -12,6 +12,7 @@ from pathlib import Path
 
 import msgspec
 
+from vantra.api.signing_keys import SIGNING_KEY_PREFIX
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
@@ -57,11 +58,7 @@ async def write_backup(store: Store, path: Path) -> int:
                 raise ClusterError("the store holds an incomplete restore")
             stream.write(_HEADERS[stored_format])
             async for entries in _iterate_snapshot(store, revision):
-                pairs = [
-                    (x.key, x.value)
-                    for x in entries
-                    if x.key not in (FORMAT_KEY, CURSOR_PIN_KEY) and not x.key.startswith(PIN_PREFIX)
-                ]
+                pairs = [(entry.key, entry.value) for entry in entries if _is_data_key(entry.key)]
                 frame = msgspec.msgpack.encode(pairs)
                 stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)
                 key_count += len(pairs)
@@ -97,6 +94,10 @@ async def load_backup(
     with gzip.open(path) as stream:
         stored_format = _read_header(stream, path)
     await _commit_fenced(store, fence, [Put(FORMAT_KEY, stored_format)])
+
+
+def _is_data_key(key: str) -> bool:
+    return key not in (FORMAT_KEY, CURSOR_PIN_KEY) and not key.startswith((PIN_PREFIX, SIGNING_KEY_PREFIX))
 
 
 async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | Delete]) -> int:
@@ -146,6 +147,8 @@ def _iterate_batches(path: Path) -> Iterator[list[Put | Delete]]:
             while length_bytes := stream.read(_LENGTH_BYTES):
                 frame = stream.read(int.from_bytes(length_bytes))
                 for key, value in msgspec.msgpack.decode(frame, type=list[tuple[str, bytes]]):
+                    if not _is_data_key(key):  # The writer may be of an earlier release.
+                        continue
                     size = len(key.encode()) + len(value)
                     if len(batch) == MAX_TRANSACTION_OPERATIONS or byte_count + size > MAX_REQUEST_BYTES // 2:
                         yield batch

@@ -13,6 +13,7 @@ from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 AUTHORITY_LIFETIME = timedelta(days=30 * 365)
 NODE_LIFETIME = timedelta(days=10 * 365)
 MAX_CLOCK_ERROR = timedelta(days=2 * 365)
+_NAME_PREFIX = "vantra "
 
 
 class KeyPair(msgspec.Struct, frozen=True):
@@ -22,7 +23,7 @@ class KeyPair(msgspec.Struct, frozen=True):
 
 def create_authority(cluster_id: str) -> KeyPair:
     key = ec.generate_private_key(ec.SECP256R1())
-    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, f"vantra {cluster_id}")])
+    name = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, _NAME_PREFIX + cluster_id)])
     key_usage = x509.KeyUsage(
         digital_signature=True,
         content_commitment=False,
@@ -40,6 +41,12 @@ def create_authority(cluster_id: str) -> KeyPair:
         .add_extension(key_usage, critical=True)
     )
     return _sign_certificate(builder, key, key, AUTHORITY_LIFETIME)
+
+
+def get_cluster_id(authority_pem: bytes) -> str:
+    """Return the `cluster_id` with which the authority was created."""
+    names = x509.load_pem_x509_certificate(authority_pem).subject.get_attributes_for_oid(NameOID.COMMON_NAME)
+    return "".join(str(name.value) for name in names).removeprefix(_NAME_PREFIX)
 
 
 def issue_node_certificate(authority: KeyPair, node_name: str, hosts: Sequence[str]) -> KeyPair:

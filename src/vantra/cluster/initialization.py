@@ -13,7 +13,7 @@ import msgspec
 from vantra.agent.endpoints import is_loopback_host
 from vantra.api.credentials import Role, generate_signing_key, issue_credential
 from vantra.api.settings import TlsFiles
-from vantra.cluster.certificates import KeyPair, create_authority, issue_node_certificate
+from vantra.cluster.certificates import KeyPair, create_authority, get_cluster_id, issue_node_certificate
 from vantra.cluster.config import (
     CA_FILE,
     CERTIFICATE_FILE,
@@ -63,6 +63,10 @@ def parse_addresses(hosts: Sequence[str], default_port: int) -> tuple[NodeAddres
         used.update(ports)
         addresses.append(NodeAddress(f"node-{index}", host, *ports))
     return tuple(addresses)
+
+
+def read_cluster_id(authority_directory: Path) -> str:
+    return get_cluster_id((authority_directory / CA_FILE).read_bytes())
 
 
 def initialize_cluster(

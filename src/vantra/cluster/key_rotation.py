@@ -1,19 +1,31 @@
-"""Retire a signing key during a restore, because a backup lacks the revocations made after it."""
+"""Retire signing keys: in a restore, whose backup lacks later revocations, and after a replacement.
 
+The cluster's key is the one that a majority of the nodes has. Another key may be an operator's replacement,
+or a replaced one that the store never saw. The second kind arrives with a whole node directory, so only a
+node that has run with the cluster's key, and still has that certificate, may bring a new key.
+"""
+
+import asyncio
 import hashlib
+import logging
 from collections.abc import Iterable
+from contextlib import suppress
 
+from vantra.api import signing_keys
 from vantra.api.credentials import generate_signing_key
-from vantra.cluster.config import SIGNING_KEY_FILE, NodeConfig
+from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, NODE_DIGEST_PREFIX, RETIRED_KEY_PREFIX
+from vantra.cluster.config import CERTIFICATE_FILE, SIGNING_KEY_FILE, NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.files import write_atomically
-from vantra.store.interface import Put, Store
+from vantra.store.interface import Compare, Put, Store, StoreError
 
-RETIRED_KEY_PREFIX = "retired-key/"
+REGISTRATION_INTERVAL_SECONDS = 1.0
+
+logger = logging.getLogger(__name__)
 
 
 def compute_key_digest(config: NodeConfig) -> str:
-    return hashlib.sha256(config.read_signing_key().encode()).hexdigest()
+    return signing_keys.compute_key_digest(config.read_signing_key())
 
 
 def build_retirement_puts(key_digests: Iterable[str]) -> list[Put]:
@@ -24,9 +36,52 @@ def replace_signing_key(config: NodeConfig) -> None:
     write_atomically(config.directory / SIGNING_KEY_FILE, f"{generate_signing_key()}\n".encode())
 
 
-async def check_signing_key(store: Store, config: NodeConfig) -> None:
-    if await store.get(RETIRED_KEY_PREFIX + compute_key_digest(config)):
-        raise ClusterError(
-            f"{config.directory / SIGNING_KEY_FILE} was retired by `vantra restore --credentials replace`; "
-            f"copy {SIGNING_KEY_FILE} from the node that ran it"
+class NodeKey:
+    """The signing key with which a node started."""
+
+    def __init__(self, config: NodeConfig, is_new_key: bool) -> None:
+        """`is_new_key` is the operator's assertion that the key is a replacement."""
+        self._config = config
+        self._digest = compute_key_digest(config)
+        self._certificate_digest = hashlib.sha256((config.directory / CERTIFICATE_FILE).read_bytes()).digest()
+        self._record_path = config.data_directory / "certificate-digest"
+        self._is_recorded = (
+            self._record_path.exists() and self._record_path.read_bytes() == self._certificate_digest
         )
+        self.can_replace_key = is_new_key or self._is_recorded
+
+    async def check_key(self, store: Store) -> None:
+        if defect := await signing_keys.find_key_defect(store, self._digest, self.can_replace_key):
+            raise ClusterError(f"{self._config.directory / SIGNING_KEY_FILE} {defect}")
+
+    async def register_key(self, store: Store) -> None:
+        """Return once the key, which has passed `check_key`, is the cluster's."""
+        while True:
+            with suppress(StoreError, OSError):
+                if await self._vote_for_key(store):
+                    if not self._is_recorded:
+                        write_atomically(self._record_path, self._certificate_digest)
+                    logger.info("the cluster uses this node's signing key")
+                    return
+            await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
+
+    async def _vote_for_key(self, store: Store) -> bool:
+        """Publish the digest, make it the cluster's if a majority has it, and return whether it is."""
+        digest, own_key = self._digest.encode(), NODE_DIGEST_PREFIX + self._config.name
+        keys = [NODE_DIGEST_PREFIX + node.name for node in self._config.cluster.nodes]
+        cluster_entry, *entries = await store.get_many([CLUSTER_DIGEST_KEY, *keys])
+        if not any(entry and (entry.key, entry.value) == (own_key, digest) for entry in entries):
+            if cluster_entry and cluster_entry.value != digest:
+                logger.warning("this signing key replaces the cluster's once a majority of the nodes has it")
+            await store.commit([], [Put(own_key, digest)])
+            return await self._vote_for_key(store)
+        if cluster_entry and cluster_entry.value == digest:
+            return True
+        if 2 * sum(bool(entry and entry.value == digest) for entry in entries) <= len(entries):
+            return False
+        compares = [
+            Compare(CLUSTER_DIGEST_KEY, cluster_entry.revision if cluster_entry else 0),
+            Compare(RETIRED_KEY_PREFIX + self._digest, 0),
+        ]
+        retirements = build_retirement_puts([cluster_entry.value.decode()] if cluster_entry else [])
+        return await store.commit(compares, [Put(CLUSTER_DIGEST_KEY, digest), *retirements]) is not None

@@ -23,7 +23,7 @@ from vantra.cluster.etcd.member import MemberSupervisor
 from vantra.cluster.etcd.member_disk import MemberDisk, lock_data_directory
 from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
-from vantra.cluster.key_rotation import check_signing_key
+from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
 from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
@@ -43,7 +43,9 @@ MIN_WORKERS_WITH_PLANNER = 2
 logger = logging.getLogger(__name__)
 
 
-async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Collection[str]) -> None:
+async def run_node(
+    config: NodeConfig, worker_count: int | None, lost_names: Collection[str], is_new_key: bool = False
+) -> None:
     """Run until SIGTERM or SIGINT."""
     peer_names = [peer.name for peer in config.peers]
     for name in lost_names:
@@ -79,11 +81,13 @@ async def run_node(config: NodeConfig, worker_count: int | None, lost_names: Col
                 )
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
-            is_initialized = asyncio.Event()
+            is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
             tasks.append(
-                group.create_task(_prepare_store(config, worker_count, exchange, lost_names, is_initialized))
+                group.create_task(
+                    _prepare_store(config, worker_count, exchange, lost_names, key, is_initialized)
+                )
             )
-            tasks.append(group.create_task(_run_workers(config, worker_count, exchange, is_initialized)))
+            tasks.append(group.create_task(_run_workers(config, worker_count, exchange, key, is_initialized)))
             await should_stop.wait()
             logger.info("stopping")
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
@@ -116,6 +120,7 @@ async def _prepare_store(
     worker_count: int,
     exchange: ReportExchange | None,
     lost_names: Collection[str],
+    key: NodeKey,
     is_initialized: asyncio.Event,
 ) -> None:
     """Initialize or restore the store, and set `is_initialized` once workers may use it."""
@@ -132,7 +137,7 @@ async def _prepare_store(
                     exchange.local.has_pending_restore = False
                 stored_format = await read_format(store)
                 if stored_format in READABLE_FORMATS:
-                    await check_signing_key(store, config)
+                    await key.check_key(store)
                     if stored_format == FIRST_FORMAT_VALUE and worker_count == 0:
                         await announce_upgrade(store, config.name)
                     break
@@ -152,11 +157,12 @@ async def _prepare_store(
                 if exchange is None or staged_path.exists():  # Otherwise the member's supervisor logs why.
                     logger.warning("waiting for the store: %s", error)
             await asyncio.sleep(POLL_SECONDS)
+        if not is_initialized.is_set():
+            write_atomically(marker_path, b"")
+            is_initialized.set()
+        await key.register_key(store)
     finally:
         await store.close()
-    if not is_initialized.is_set():
-        write_atomically(marker_path, b"")
-        is_initialized.set()
 
 
 async def _load_staged_backup(config: NodeConfig, store: Store) -> None:
@@ -177,14 +183,19 @@ async def _keep_reserve(config: NodeConfig) -> None:
 
 
 async def _run_workers(
-    config: NodeConfig, worker_count: int, exchange: ReportExchange | None, is_initialized: asyncio.Event
+    config: NodeConfig,
+    worker_count: int,
+    exchange: ReportExchange | None,
+    key: NodeKey,
+    is_initialized: asyncio.Event,
 ) -> None:
     await is_initialized.wait()
     (config.data_directory / "state").mkdir(exist_ok=True)
     logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))
     async with asyncio.TaskGroup() as group:
         for index, role in enumerate(list_worker_roles(worker_count)):
-            group.create_task(_supervise_worker(create_worker_process(config, index, role=role)))
+            process = create_worker_process(config, index, role=role, can_replace_key=key.can_replace_key)
+            group.create_task(_supervise_worker(process))
             if index == 0 and exchange:
                 await _wait_for_voting(exchange.local)
 

@@ -15,6 +15,7 @@ from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.sidecar.actuator import SidecarActuator
 from vantra.agent.sidecar.api import SidecarApi
 from vantra.agent.sidecar.configuration import Target, load_configuration
+from vantra.agent.sidecar.request_logs import get_server_logger
 from vantra.agent.sidecar.sources import SourceReader
 from vantra.agent.sidecar.targets import apply_actuation
 from vantra.clock import Clock
@@ -73,6 +74,7 @@ class Sidecar:
             runner = web.AppRunner(
                 api.create_application(),
                 access_log=None,
+                logger=get_server_logger(),
                 handler_cancellation=True,
                 shutdown_timeout=SHUTDOWN_TIMEOUT_SECONDS,
             )

@@ -1,5 +1,7 @@
 """Issuing and revoking credentials."""
 
+import asyncio
+from contextlib import suppress
 from typing import Annotated, Literal
 
 import msgspec
@@ -8,10 +10,13 @@ from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import MAX_PAGE_SIZE, Acknowledgment, Identifier, Input, Reason
+from vantra.store.interface import StoreError
 
 routes = RouteTable()
 
 _AUDITED_SUBJECT_COUNT = 5
+_ISSUE_ACTION = "issue_credentials"
+_STORE_TIMEOUT_SECONDS = 1.0
 
 IssuableRole = Literal["reader", "operator", "loop"]
 
@@ -36,14 +41,18 @@ class RevocationRequest(Input, frozen=True):
     subject: Identifier
     credential_id: Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$", max_length=16)] | None = None
     reason: Reason = ""
-    force: Annotated[bool, msgspec.Meta(description="Accept a subject that the cluster does not know.")] = (
-        False
-    )
+    force: Annotated[
+        bool, msgspec.Meta(description="Accept a subject or an id that the cluster does not know.")
+    ] = False
 
 
 @routes.register_route("GET", "/v1/identity", tuple(Role), requires_ready=False)
 async def get_identity(context: RequestContext) -> Identity:
     """Get the role, subject and id of the request's credential."""
+    if context.services.is_readable:
+        with suppress(StoreError, TimeoutError):
+            async with asyncio.timeout(_STORE_TIMEOUT_SECONDS):
+                await context.services.access.record_credential_id(context.principal)
     return Identity(context.principal.role, context.principal.subject, context.principal.credential_id)
 
 
@@ -60,11 +69,13 @@ async def issue_credentials(context: RequestContext, body: CredentialRequest) ->
     A loop's subject is its id; the loop need not be in the fleet yet. Earlier credentials stay valid.
     """
     issued = await context.services.access.issue_credentials(Role(body.role), body.subjects)
+    # Otherwise an operator who was revoked meanwhile would get a credential of the next generation.
+    await context.services.access.check_revocation(context.principal)
     items = [IssuedCredential(p.role, p.subject, p.credential_id, credential) for p, credential in issued]
     detail = ", ".join(f"{item.subject} ({item.credential_id})" for item in items[:_AUDITED_SUBJECT_COUNT])
     if len(items) > _AUDITED_SUBJECT_COUNT:
         detail += f" and {len(items) - _AUDITED_SUBJECT_COUNT} more"
-    await context.coordinator.audit.append_record(context.actor, "issue_credentials", body.role, detail)
+    await context.coordinator.audit.append_record(context.actor, _ISSUE_ACTION, body.role, detail)
     return items
 
 
@@ -85,16 +96,23 @@ async def revoke_credentials(context: RequestContext, body: RevocationRequest) -
             f"revoking operator {body.subject!r} would revoke the credential of this request; "
             "issue another operator credential and send the request with that one",
         )
-    if not (body.force or await _is_known_subject(context, Role(body.role), body.subject)):
+    role = Role(body.role)
+    if body.credential_id and not (
+        body.force or await _is_known_id(context, role, body.subject, body.credential_id)
+    ):
+        raise LookupError(
+            f"credential {body.credential_id} is not known for {role} {body.subject!r}, so nothing was "
+            "revoked; check the name and the id with `vantra credentials show`, revoke all of the "
+            "subject's credentials, or use force"
+        )
+    if not (body.credential_id or body.force or await _is_known_subject(context, role, body.subject)):
         raise LookupError(
             f"no credential is known for {body.role} {body.subject!r}, so nothing was revoked; "
             "check the name, or use force for a credential that was signed locally"
         )
     target = f"{body.role} {body.subject} ({body.credential_id or 'all'})"
     record = context.coordinator.audit.build_put(context.actor, "revoke_credentials", target, body.reason)
-    await context.services.access.revoke_credentials(
-        Role(body.role), body.subject, body.credential_id, record
-    )
+    await context.services.access.revoke_credentials(role, body.subject, body.credential_id, record)
     return Acknowledgment()
 
 
@@ -104,3 +122,15 @@ async def _is_known_subject(context: RequestContext, role: Role, subject: str) -
         subject in context.coordinator.fleets.topology.loops if role is Role.LOOP else subject == role
     )
     return is_initial or await context.services.access.has_issued_credential(role, subject)
+
+
+async def _is_known_id(context: RequestContext, role: Role, subject: str, credential_id: str) -> bool:
+    """An id without check digits is known from `get_identity` or from the audit log."""
+    if await context.services.access.is_known_credential(role, subject, credential_id):
+        return True
+    item, start_after = f", {subject} ({credential_id})", ""
+    while records := await context.coordinator.audit.list_records(MAX_PAGE_SIZE, start_after):
+        if any((x.action, x.target) == (_ISSUE_ACTION, role) and item in f", {x.detail}" for x in records):
+            return True
+        start_after = records[-1].id
+    return False
