@@ -1,0 +1,80 @@
+"""Evidence from before a fleet change decides nothing after it."""
+
+import asyncio
+
+import pytest
+
+from tests.fleet.changing_plant import GAIN, HOUR, ChangingPlant
+
+
+async def pause_with_evidence(plant, receiver):
+    """Pause the active sweep once only the slow channel keeps the pair open."""
+
+    async def has_readings():
+        state = (await plant.send_request(lambda node: node.receivers.load_receiver(receiver))).state
+        return state and state.open_senders and [x.channel for x in state.estimates.values()] == ["slow"]
+
+    async with asyncio.timeout(24 * HOUR):
+        while not await has_readings():
+            await asyncio.sleep(30)
+    sweep = await plant.send_request(lambda node: node.sweeps.pause_sweep())
+    await asyncio.sleep(HOUR)
+    assert (await plant.get_pair(receiver)).is_open
+    return sweep
+
+
+@pytest.mark.xfail(strict=True, reason="unit_change_clears_coupling")
+def test_readings_in_the_old_unit_clear_no_coupling():
+    plant = ChangingPlant()
+    plant.effects["first"], plant.scales["first"] = (lambda load: 0.0), 1000.0
+    plant.add_slow_channel("first")
+    plant.get_channel("first")["unit"] = "W"
+
+    @plant.run_script
+    async def run_test():
+        await plant.deployment.start_sweep()
+        sweep = await pause_with_evidence(plant, "first")
+        plant.effects["first"] = lambda load: 6 * load
+        await plant.change_unit("first", "kW", 1.0)
+        await plant.send_request(lambda node: node.sweeps.resume_sweep())
+        await plant.finish_sweep(sweep)
+        verdict = (await plant.get_pair("first")).verdict
+        assert (verdict.coupled, abs(verdict.effect)) == (True, pytest.approx(6, abs=1.5))
+        assert verdict.effects[0].min_effect == pytest.approx(2, rel=0.3)
+
+
+@pytest.mark.xfail(strict=True, reason="unit_change_clears_coupling")
+def test_effect_in_the_old_unit_does_not_size_the_next_sweep():
+    plant = ChangingPlant()
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.effects["first"] = lambda load: 0.0
+        await plant.change_unit("first", "W", 1000.0)
+        await plant.run_sweep()
+        pair = await plant.get_pair("first")
+        assert (pair.status, pair.reason, pair.verdict.is_outdated) == ("uncoupled", None, False)
+
+
+@pytest.mark.xfail(strict=True, reason="automatic_retest_ignores_fleet_change")
+def test_automatic_retest_measures_a_widened_range_afresh():
+    plant = ChangingPlant()
+    plant.effects["first"] = lambda load: GAIN * max(0.0, load - 1.5)
+    plant.get_channel("second")["max"] = 1e6  # While it is offline, its guardrail blocks the sender.
+    plant.offline_loops = {"second"}
+    plant.add_slow_channel("first")
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.start_tuner("second")
+        sweep = await pause_with_evidence(plant, "first")
+        assert sweep.is_for_returned_loops
+        plant.loops["sender"]["parameters"]["load"] |= {"low": -3, "high": 3}
+        await plant.apply_fleet()
+        state = (await plant.send_request(lambda node: node.receivers.load_receiver("first"))).state
+        assert state.estimates == {}
+        await plant.send_request(lambda node: node.sweeps.resume_sweep())
+        await plant.finish_sweep(sweep)
+        assert (await plant.get_pair("first")).status == "coupled"
