@@ -29,7 +29,6 @@ async def load_pending_high(server):
     return (await server.coordinator.fleets.repository.load_pending()).loops[0].parameters["setpoint"].high
 
 
-@pytest.mark.xfail(strict=True, reason="rollback_ignores_pending_fleet")
 async def test_previous_file_withdraws_a_pending_version(server, run_command, tmp_path):  # noqa: F811
     await server.operator.put("/v1/fleet", build_fleet(220))
     (tmp_path / "fleet.json").write_text(json.dumps(FLEET))
@@ -38,7 +37,6 @@ async def test_previous_file_withdraws_a_pending_version(server, run_command, tm
     assert "No difference to pending fleet version 3" in await run_command("fleet", "apply", "fleet.json")
 
 
-@pytest.mark.xfail(strict=True, reason="pending_fleet_change_lost")
 async def test_pending_change_is_reviewed_before_it_is_undone(server, run_command, tmp_path):  # noqa: F811
     await server.operator.put("/v1/fleet", build_fleet(20))
     with pytest.raises(ApiError, match="expected_version is 1"):

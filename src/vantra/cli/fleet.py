@@ -21,7 +21,7 @@ async def apply_fleet(
         bool, typer.Option("--yes", "-y", help="Remove loops, widen pushes and loosen limits without asking.")
     ] = False,
 ) -> None:
-    """Show the difference to the cluster's fleet, and apply it."""
+    """Show the difference to the cluster's newest fleet version, and apply it."""
     import msgspec
 
     from vantra.fleet.loading import load_fleet
@@ -43,11 +43,17 @@ async def apply_fleet(
             "and their verdicts from the live map"
         )
     if preview["version"] and preview["difference"]["changes"] and not yes:
-        risks += list_risky_changes(msgspec.convert(await session.client.get("/v1/fleet"), Fleet), fleet)
+        old_fleet = await _fetch_fleet(session, preview["is_pending"])
+        risks += list_risky_changes(msgspec.convert(old_fleet, Fleet), fleet)
     if risks and not yes:
         _confirm_risks(risks)
     update = await session.client.put("/v1/fleet", body, expected_version=preview["version"])
     session.print_result(update, _print_update)
+
+
+async def _fetch_fleet(session: Session, is_newest: bool) -> Any:
+    """Nodes of earlier releases refuse the parameter `newest`, so it is sent only if it is set."""
+    return await session.client.get("/v1/fleet", newest=is_newest or None)
 
 
 def _confirm_risks(risks: list[str]) -> None:
@@ -64,9 +70,12 @@ def _print_difference(update: dict[str, Any]) -> None:
     from vantra.fleet.difference import FleetDifference, format_difference
 
     difference = msgspec.convert(update["difference"], FleetDifference)
+    version = f"{'pending ' * update['is_pending']}fleet version {update['version']}"
     if difference.is_empty:
-        print(f"No difference to fleet version {update['version']}.")
+        print(f"No difference to {version}.")
         return
+    if update["is_pending"]:
+        print(f"Difference to {version}, which this one replaces:")
     print("\n".join(map(escape_text, format_difference(difference))))
     print(
         f"\nLoops: {len(difference.added_loops)} added, {len(difference.changed_loops)} changed, "
@@ -80,9 +89,12 @@ def _print_update(update: dict[str, Any]) -> None:
     print(f"Saved fleet version {update['version']}.{note}")
 
 
-async def show_fleet(session: Session) -> None:
+async def show_fleet(
+    session: Session,
+    newest: Annotated[bool, typer.Option("--newest", help="Print the pending version, if any.")] = False,
+) -> None:
     """Print the fleet in force as JSON, which `vantra fleet apply` accepts."""
-    print_json(await session.client.get("/v1/fleet"))
+    print_json(await _fetch_fleet(session, newest))
 
 
 async def list_loops(

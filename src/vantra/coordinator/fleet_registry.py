@@ -15,7 +15,7 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
 from vantra.store.fleets import FLEET_HEAD_KEY, HEAD_CODEC, FleetHead, FleetRecord, FleetRepository
-from vantra.store.interface import Compare, Store, StoreError
+from vantra.store.interface import CompactedError, Compare, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 
 ACTIVATION_TIMEOUT_SECONDS = 5.0
@@ -86,26 +86,46 @@ class FleetRegistry(Observable[[]]):
                     fleet = self._versions[version] = await self._run_blocking(FleetVersion, version, record)
         return fleet
 
+    async def load_newest_fleet(self) -> Fleet:
+        """Return the pending fleet, or else the one in force."""
+        return (await self._load_newest())[2]
+
+    async def _load_newest(self) -> tuple[FleetHead, Compare, Fleet]:
+        while True:
+            head, guard = await self.repository.load_head()
+            current = await self.resolve_head(head, guard)
+            if not head.pending_version:
+                return head, guard, current.record.fleet
+            try:
+                fleet = await self.repository.load_pending()
+            except CompactedError:
+                if (await self.repository.load_head())[1] == guard:
+                    raise
+            else:
+                if (await self.repository.load_head())[1] == guard:
+                    return head, guard, fleet
+
     async def apply_fleet(
         self, fleet: Fleet, dry_run: bool = False, expected_version: int | None = None, actor: str = ""
     ) -> FleetUpdate:
         """Save the validated `fleet` as the next version, which replaces any pending one.
 
+        The difference and `expected_version` refer to the newest saved version, pending or not.
         The first version takes effect at once. The leader activates a later one when the affected leases
         have closed; the result has `is_pending` if that takes more than `ACTIVATION_TIMEOUT_SECONDS`.
         """
         while True:
-            head, guard = await self.repository.load_head()
-            current = await self.resolve_head(head, guard)
-            if expected_version not in (None, head.version):
+            head, guard, old_fleet = await self._load_newest()
+            version = max(head.version, head.pending_version)
+            if expected_version not in (None, version):
+                state = ", which is pending" if head.pending_version else ""
                 raise ConflictError(
-                    f"expected_version is {expected_version}, but the fleet is at version {head.version}"
+                    f"expected_version is {expected_version}, but the fleet is at version {version}{state}"
                 )
-            old_fleet = current.record.fleet if head.version else None
             difference = await self._run_blocking(compute_difference, old_fleet, fleet)
-            if dry_run or (difference.is_empty and not head.pending_version):
-                return FleetUpdate(head.version, difference)
-            version = max(head.version, head.pending_version) + 1
+            if dry_run or difference.is_empty:
+                return FleetUpdate(version, difference, bool(head.pending_version))
+            version += 1
             detail = (
                 f"{len(difference.added_loops)} loops added, {len(difference.removed_loops)} removed, "
                 f"{len(difference.changes)} fields changed"

@@ -19,17 +19,22 @@ class FleetQuery(Input, frozen=True):
     expected_version: Annotated[int, msgspec.Meta(ge=0)] | None = None
 
 
+class FleetSelection(Input, frozen=True):
+    newest: bool = False
+
+
 @routes.register_route("GET", "/v1/fleet", READERS)
-async def get_fleet(context: RequestContext) -> Fleet:
-    """Get the fleet in force."""
-    return (await context.coordinator.fleets.load_current()).topology.fleet
+async def get_fleet(context: RequestContext, query: FleetSelection) -> Fleet:
+    """Get the fleet in force, or with `newest` the pending version if there is one."""
+    fleets = context.coordinator.fleets
+    return await fleets.load_newest_fleet() if query.newest else (await fleets.load_current()).topology.fleet
 
 
 @routes.register_route(
     "PUT", "/v1/fleet", OPERATORS, request_media_types=("application/json", "application/yaml")
 )
 async def apply_fleet(context: RequestContext, query: FleetQuery) -> FleetUpdate:
-    """Replace the fleet with the JSON or YAML body, and return the difference.
+    """Replace the fleet with the JSON or YAML body, and return its difference to the newest saved version.
 
     `dry_run` changes nothing. Its `version`, passed as `expected_version`, applies exactly that difference.
     """
