@@ -75,7 +75,7 @@ def diagnose_response(
         effects,
     )
     summaries = {"c": ChannelSummary(1.0, MIN_EFFECT, NO_LAG)}
-    case = Case(sender, [verdict], list_targets(topology, verdict, {}, summaries, tolerances), tolerances)
+    case = Case(sender, [verdict], list_targets(topology, verdict, {}, summaries, tolerances))
     planner, recordings, experiments = DiagnosisPlanner(topology), [], []
     while (assessment := Assessment(case, recordings, 1.0)).requests:
         round_id = len(recordings) + 1

@@ -23,7 +23,6 @@ async def pause_with_evidence(plant, receiver):
     return sweep
 
 
-@pytest.mark.xfail(strict=True, reason="unit_change_clears_coupling")
 def test_readings_in_the_old_unit_clear_no_coupling():
     plant = ChangingPlant()
     plant.effects["first"], plant.scales["first"] = (lambda load: 0.0), 1000.0
@@ -43,7 +42,6 @@ def test_readings_in_the_old_unit_clear_no_coupling():
         assert verdict.effects[0].min_effect == pytest.approx(2, rel=0.3)
 
 
-@pytest.mark.xfail(strict=True, reason="unit_change_clears_coupling")
 def test_effect_in_the_old_unit_does_not_size_the_next_sweep():
     plant = ChangingPlant()
 
@@ -57,7 +55,6 @@ def test_effect_in_the_old_unit_does_not_size_the_next_sweep():
         assert (pair.status, pair.reason, pair.verdict.is_outdated) == ("uncoupled", None, False)
 
 
-@pytest.mark.xfail(strict=True, reason="automatic_retest_ignores_fleet_change")
 def test_automatic_retest_measures_a_widened_range_afresh():
     plant = ChangingPlant()
     plant.effects["first"] = lambda load: GAIN * max(0.0, load - 1.5)

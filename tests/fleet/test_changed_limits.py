@@ -18,7 +18,6 @@ def plant():
     return ChangingPlant()
 
 
-@pytest.mark.xfail(strict=True, reason="goal_change_keeps_limits")
 def test_reversed_goal_outdates_the_limit_and_restores_the_alert(plant):
     @plant.run_script
     async def run_test():
@@ -34,7 +33,6 @@ def test_reversed_goal_outdates_the_limit_and_restores_the_alert(plant):
         assert (plant.get_range(), (await plant.get_limit()).is_outdated) == ((SAFE_LOW, 1), False)
 
 
-@pytest.mark.xfail(strict=True, reason="new_harm_side_keeps_limits_current")
 @pytest.mark.parametrize(
     ("before", "after", "expected_range"),
     [
@@ -59,7 +57,6 @@ def test_harm_that_changes_on_one_side_outdates_the_limit(plant, before, after, 
         assert plant.get_range() == expected_range
 
 
-@pytest.mark.xfail(strict=True, reason="diagnosis_drops_reconfigured_receiver")
 @pytest.mark.parametrize("cause", ["outdated", "excluded", "unconfirmed"])
 def test_new_diagnosis_keeps_protecting_a_receiver_that_it_cannot_measure(plant, cause):
     plant.effects["second"] = lambda load: -GAIN * load
@@ -105,7 +102,6 @@ def test_new_diagnosis_widens_the_range_once_the_coupling_is_resolved(plant):
         assert plant.get_range() == FULL_RANGE
 
 
-@pytest.mark.xfail(strict=True, reason="provisional_verdict_complete_limit")
 def test_limit_from_a_provisional_verdict_is_incomplete(plant):
     plant.add_slow_channel("first")
 
@@ -122,7 +118,6 @@ def test_limit_from_a_provisional_verdict_is_incomplete(plant):
         assert (limit.high < 0.2, limit.incomplete_receivers.get("first")) == (True, "undecided")
 
 
-@pytest.mark.xfail(strict=True, reason="unit_change_keeps_tolerance")
 def test_tolerance_applies_only_in_the_unit_in_which_it_was_given(plant):
     plant.effects["second"] = lambda load: -GAIN * load
     for receiver in plant.scales:
@@ -139,7 +134,6 @@ def test_tolerance_applies_only_in_the_unit_in_which_it_was_given(plant):
         assert plant.get_range() == (pytest.approx(-0.4, abs=0.06), SAFE_HIGH)
 
 
-@pytest.mark.xfail(strict=True, reason="range_withdrawn_without_resolution")
 def test_clearance_at_a_reduced_amplitude_keeps_the_range(plant):
     plant.effects["first"] = lambda load: 100 * max(0.0, load - 0.6)
 
@@ -155,7 +149,6 @@ def test_clearance_at_a_reduced_amplitude_keeps_the_range(plant):
         assert plant.get_range() == (-1, pytest.approx(0.6, abs=0.05))
 
 
-@pytest.mark.xfail(strict=True, reason="added_parameter_withdraws_range")
 def test_only_its_own_neutral_ends_the_range_of_a_parameter(plant):
     parameters = plant.loops["sender"]["parameters"]
 
@@ -169,7 +162,6 @@ def test_only_its_own_neutral_ends_the_range_of_a_parameter(plant):
             assert (plant.get_range(), await plant.list_alerts()) == ((-1, SAFE_HIGH), FIRST_ALERT)
 
 
-@pytest.mark.xfail(strict=True, reason="limit_complete_despite_outdated_verdict")
 def test_limit_is_incomplete_while_a_clearance_is_outdated(plant):
     @plant.run_script
     async def run_test():
@@ -182,7 +174,6 @@ def test_limit_is_incomplete_while_a_clearance_is_outdated(plant):
         assert (await plant.get_limit()).is_complete
 
 
-@pytest.mark.xfail(strict=True, reason="renamed_parameter_silences_alert")
 def test_renamed_parameter_restores_the_alert(plant):
     @plant.run_script
     async def run_test():
@@ -202,7 +193,6 @@ def test_recommended_range_in_the_fleet_file_restores_no_alert(plant):
         assert (plant.get_range(), await plant.list_alerts()) == ((-1, SAFE_HIGH), [])
 
 
-@pytest.mark.xfail(strict=True, reason="unit_change_ends_alert")
 @pytest.mark.parametrize(("unit", "scale"), [("W", 1000.0), ("MW", 0.001)])
 def test_new_unit_changes_neither_the_alert_nor_the_coupling(plant, unit, scale):
     plant.get_channel("first")["min_effect_absolute"] = 2
@@ -220,7 +210,6 @@ def test_new_unit_changes_neither_the_alert_nor_the_coupling(plant, unit, scale)
         assert (await plant.list_alerts(), await plant.count_changes()) == (FIRST_ALERT, {})
 
 
-@pytest.mark.xfail(strict=True, reason="deleted_range_stays_in_agent")
 @pytest.mark.parametrize(("neutral", "expected_range"), [(0, (-1, SAFE_HIGH)), (0.5, FULL_RANGE)])
 def test_range_of_a_loop_that_returns_to_the_fleet_depends_on_its_neutral(plant, neutral, expected_range):
     @plant.run_script

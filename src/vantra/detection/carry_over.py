@@ -1,9 +1,8 @@
 """Which unfinished pairs a sweep takes over from earlier ones, and which of those keep their evidence."""
 
 import math
-from collections.abc import Collection
 
-from vantra.detection.evidence import Evidence, decode_evidence, store_evidence
+from vantra.detection.evidence import Evidence
 from vantra.protocol.reasons import UNFINISHED_REASONS
 from vantra.protocol.verdicts import DAY_SECONDS, ReceiverState
 
@@ -34,12 +33,3 @@ def select_usable_pairs(
         and time - start < MAX_EVIDENCE_AGE_SECONDS
         and decided_at.get(sender, -math.inf) <= start
     }
-
-
-def expire_evidence(state: ReceiverState, senders: Collection[str]) -> ReceiverState:
-    """Keep later sweeps from using the evidence of unfinished pairs with `senders`, whose loops changed."""
-    if not (expired := [x for x in senders if state.undecided.get(x) in UNFINISHED_REASONS]):
-        return state
-    evidence = decode_evidence(state)
-    evidence.carried_since.update(dict.fromkeys(expired, -math.inf))
-    return store_evidence(state, evidence)

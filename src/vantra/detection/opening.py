@@ -67,9 +67,13 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
     )
 
 
-def _expect_effects(channel: ChannelState, sender: int, verdict: Verdict | None, is_open: bool) -> None:
-    """Carry the effects of the pair's verdict into tests that have no readings."""
-    effects = [x for x in verdict.list_effects() if x.channel == channel.model.id] if verdict else []
+def _expect_effects(
+    topology: Topology, channel: ChannelState, sender: int, verdict: Verdict | None, is_open: bool
+) -> None:
+    """Carry the effects of the pair's verdict into tests that have no readings, unless their unit is old."""
+    effects = []
+    if verdict and channel.model.id not in topology.find_old_units(verdict.receiver, verdict.decided_at):
+        effects = [x for x in verdict.list_effects() if x.channel == channel.model.id]
     neighbors = channel.model.neighbors
     if not effects and sender not in neighbors:
         return
@@ -238,7 +242,9 @@ def rebuild_evidence(
     ledger = Ledger(topology, state, evidence)
     for channel_state in ledger.channels:
         for sender in sorted(restarted if channel_state.model.id in old_channel_ids else uncleared):
-            _expect_effects(channel_state, indexes[sender], verdicts.get(sender), sender in restarted)
+            _expect_effects(
+                topology, channel_state, indexes[sender], verdicts.get(sender), sender in restarted
+            )
         if channel_state.model.segments:
             channel_state.reset_tests(np.isin(channel_state.tests["sender"], [indexes[x] for x in restarted]))
     for sender in opened & usable.keys():

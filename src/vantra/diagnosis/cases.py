@@ -49,18 +49,10 @@ class Target(NamedTuple):
 
 
 class Case:
-    def __init__(
-        self,
-        sender: Loop,
-        verdicts: Sequence[Verdict],
-        targets: Sequence[Target],
-        tolerances: Sequence[Tolerance] = (),
-    ) -> None:
+    def __init__(self, sender: Loop, verdicts: Sequence[Verdict], targets: Sequence[Target]) -> None:
         self.sender = sender
         self.verdicts = verdicts
         self.targets = targets
-        receivers = {None, *(verdict.receiver for verdict in verdicts)}
-        self.tolerances = {(x.receiver, x.channel): x for x in tolerances if x.receiver in receivers}
         self.probes = list_probe_directions(sender)
         # No push goes to a side that the loop's probes leave out.
         self.sides: list[Direction] = sorted({side for probe in self.probes for side in split_sides(probe)})

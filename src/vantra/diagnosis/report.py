@@ -27,6 +27,7 @@ from vantra.protocol.diagnoses import (
     ResponseCurve,
     SideResponse,
     SustainedCheck,
+    list_provisional_receivers,
 )
 from vantra.protocol.verdicts import UndecidedReason
 
@@ -65,10 +66,11 @@ def build_diagnosis(
         assessment.max_level / MAX_LEVEL,
         tuple(_describe_limit(assessment, name) for name in case.sender.parameters) if measured else (),
         tuple(_describe_channel(assessment, target) for target in measured),
-        tuple(case.tolerances.values()),
+        (),
         tuple(sorted(receivers)),
         {x.receiver: SHORTENED_REASON for x in shortened}
         | {x.receiver: UndecidedReason.INCONCLUSIVE.value for x in inconclusive}
+        | list_provisional_receivers(case.verdicts)
         | dict.fromkeys(sorted(missing), UndecidedReason.MISSING_READINGS.value)
         | dict(abandoned),
         tuple(case.verdicts),

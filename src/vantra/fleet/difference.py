@@ -6,6 +6,7 @@ from typing import Any, Literal
 import msgspec
 
 from vantra.fleet.model import Fleet, Loop, Settings
+from vantra.fleet.topology import Topology
 
 
 class FieldChange(msgspec.Struct, frozen=True):
@@ -127,18 +128,29 @@ def _describe_sender(loop: Loop) -> tuple[object, ...]:
     return set(loop.resources), loop.get_neutral_values(), push_values
 
 
-def _describe_receiver(loop: Loop, settings: Settings) -> tuple[object, ...]:
-    """Return what determines the meaning of the loop's readings and of its uncoupled verdicts."""
-    channels = [
+def _describe_receiver(loop: Loop, settings: Settings) -> list[tuple[str, object]]:
+    """Return, by channel, what determines the meaning of its readings and of its uncoupled verdicts."""
+    return [
         (
             channel.id,
-            channel.unit,
-            set(loop.get_channel_resources(channel)),
-            channel.lag_seconds,
-            channel.max_lag_seconds,
-            channel.min_effect_absolute,
-            settings.min_effect if channel.min_effect_absolute is None else None,
+            (
+                channel.unit,
+                set(loop.get_channel_resources(channel)),
+                channel.lag_seconds,
+                channel.max_lag_seconds,
+                channel.min_effect_absolute,
+                settings.min_effect if channel.min_effect_absolute is None else None,
+                loop.get_neutral_values(),
+                loop.get_trial_seconds(settings),
+            ),
         )
         for channel in loop.channels
     ]
-    return channels, loop.get_neutral_values(), loop.get_trial_seconds(settings)
+
+
+def list_unchanged_channels(old: Topology, new: Topology, loop_id: str) -> set[str]:
+    """Return the channels whose readings mean the same in both fleets."""
+    if loop_id not in old.loops:
+        return set()
+    before, after = (_describe_receiver(x.loops[loop_id], x.settings) for x in (old, new))
+    return {entry[0] for entry in after if entry in before}

@@ -1,12 +1,26 @@
 """Indexes over a validated fleet: which loop can reach which."""
 
+from collections.abc import Mapping, Sequence
+
+import msgspec
+
 from vantra.fleet.model import Fleet, Loop
+
+
+class UnitChange(msgspec.Struct, frozen=True, array_like=True):
+    """A channel had `old_unit` until `time`, when it got another or left the fleet."""
+
+    channel: str
+    old_unit: str
+    time: float
 
 
 class Topology:
     """An immutable view of one fleet version. Sequences of loop ids are sorted."""
 
-    def __init__(self, fleet: Fleet) -> None:
+    def __init__(self, fleet: Fleet, unit_changes: Mapping[str, Sequence[UnitChange]] | None = None) -> None:
+        """`unit_changes` are those of earlier fleet versions, by loop id and the oldest first."""
+        self._unit_changes = unit_changes or {}
         self.fleet = fleet
         self.settings = fleet.settings
         self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
@@ -23,6 +37,14 @@ class Topology:
         for group in fleet.settings.exclusion_groups:
             for resource in group:
                 self._groups_by_resource.setdefault(resource, []).append("group:" + "+".join(sorted(group)))
+
+    def find_old_units(self, loop_id: str, time: float) -> dict[str, str]:
+        """Return the unit at `time` of each channel that has another one in this fleet, or is absent."""
+        if not (changes := self._unit_changes.get(loop_id)):
+            return {}
+        units = {x.channel: x.old_unit for x in reversed(changes) if time <= x.time}
+        current = {channel.id: channel.unit for channel in self.loops[loop_id].channels}
+        return {channel: unit for channel, unit in units.items() if current.get(channel) != unit}
 
     def list_observed_resources(self, loop_id: str) -> list[str]:
         """Return the resources that reach at least one channel of the loop."""

@@ -4,6 +4,7 @@ Times are service time. Values are in the parameter's unit, and effects in the c
 against the channel's goal; on a channel without a goal, it is the effect's size.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
@@ -14,9 +15,9 @@ from vantra.protocol.verdicts import Verdict
 OPERATION_ROUND_ID = 0
 OUTDATED_AGENT_REASON = "outdated_agent"  # The sender's agent, or its node, cannot push explicit values.
 SHORTENED_REASON = "shortened"  # A sustained check was too short to rule out a slow part.
-# These two are derived when a result is read, and never stored.
+# These two are also derived when a result is read.
 NOT_SUSTAINED_REASON = "not_sustained"  # The result is from a release that made no sustained check.
-UNDECIDED_REASON = "undecided"  # The pair has no verdict, so the diagnosis did not measure it.
+UNDECIDED_REASON = "undecided"  # The pair has no current, final verdict to diagnose.
 
 Moment = Literal["mean", "variance"]
 UnmeasuredReason = Literal["not_diagnosed", "diagnosis_running", "incomplete", "no_trials"]
@@ -178,6 +179,21 @@ class DiagnosisRecord(Diagnosis, frozen=True):
     verdicts: tuple[Verdict, ...]
     # The length of the shortest sustained check: 0 without any, and None in results of earlier releases.
     sustained_seconds: float | None = None
+    fleet_version: int = 0  # Whose goals the limits follow; 0 if not recorded.
+    # When each of `tolerances` was given, which determines its unit. Empty if not recorded.
+    tolerance_times: tuple[float, ...] = ()
+
+    def list_incomplete_receivers(self) -> dict[str, str]:
+        """Return the reason for each of `receivers` that the limits may not protect."""
+        reasons = dict.fromkeys(
+            self.receivers if self.sustained_seconds is None else (), NOT_SUSTAINED_REASON
+        )
+        return reasons | list_provisional_receivers(self.verdicts) | self.incomplete_receivers
+
+
+def list_provisional_receivers(verdicts: Iterable[Verdict]) -> dict[str, str]:
+    """A provisional verdict may lack a harmed channel, which a diagnosis then does not measure."""
+    return {verdict.receiver: UNDECIDED_REASON for verdict in verdicts if verdict.is_provisional}
 
 
 class ChannelHarm(msgspec.Struct, frozen=True):

@@ -10,7 +10,7 @@ diagnosis/schedule             the `DiagnosisSchedule`
 """
 
 import zlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Collection, Sequence
 from urllib.parse import quote
 
 import msgspec
@@ -61,6 +61,11 @@ def decode_removed_harms(value: bytes) -> list[RemovedHarm]:
     return _REMOVED_CODEC.decode(value)
 
 
+def _build_removed_write(sender: str, harms: list[RemovedHarm]) -> Put | Delete:
+    key = REMOVED_PREFIX + sender
+    return Put(key, _REMOVED_CODEC.encode(harms)) if harms else Delete(key)
+
+
 def _get_recording_prefix(sweep_id: int, sender: str) -> str:
     return f"{_WORK_PREFIX}{sweep_id}/recording/{quote(sender, safe='')}/"
 
@@ -93,8 +98,12 @@ class DiagnosisRepository:
         previous: DiagnosisRecord | None,
         is_saved: bool,
         compares: Sequence[Compare],
+        bounded_receivers: Collection[str] = (),
     ) -> PairCounts | None:
-        """Delete the sender's recordings and, if `is_saved`, replace `previous` with `diagnosis` (P4)."""
+        """Delete the sender's recordings and, if `is_saved`, replace `previous` with `diagnosis` (P4).
+
+        Harms that `previous` has shown as removed then stay so only for `bounded_receivers`.
+        """
         sender, incomplete_count = diagnosis.sender, len(diagnosis.incomplete_receivers)
         counts = PairCounts(len(diagnosis.verdicts) - incomplete_count, incomplete_count)
         finished_key = _get_finished_prefix(diagnosis.sweep_id) + sender
@@ -112,7 +121,10 @@ class DiagnosisRepository:
                 f"cannot replace that of sweep {previous.sweep_id} with token {previous.token}"
             )
         summary = compress_value(_DIAGNOSIS_CODEC.encode(msgspec.structs.replace(diagnosis, channels=())))
-        operations.append(Put(SUMMARY_PREFIX + sender, summary))
+        removed = [
+            x for x in await self.load_removed_harms(sender) if x.verdict.receiver in bounded_receivers
+        ]
+        operations += Put(SUMMARY_PREFIX + sender, summary), _build_removed_write(sender, removed)
         key, value = _RESULT_PREFIX + sender, _DIAGNOSIS_CODEC.encode(diagnosis)
         return counts if await save_chunked(self._store, key, value, compares, operations) else None
 
@@ -164,10 +176,7 @@ class DiagnosisRepository:
             Put(key, _DRIFT_CODEC.encode(drifted_harms)) if drifted_harms else Delete(key),
         ]
         if removed_harms is not None:
-            key = REMOVED_PREFIX + operation.sender
-            operations.append(
-                Put(key, _REMOVED_CODEC.encode(removed_harms)) if removed_harms else Delete(key)
-            )
+            operations.append(_build_removed_write(operation.sender, removed_harms))
         return await self._store.commit(compares, operations)
 
     async def load_removed_harms(self, sender: str | None = None) -> list[RemovedHarm]:

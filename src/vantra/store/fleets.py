@@ -1,11 +1,14 @@
 """Immutable fleet versions, and the head record that says which is in force."""
 
+import math
 from collections.abc import Collection, Sequence
 
 import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.model import Fleet
+from vantra.fleet.topology import UnitChange
+from vantra.protocol.verdicts import Verdict
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import CompactedError, Compare, Entry, Put, Store
@@ -30,6 +33,26 @@ class FleetRecord(msgspec.Struct, frozen=True):
     # By loop id, the service time of the last change that invalidated its verdicts in that role.
     sender_change_times: dict[str, float] = {}
     receiver_change_times: dict[str, float] = {}
+    # By loop id, the last fleet version that changed a channel's goal.
+    goal_change_versions: dict[str, int] = {}
+    unit_changes: dict[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
+
+    def get_change_time(self, sender: str, receiver: str) -> float:
+        return max(
+            self.sender_change_times.get(sender, -math.inf),
+            self.receiver_change_times.get(receiver, -math.inf),
+        )
+
+    def is_verdict_outdated(self, verdict: Verdict) -> bool:
+        """Return whether the verdict was measured under another configuration of one of its loops."""
+        return verdict.decided_at <= self.get_change_time(verdict.sender, verdict.receiver)
+
+    def is_sender_outdated(self, verdict: Verdict) -> bool:
+        """Return whether the verdict's probes may stand for other pushes than the sender's current ones."""
+        return verdict.decided_at <= self.sender_change_times.get(verdict.sender, -math.inf)
+
+    def is_receiver_outdated(self, verdict: Verdict) -> bool:
+        return verdict.decided_at <= self.receiver_change_times.get(verdict.receiver, -math.inf)
 
 
 HEAD_CODEC = Codec(FleetHead)

@@ -6,6 +6,7 @@
   it, when the pair or the channel leaves the fleet, or when a new goal makes the effect harmless.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
   last significant one, so small steps add up.
+- Sizes in different units are not compared: the first verdict in a new unit is the new reference.
 - A drift alert fires while the diagnosis reports the drift.
 """
 
@@ -17,6 +18,7 @@ from vantra.coordinator.maps.change_rules import list_effect_changes
 from vantra.coordinator.maps.effects import (
     MARGIN_STANDARD_ERRORS,
     find_channel,
+    find_receiver,
     is_above_min_effect,
     is_effect_harmful,
 )
@@ -72,7 +74,8 @@ def _iterate_coupling_alerts(
     removed_harms: Collection[EffectKey],
     now: float,
 ) -> Iterator[Alert]:
-    receiver = topology.loops[verdict.receiver]
+    channel_ids = {channel.id for channel in topology.loops[verdict.receiver].channels}
+    receiver = find_receiver(topology, verdict)
     effects = sorted(verdict.list_effects(), key=lambda effect: abs(effect.effect))
     largest_harms = {(x.channel, x.moment): x for x in effects if is_effect_harmful(receiver, x)}
     firing = {
@@ -86,8 +89,11 @@ def _iterate_coupling_alerts(
     measured_channels = {x.identity.channel for x in alerts} | {x.channel for x in verdict.earlier_bounds}
     for key in references | largest_harms:
         channel, harm, reference = find_channel(receiver, key[0]), largest_harms.get(key), references.get(key)
-        change = _find_change(topology, reference, verdict, harm) if reference else None
-        if change == "resolved" or key in removed_harms or channel not in receiver.channels:
+        change, alert = None, firing.get((AlertKind.COUPLING, *key))
+        is_converted = alert is not None and alert.unit != channel.unit
+        if reference:
+            change = _find_change(topology, reference, verdict, harm, is_converted)
+        if change == "resolved" or key in removed_harms or channel.id not in channel_ids:
             continue
         if not reference:
             margin = MARGIN_STANDARD_ERRORS * (verdict.is_provisional or key[0] in measured_channels)
@@ -97,6 +103,7 @@ def _iterate_coupling_alerts(
             continue
         identity = _build_identity(topology, AlertKind.COUPLING, verdict, *key)
         size = harm.effect if harm else firing[AlertKind.COUPLING, *key].size
+        unit = channel.unit if harm else firing[AlertKind.COUPLING, *key].unit
         if change == "grown":
             growth_identity = replace(identity, kind=AlertKind.GROWTH, verdict_version=verdict.version)
             yield Alert(
@@ -114,17 +121,26 @@ def _iterate_coupling_alerts(
                 unheld_loops=(),
                 evidence_spans=(),
             )
-        yield Alert(identity, channel.unit, size, now, reference=reference)
+        yield Alert(identity, unit, size, now, reference=reference)
 
 
-def _find_change(topology: Topology, reference: Verdict, verdict: Verdict, harm: Effect | None) -> str | None:
-    """Compare `harm`, which is the largest of `verdict` on its channel, with the effect of `reference`."""
+def _find_change(
+    topology: Topology, reference: Verdict, verdict: Verdict, harm: Effect | None, is_converted: bool
+) -> str | None:
+    """Compare `harm`, which is the largest of `verdict` on its channel, with the effect of `reference`.
+
+    If `is_converted`, the two have different units.
+    """
+    if harm and is_converted:
+        return "converted"
     if verdict.is_provisional:
         return None
     if harm and reference.is_provisional:
         return "refined"
     if not harm and verdict.effects and verdict.amplitude >= reference.amplitude:
         return "resolved"  # `effects` has every effect of at least `min_effect`.
+    if is_converted:  # A clearance rules out every effect of at least `min_effect`.
+        return "resolved" if verdict.amplitude >= reference.amplitude else None
     return next((x.kind for x in list_effect_changes(topology, reference, verdict) if x.before), None)
 
 

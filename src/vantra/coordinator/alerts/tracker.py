@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable, Mapping
 from msgspec.structs import replace
 
 from vantra.coordinator.alerts.rules import EffectKey, compute_alerts
-from vantra.coordinator.diagnosis.selection import is_verdict_current
+from vantra.coordinator.diagnosis.validity import are_curves_valid, is_harm_bounded
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshot, MapSnapshots
 from vantra.coordinator.tasks import wait_for_event
@@ -16,7 +16,13 @@ from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import ChannelHarm, RemovedHarm
 from vantra.protocol.verdicts import Verdict
 from vantra.store.alerts import Alert, AlertIdentity, Pair, load_alerts, save_alerts
-from vantra.store.diagnoses import REMOVED_PREFIX, DiagnosisRepository, decode_removed_harms
+from vantra.store.diagnoses import (
+    REMOVED_PREFIX,
+    SUMMARY_PREFIX,
+    DiagnosisRepository,
+    decode_removed_harms,
+    decode_summary,
+)
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import Mirror
 
@@ -44,7 +50,8 @@ class AlertTracker:
         self._rows: Mapping[str, Mapping[str, Verdict]] = {}
         self._drifted_pairs: set[Pair] = set()
         self._removed_harms = Mirror(store, REMOVED_PREFIX, decode_removed_harms, self._note_removal_change)
-        self._changed_pairs: set[Pair] = set()  # Their removed harms have changed since the last update.
+        self._summaries = Mirror(store, SUMMARY_PREFIX, bytes, self._note_diagnosis_change)
+        self._changed_pairs: set[Pair] = set()  # Their removed harms may have changed since the last update.
         # The destinations that have accepted a resolution, by its identity and time, until that is saved.
         self._deliveries: dict[tuple[AlertIdentity, float | None], set[int]] = {}
         self._has_deliveries = asyncio.Event()
@@ -77,17 +84,28 @@ class AlertTracker:
             (x.verdict.sender, x.verdict.receiver) for harms in harm_lists for x in harms or ()
         )
 
+    def _note_diagnosis_change(self, sender: str, *_summaries: bytes | None) -> None:
+        self._note_removal_change(sender, self._removed_harms.values.get(sender))
+
     def _list_removed_harms(self, fleet: FleetVersion, verdict: Verdict) -> list[EffectKey]:
+        summary = self._summaries.values.get(verdict.sender)
         return [
             (harm.channel, harm.moment)
             for harm in self._removed_harms.values.get(verdict.sender, ())
-            if harm.verdict.receiver == verdict.receiver and is_verdict_current(fleet, harm.verdict, verdict)
+            if harm.verdict.receiver == verdict.receiver
+            and (not summary or is_harm_bounded(fleet, decode_summary(summary), harm.verdict, verdict))
         ]
+
+    def _is_drift_valid(self, fleet: FleetVersion, harm: ChannelHarm) -> bool:
+        summary = self._summaries.values.get(harm.sender)
+        return not summary or are_curves_valid(fleet, decode_summary(summary), harm.receiver)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             group.create_task(self._removed_harms.run())
+            group.create_task(self._summaries.run())
             await self._removed_harms.wait_until_loaded()
+            await self._summaries.wait_until_loaded()
             await self._repeat_updates()
 
     async def _repeat_updates(self) -> None:
@@ -128,7 +146,7 @@ class AlertTracker:
                 verdict, harms, alerts = None, [], self.alerts.get(pair, ())
                 if is_candidate_pair(topology, *pair):
                     verdict = rows[pair[1]].get(pair[0]) if pair[1] in rows else None
-                    harms = drifts.get(pair, [])
+                    harms = [x for x in drifts.get(pair, ()) if self._is_drift_valid(snapshot.fleet, x)]
                     if verdict is None and any(x.reference and x.resolved_at is None for x in alerts):
                         verdict = await _load_verdict(snapshot, *pair)
                 removed = self._list_removed_harms(snapshot.fleet, verdict) if verdict else []

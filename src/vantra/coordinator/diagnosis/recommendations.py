@@ -5,16 +5,22 @@ import itertools
 import zlib
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from vantra.clock import sleep_for
+from vantra.coordinator.diagnosis.results import load_protected_verdicts
+from vantra.coordinator.diagnosis.validity import are_curves_valid, list_valid_limits
 from vantra.coordinator.errors import InvalidMessageError
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.diagnosis.operation import list_removed_harms, update_operation
 from vantra.fleet.topology import Topology
-from vantra.protocol.diagnoses import Diagnosis
+from vantra.protocol.diagnoses import DiagnosisRecord
 from vantra.protocol.messages import Recommendation
 from vantra.protocol.records import TrialLog
+from vantra.protocol.verdicts import Verdict
 from vantra.store.diagnoses import SUMMARY_PREFIX, DiagnosisRepository, decode_summary
 from vantra.store.interface import Store
 from vantra.store.mirror import RETRY_SECONDS, Mirror
@@ -57,9 +63,12 @@ class Recommendations:
     async def process_trial_log(self, loop_id: str, log: TrialLog) -> None:
         """Raises `InvalidMessageError` if `log` is invalid."""
         diagnosis, diagnosis_guard = await self._repository.load_diagnosis(loop_id)
-        topology, receivers = await self._list_coupled_receivers(diagnosis)
-        if diagnosis is None or (loop := topology.loops.get(loop_id)) is None:
+        if diagnosis is None:
             return
+        fleet, protected = await self._load_protected_verdicts(diagnosis)
+        if (loop := (topology := fleet.topology).loops.get(loop_id)) is None:
+            return
+        receivers = {x.receiver for x in protected if are_curves_valid(fleet, diagnosis, x.receiver)}
         trial_seconds = loop.get_trial_seconds(topology.settings)
         bounds = [0.0, *log.times, log.end, self._clock.get_time() + trial_seconds]
         if not all(a <= b for a, b in itertools.pairwise(bounds)):
@@ -67,7 +76,9 @@ class Recommendations:
         if any(len(positions) != len(log.times) for positions in log.positions.values()):
             raise InvalidMessageError(f"log.positions must have {len(log.times)} values for each parameter")
         previous, guard = await self._repository.load_operation(loop_id)
-        if operation := update_operation(diagnosis, previous, log, loop, trial_seconds):
+        if operation := update_operation(
+            _update_goals(topology, diagnosis), previous, log, loop, trial_seconds
+        ):
             drifted = [x for x in operation.harms if x.drifted_since and x.receiver in receivers]
             stored = await self._repository.load_removed_harms(loop_id)
             removed = [
@@ -86,34 +97,44 @@ class Recommendations:
                 self._deliver_ranges(summary, self._sessions[loop_id])
             )
 
-    async def _deliver_ranges(self, summary: Diagnosis, sessions: list[Send]) -> None:
-        ranges = {
-            x.parameter: (min(x.low, x.high), max(x.low, x.high)) for x in summary.limits if x.is_narrowed
-        }
+    async def _deliver_ranges(self, summary: DiagnosisRecord, sessions: list[Send]) -> None:
         # Sessions start together after a failover, and their reports should not.
         spread = 1 + zlib.crc32(summary.sender.encode()) / 2**33
         for count in itertools.count(1):
-            topology, receivers = await retry_store_errors(
-                lambda: self._list_coupled_receivers(summary), RETRY_SECONDS
+            fleet, protected = await retry_store_errors(
+                lambda: self._load_protected_verdicts(summary), RETRY_SECONDS
             )
-            if (loop := topology.loops.get(summary.sender)) is None:
+            if (loop := (topology := fleet.topology).loops.get(summary.sender)) is None:
                 return
+            ranges = {
+                x.parameter: (min(x.low, x.high), max(x.low, x.high))
+                for x in list_valid_limits(fleet, summary)
+                if x.is_narrowed and protected
+            }
             trial_seconds, now = loop.get_trial_seconds(topology.settings), self._clock.get_time()
             seconds = spread * max(
                 min(count * MIN_REPORT_TRIALS, MAX_REPORT_TRIALS) * trial_seconds,
                 REPORT_SECONDS_PER_LOOP * len(topology.loops) * self._clock.speed,
             )
             for send in tuple(sessions):
-                send(Recommendation(summary.sweep_id, ranges if receivers else {}, (now, now + seconds)))
+                send(Recommendation(summary.sweep_id, ranges, (now, now + seconds)))
             await sleep_for(self._clock, seconds + trial_seconds)
 
-    async def _list_coupled_receivers(self, diagnosis: Diagnosis | None) -> tuple[Topology, set[str]]:
-        """Return the receivers that the curves still describe. A new neutral leaves none."""
-        snapshot = await self._snapshots.open_couplings(None)
-        topology = snapshot.fleet.topology
-        if diagnosis is None or (loop := topology.loops.get(diagnosis.sender)) is None:
-            return topology, set()
-        if loop.get_neutral_values() != {limit.parameter: limit.neutral for limit in diagnosis.limits}:
-            return topology, set()
-        outgoing = snapshot.view_couplings().list_outgoing(loop.id, diagnosis.receivers)
-        return topology, {verdict.receiver for verdict in outgoing}
+    async def _load_protected_verdicts(
+        self, diagnosis: DiagnosisRecord
+    ) -> tuple[FleetVersion, list[Verdict]]:
+        snapshot = await self._snapshots.open_map(None)
+        return snapshot.fleet, await load_protected_verdicts(snapshot, diagnosis)
+
+
+def _update_goals(topology: Topology, diagnosis: DiagnosisRecord) -> DiagnosisRecord:
+    """A curve has the effect, so the harm can follow a goal that has changed since."""
+    goals = {
+        (loop.id, channel.id, "mean"): channel.goal
+        for loop in filter(None, map(topology.loops.get, diagnosis.receivers))
+        for channel in loop.channels
+    }
+    channels = (
+        replace(x, goal=goals.get((x.receiver, x.channel, x.moment), x.goal)) for x in diagnosis.channels
+    )
+    return replace(diagnosis, channels=tuple(channels))

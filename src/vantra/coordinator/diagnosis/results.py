@@ -1,15 +1,16 @@
 """Reads saved diagnoses against the current map, which decides whether they are complete and current."""
 
+import math
 from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 import msgspec
 
-from vantra.coordinator.diagnosis.selection import Couplings, is_outdated, may_harm
+from vantra.coordinator.diagnosis.selection import Couplings
+from vantra.coordinator.diagnosis.validity import is_outdated, list_protected_verdicts, may_harm
 from vantra.coordinator.maps.snapshots import MapSnapshot
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import (
-    NOT_SUSTAINED_REASON,
     UNDECIDED_REASON,
     ChannelHarm,
     DiagnosisRecord,
@@ -19,6 +20,8 @@ from vantra.protocol.diagnoses import (
     UnmeasuredPair,
     UnmeasuredReason,
 )
+from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import PairStatus
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 
@@ -49,28 +52,46 @@ def list_running_pairs(
     }
 
 
-def list_incomplete_receivers(diagnosis: DiagnosisRecord) -> dict[str, str]:
-    """Return the reason for each of the diagnosis's own receivers that its limits may not protect."""
-    receivers = diagnosis.receivers if diagnosis.sustained_seconds is None else ()
-    return dict.fromkeys(receivers, NOT_SUSTAINED_REASON) | diagnosis.incomplete_receivers
+async def load_protected_verdicts(snapshot: MapSnapshot, diagnosis: DiagnosisRecord) -> list[Verdict]:
+    """Return the diagnosed couplings that are not resolved. `snapshot` is from `open_map`."""
+    view, sender = snapshot.view_couplings(), diagnosis.sender
+    pairs = [(sender, x) for x in diagnosis.receivers if sender not in view.get_row(x)]
+    clearances = {x.receiver: x for x in (await snapshot.load_clearances(pairs)).values()}
+    return list_protected_verdicts(snapshot.fleet, diagnosis, clearances)
 
 
 async def load_incomplete_receivers(
-    snapshot: MapSnapshot, diagnoses: Mapping[str, DiagnosisRecord]
+    snapshot: MapSnapshot, diagnoses: Mapping[str, DiagnosisRecord], sweeps: Iterable[Sweep]
 ) -> dict[str, dict[str, str]]:
     """Add, by sender, the receivers whose pair has no verdict that could rule out harm within the limits."""
-    topology = snapshot.fleet.topology
-    reasons = {sender: list_incomplete_receivers(diagnosis) for sender, diagnosis in diagnoses.items()}
+    topology, record = snapshot.fleet.topology, snapshot.fleet.record
+    reasons = {sender: diagnosis.list_incomplete_receivers() for sender, diagnosis in diagnoses.items()}
     resources = {resource for sender in diagnoses for resource in topology.loops[sender].resources}
     receivers = sorted({x for resource in resources for x in topology.receivers_by_resource[resource]})
+    # A finished full sweep leaves each pair with a verdict or a reason, so most verdicts need not be read.
+    measured_at = max(
+        (x.started_at for x in sweeps if x.kind == "full" and x.state is SweepState.COMPLETED),
+        default=-math.inf,
+    )
+    verdicts, unverified_pairs = [], []
     async for receiver, codes in snapshot.iterate_pair_codes(receivers):
+        row = snapshot.view_couplings().get_row(receiver)
         for sender in diagnoses.keys() & topology.list_senders(receiver):
-            status, _, reason = DECODED_PAIR_CODES[codes.get(sender, NOT_MEASURED_CODE)]
-            is_decided = status in (PairStatus.COUPLED, PairStatus.UNCOUPLED) or (
-                status is PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE and diagnoses[sender].amplitude < 1
+            if receiver in diagnoses[sender].receivers:
+                continue
+            status, is_open, reason = DECODED_PAIR_CODES[codes.get(sender, NOT_MEASURED_CODE)]
+            may_be_outdated = record.get_change_time(sender, receiver) > (
+                -math.inf if is_open else measured_at
             )
-            if (reason or not is_decided) and receiver not in diagnoses[sender].receivers:
+            if reason or status in (PairStatus.OPEN, PairStatus.NOT_MEASURED):
                 reasons[sender][receiver] = UNDECIDED_REASON
+            elif status is PairStatus.COUPLED:
+                verdicts.append(row[sender])
+            elif may_be_outdated or status is PairStatus.UNCOUPLED_AT_REDUCED_AMPLITUDE:
+                unverified_pairs.append((sender, receiver))
+    for x in (*verdicts, *(await snapshot.load_clearances(unverified_pairs)).values()):
+        if x.is_provisional or record.is_verdict_outdated(x) or x.amplitude < diagnoses[x.sender].amplitude:
+            reasons[x.sender][x.receiver] = UNDECIDED_REASON
     return reasons
 
 
@@ -84,7 +105,7 @@ def build_harm_report(
     rows, unmeasured_pairs, topology = [], [], couplings.fleet.topology
     for sender, outgoing in sorted(couplings.outgoing.items()):
         summary, operation = summaries.get(sender), operations.get(sender)
-        incomplete = list_incomplete_receivers(summary) if summary else {}
+        incomplete = summary.list_incomplete_receivers() if summary else {}
         sender_rows = []
         if summary and operation and operation.sweep_id == summary.sweep_id:
             receivers = {verdict.receiver for verdict in outgoing}
@@ -112,7 +133,7 @@ def _build_rows(
     topology: Topology, summary: DiagnosisRecord, harms: Iterable[ChannelHarm], is_outdated: bool
 ) -> list[HarmRow]:
     """An interrupted measurement can show harm, but not its absence."""
-    incomplete = list_incomplete_receivers(summary)
+    incomplete = summary.list_incomplete_receivers()
     return [
         HarmRow(
             **msgspec.structs.asdict(harm),

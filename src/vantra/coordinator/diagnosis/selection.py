@@ -1,11 +1,10 @@
-"""Pure rules: which couplings a request selects, and when a diagnosis is out of date."""
+"""Pure rules: which couplings a request selects."""
 
 import math
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 
+from vantra.coordinator.diagnosis.validity import is_outdated, may_harm, needs_retest
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.coordinator.maps.change_rules import list_effect_changes
-from vantra.coordinator.maps.effects import is_harmful
 from vantra.documents.errors import format_value
 from vantra.planning.sweeps.scope import get_loop
 from vantra.protocol.diagnoses import DiagnosisRecord, DiagnosisRequest
@@ -42,7 +41,7 @@ class Couplings:
             verdicts = [x for x in self.outgoing.get(sender, ()) if receiver in (None, x.receiver)]
             if not verdicts:
                 raise ConflictError(f"the map has no coupling from {name}")
-            if all(_needs_retest(self.fleet, verdict) for verdict in verdicts):
+            if all(needs_retest(self.fleet, verdict) for verdict in verdicts):
                 raise ConflictError(
                     f"{name} was measured before a fleet change or an upgrade: run 'vantra sweep retest'"
                 )
@@ -54,65 +53,15 @@ class Couplings:
         senders, pairs = set(request.senders), set(request.pairs)
         selected = {}
         for sender in sorted(senders.union(sender for sender, _ in pairs) or self.outgoing):
-            outgoing = [x for x in self.outgoing.get(sender, ()) if not _needs_retest(self.fleet, x)]
-            summary = summaries.get(sender)
-            if (
-                summary
-                and not summary.incomplete_receivers
-                and summary.sustained_seconds is not None
-                and not is_outdated(self.fleet, summary, outgoing)
+            outgoing, summary = self.outgoing.get(sender, []), summaries.get(sender)
+            if summary and not (
+                summary.list_incomplete_receivers() or is_outdated(self.fleet, summary, outgoing)
             ):
                 continue
             selected[sender] = [
                 x
                 for x in outgoing
-                if sender in senders or (sender, x.receiver) in pairs or may_harm(self.fleet, x)
+                if not needs_retest(self.fleet, x)
+                and (sender in senders or (sender, x.receiver) in pairs or may_harm(self.fleet, x))
             ]
         return {sender: verdicts for sender, verdicts in selected.items() if verdicts}
-
-
-def is_outdated(fleet: FleetVersion, diagnosis: DiagnosisRecord, outgoing: Sequence[Verdict]) -> bool:
-    """`outgoing` has the sender's current couplings."""
-    current = {verdict.receiver: verdict for verdict in outgoing}
-    for old in diagnosis.verdicts:
-        new = current.pop(old.receiver, None)
-        if new is None or _needs_retest(fleet, old):
-            return True
-        if new.version != old.version and list_effect_changes(fleet.topology, old, new):
-            return True
-    return any(may_harm(fleet, verdict) for verdict in current.values())
-
-
-def is_verdict_current(fleet: FleetVersion, diagnosed: Verdict, newest: Verdict) -> bool:
-    """Return whether curves that were measured for `diagnosed` still bound the harm of its pair.
-
-    A new range of the sender leaves them valid, because they are in the parameter's unit.
-    """
-    if diagnosed.decided_at <= fleet.record.receiver_change_times.get(diagnosed.receiver, -math.inf):
-        return False
-    return newest.version == diagnosed.version or not any(
-        change.kind in ("new", "grown") for change in list_effect_changes(fleet.topology, diagnosed, newest)
-    )
-
-
-def should_replace(
-    previous: DiagnosisRecord | None, is_previous_outdated: bool, diagnosis: DiagnosisRecord
-) -> bool:
-    """A diagnosis that was cut short does not replace a current one that protects more receivers."""
-    if previous is None or not previous.channels:
-        return previous is None or diagnosis.token >= previous.token
-    protected = set(previous.receivers) - previous.incomplete_receivers.keys()
-    has_loss = not is_previous_outdated and not protected.isdisjoint(diagnosis.incomplete_receivers)
-    return bool(diagnosis.channels) and not has_loss
-
-
-def may_harm(fleet: FleetVersion, verdict: Verdict) -> bool:
-    return is_harmful(fleet.topology, verdict) is not False
-
-
-def _needs_retest(fleet: FleetVersion, verdict: Verdict) -> bool:
-    """A verdict of format 1 has no `effects`, and its receiver no noise unit or lag."""
-    return not verdict.effects or verdict.decided_at <= max(
-        fleet.record.sender_change_times.get(verdict.sender, -math.inf),
-        fleet.record.receiver_change_times.get(verdict.receiver, -math.inf),
-    )

@@ -1,6 +1,7 @@
 """What an operator can do with diagnoses, on any node. A diagnosis runs as a sweep."""
 
 import itertools
+import math
 from collections.abc import Iterable
 from contextlib import aclosing, suppress
 
@@ -13,8 +14,12 @@ from vantra.coordinator.diagnosis.results import (
     build_harm_report,
     list_running_pairs,
     load_incomplete_receivers,
+    load_protected_verdicts,
 )
-from vantra.coordinator.diagnosis.selection import Couplings, is_outdated
+from vantra.coordinator.diagnosis.selection import Couplings
+from vantra.coordinator.diagnosis.succession import list_tolerances, select_tolerances
+from vantra.coordinator.diagnosis.validity import is_outdated
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.directory import resolve_name
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.safety.amplitudes import Amplitudes
@@ -35,8 +40,9 @@ from vantra.protocol.diagnoses import (
     LimitRow,
 )
 from vantra.protocol.sweeps import ConflictError, Sweep, SweepState
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.verdicts import DAY_SECONDS, Verdict
 from vantra.store.diagnoses import DiagnosisRepository, DiagnosisSchedule
+from vantra.store.history import RETAINED_FULL_SWEEPS
 from vantra.store.interface import Store
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
 from vantra.store.receivers import ReceiverRepository
@@ -46,12 +52,15 @@ RECEIVERS_PER_READ = 16
 # An estimate reads the measured lags of this many receivers, and takes the declared lags of the others.
 MAX_ESTIMATE_RECEIVERS = 512
 SCHEDULE_ACTOR = "schedule"
+# A loop that returns to the fleet finds its limits again, for as long as the maps are kept.
+ABSENT_RETENTION_SECONDS = RETAINED_FULL_SWEEPS * 7 * DAY_SECONDS
 
 
 def _approximate_channels(
-    topology: Topology, receiver: str, verdicts: Iterable[Verdict]
+    fleet: FleetVersion, receiver: str, verdicts: Iterable[Verdict]
 ) -> dict[str, ChannelSummary]:
     """A sweep measures an effect to about half of a noise unit."""
+    topology, verdicts = fleet.topology, (x for x in verdicts if not fleet.record.is_receiver_outdated(x))
     units = {x.channel: 2 * x.effect_error for verdict in verdicts for x in verdict.list_effects()}
     return {
         x.id: ChannelSummary(
@@ -85,7 +94,7 @@ class DiagnosisService:
     async def plan_diagnosis(self, request: DiagnosisRequest) -> DiagnosisPlan:
         couplings = await self._validate_request(request)
         topology = couplings.fleet.topology
-        cases = await self.load_cases(couplings, request, MAX_ESTIMATE_RECEIVERS)
+        cases = await self.load_cases(couplings, request, math.inf, MAX_ESTIMATE_RECEIVERS)
         amplitudes = {x.loop: x.amplitude for x in await self._amplitudes.list_amplitudes(topology)}
         return await self._run_blocking(estimate_diagnosis, topology, list(cases.values()), amplitudes)
 
@@ -94,6 +103,7 @@ class DiagnosisService:
         return await self._sweeps.start_diagnosis(request, actor)
 
     async def get_diagnosis(self, sender: str) -> DiagnosisView:
+        sweeps = await self._snapshots.list_sweeps()  # Before the map, which then has all of their results.
         snapshot = await self._snapshots.open_map(None)
         topology = snapshot.fleet.topology
         sender = resolve_name("loop", sender, topology.loops)
@@ -107,7 +117,8 @@ class DiagnosisService:
             return DiagnosisView(None, False, None, None, running_receivers)
         operation, _ = await self.repository.load_operation(sender)
         fields = {name: getattr(record, name) for name in Diagnosis.__struct_fields__}
-        fields["incomplete_receivers"] = (await load_incomplete_receivers(snapshot, {sender: record}))[sender]
+        incomplete = await load_incomplete_receivers(snapshot, {sender: record}, sweeps)
+        fields["incomplete_receivers"] = incomplete[sender]
         return DiagnosisView(
             Diagnosis(**fields),
             is_outdated(snapshot.fleet, record, outgoing),
@@ -121,7 +132,8 @@ class DiagnosisService:
 
         With `loop`, return those that it has or that protect it.
         """
-        couplings, snapshot = await self.load_couplings(), await self._snapshots.open_map(None)
+        sweeps, snapshot = await self._snapshots.list_sweeps(), await self._snapshots.open_map(None)
+        couplings = await self._run_blocking(Couplings, snapshot.fleet, snapshot.view_couplings().copy_rows())
         loops = snapshot.fleet.topology.loops
         loop = loop and resolve_name("loop", loop, loops)
         summaries = {
@@ -129,7 +141,7 @@ class DiagnosisService:
             async for x in self.repository.iterate_summaries()
             if x.sender in loops and (not loop or loop in (x.sender, *x.receivers))
         }
-        incomplete, rows = await load_incomplete_receivers(snapshot, summaries), []
+        incomplete, rows = await load_incomplete_receivers(snapshot, summaries, sweeps), []
         for sender, summary in summaries.items():
             outdated = is_outdated(couplings.fleet, summary, couplings.outgoing.get(sender, ()))
             rows += [
@@ -185,8 +197,15 @@ class DiagnosisService:
         snapshot = await self._snapshots.open_couplings(None)
         return await self._run_blocking(Couplings, snapshot.fleet, snapshot.view_couplings().copy_rows())
 
+    async def load_protected_verdicts(self, diagnosis: DiagnosisRecord) -> list[Verdict]:
+        return await load_protected_verdicts(await self._snapshots.open_map(None), diagnosis)
+
     async def load_cases(
-        self, couplings: Couplings, request: DiagnosisRequest, max_receiver_count: int | None = None
+        self,
+        couplings: Couplings,
+        request: DiagnosisRequest,
+        requested_at: float,
+        max_receiver_count: int | None = None,
     ) -> dict[str, Case]:
         """Return the cases by sender. Receivers beyond `max_receiver_count` get their declared lags."""
         topology = couplings.fleet.topology
@@ -197,18 +216,22 @@ class DiagnosisService:
         def get_channels(receiver: str) -> dict[str, ChannelSummary]:
             if receiver in channels:
                 return channels[receiver]
-            return _approximate_channels(topology, receiver, couplings.rows[receiver].values())
+            return _approximate_channels(couplings.fleet, receiver, couplings.rows[receiver].values())
 
         def build_case(sender: str, verdicts: list[Verdict]) -> Case:
-            tolerances = (summaries[sender].tolerances if sender in summaries else ()) + request.tolerances
+            tolerances = list_tolerances(summaries.get(sender), request.tolerances, requested_at)
             targets = [
                 target
                 for x in verdicts
                 for target in list_targets(
-                    topology, x, couplings.rows[x.receiver], get_channels(x.receiver), tolerances
+                    topology,
+                    x,
+                    couplings.rows[x.receiver],
+                    get_channels(x.receiver),
+                    select_tolerances(couplings.fleet, tolerances, x.receiver),
                 )
             ]
-            return Case(topology.loops[sender], verdicts, targets, tolerances)
+            return Case(topology.loops[sender], verdicts, targets)
 
         return await self._run_blocking(lambda: {x: build_case(x, selected[x]) for x in selected})
 
@@ -252,7 +275,10 @@ class DiagnosisService:
         await self.repository.delete_work([control_guard])
         loops = (await self._snapshots.open_couplings(None)).fleet.topology.loops
         async for summary in self.repository.iterate_summaries():
-            if summary.sender not in loops:
+            if (
+                summary.sender not in loops
+                and sweep.started_at > summary.decided_at + ABSENT_RETENTION_SECONDS
+            ):
                 await self.repository.delete_diagnosis(summary.sender, [control_guard])
         schedule, guard = await self.repository.load_schedule()
         if schedule.after_sweep_id is not None and schedule.after_sweep_id < sweep.id:

@@ -11,8 +11,15 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
-from vantra.coordinator.diagnosis.selection import Couplings, is_outdated, should_replace
+from vantra.coordinator.diagnosis.selection import Couplings
 from vantra.coordinator.diagnosis.service import DiagnosisService
+from vantra.coordinator.diagnosis.succession import (
+    list_tolerances,
+    record_tolerances,
+    retain_protection,
+    should_replace,
+)
+from vantra.coordinator.diagnosis.validity import is_harm_bounded, is_outdated
 from vantra.coordinator.safety.amplitudes import ReducedAmplitude, select_amplitudes
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.diagnosis.assessment import Assessment, PushRequest
@@ -22,9 +29,9 @@ from vantra.fleet.topology import Topology
 from vantra.planning.diagnoses.planner import DiagnosisPlanner
 from vantra.planning.rounds.request import RoundRequest
 from vantra.planning.sweeps.workload import Workload
-from vantra.protocol.diagnoses import OUTDATED_AGENT_REASON, DiagnosisRequest
+from vantra.protocol.diagnoses import OUTDATED_AGENT_REASON, DiagnosisRecord, DiagnosisRequest
 from vantra.protocol.rounds import RoundPlan
-from vantra.protocol.sweeps import SweepProgress
+from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 from vantra.store.diagnoses import PairCounts
 from vantra.store.interface import Compare
@@ -106,6 +113,8 @@ class ComponentPlanner:
 
 class DiagnosisWork:
     _couplings: Couplings
+    _request: DiagnosisRequest
+    _requested_at: float
 
     def __init__(
         self,
@@ -125,10 +134,12 @@ class DiagnosisWork:
         self._senders: dict[str, _OpenSender] = {}
         self._finished: dict[str, PairCounts] = {}
 
-    async def load_senders(self, sweep_id: int, fleet_version: int, request: DiagnosisRequest) -> None:
+    async def load_senders(self, sweep: Sweep, fleet_version: int, request: DiagnosisRequest) -> None:
+        sweep_id = sweep.id
         if (sweep_id, fleet_version) != (self._sweep_id, self._fleet_version):
             self._couplings = await self._service.load_couplings()
-            cases = await self._service.load_cases(self._couplings, request)
+            self._request, self._requested_at = request, sweep.started_at
+            cases = await self._service.load_cases(self._couplings, request, sweep.started_at)
             self._finished = await self._service.repository.load_finished_senders(sweep_id)
             self._senders = {x: _OpenSender(case) for x, case in cases.items() if x not in self._finished}
             self._sweep_id, self._fleet_version = sweep_id, fleet_version
@@ -211,17 +222,35 @@ class DiagnosisWork:
             diagnosis = await self._run_blocking(
                 build_diagnosis, assessment, sweep_id, self._clock.get_time(), sender.abandoned
             )
-            previous, guard = await repository.load_diagnosis(loop_id)
-            fleet, outgoing = self._couplings.fleet, self._couplings.outgoing[loop_id]
-            is_saved = should_replace(
-                previous, previous is not None and is_outdated(fleet, previous, outgoing), diagnosis
-            )
             try:
-                counts = await repository.finish_sender(diagnosis, previous, is_saved, [self._fence, guard])
-                self._finished[loop_id] = require_commit(counts)
+                self._finished[loop_id] = await self._finish_sender(diagnosis)
             except BaseException:
                 self._fleet_version = 0  # The write may have committed, so the next step loads the senders.
                 raise
             del self._senders[loop_id]
             self.has_progress.set()
         sender.requests, sender.amplitude, sender.is_stale = assessment.requests, amplitude, False
+
+    async def _finish_sender(self, diagnosis: DiagnosisRecord) -> PairCounts:
+        repository, fleet, request = self._service.repository, self._couplings.fleet, self._request
+        outgoing = self._couplings.outgoing[diagnosis.sender]
+        couplings = {verdict.receiver: verdict for verdict in outgoing}
+        previous, guard = await repository.load_diagnosis(diagnosis.sender)
+        is_previous_outdated = previous is not None and is_outdated(fleet, previous, outgoing)
+        is_saved = should_replace(previous, is_previous_outdated, diagnosis)
+        bounded_receivers = set()
+        if previous and is_saved:
+            protected = await self._service.load_protected_verdicts(previous)
+            diagnosis = retain_protection(fleet, previous, protected, couplings, diagnosis)
+            bounded_receivers = {
+                x.receiver
+                for x in protected
+                if is_harm_bounded(fleet, previous, x, couplings.get(x.receiver))
+            }
+        earlier = previous if request.is_incremental else None
+        tolerances = list_tolerances(earlier, request.tolerances, self._requested_at)
+        diagnosis = record_tolerances(replace(diagnosis, fleet_version=fleet.version), tolerances)
+        compares = [self._fence, guard]
+        return require_commit(
+            await repository.finish_sender(diagnosis, previous, is_saved, compares, bounded_receivers)
+        )

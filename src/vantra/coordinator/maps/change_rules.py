@@ -1,10 +1,12 @@
 """Pure rules that compare two verdicts of one pair."""
 
 import math
+from collections.abc import Collection
 from typing import Literal, NamedTuple
 
 from vantra.coordinator.maps.effects import (
     SIGNIFICANT_STANDARD_ERRORS,
+    find_receiver,
     is_above_min_effect,
     is_effect_harmful,
     list_bounds,
@@ -41,36 +43,89 @@ def is_effect_ruled_out(topology: Topology, effect: Effect, source: Verdict, oth
     return False
 
 
-def is_resolved(topology: Topology, old: Verdict, new: Verdict) -> bool:
+def is_resolved(topology: Topology, old: Verdict, new: Verdict, converted: Collection[str] = ()) -> bool:
     """Return whether `new` is uncoupled at full amplitude, with a bound below the coupling `old`.
 
-    Every harm must be ruled out, or every effect if none was harmful.
+    Every harm must be ruled out, or every effect if none was harmful. The `converted` channels have
+    another unit in each verdict, so their sizes cannot be compared.
     """
     effects = list(_group_effects(old).values())
     harms = [effect for effect in effects if is_effect_harmful(topology.loops[old.receiver], effect)]
     return (
         not new.coupled
         and new.amplitude == 1
-        and all(is_effect_ruled_out(topology, effect, old, new) for effect in harms or effects)
+        and all(
+            effect.channel not in converted and is_effect_ruled_out(topology, effect, old, new)
+            for effect in harms or effects
+        )
     )
 
 
-def list_effect_changes(topology: Topology, old: Verdict, new: Verdict) -> list[EffectChange]:
+def list_effect_changes(
+    topology: Topology, old: Verdict, new: Verdict, converted: Collection[str] = ()
+) -> list[EffectChange]:
     """Compare the largest effect on each channel in each direction, under whichever probe it occurs."""
     old_effects, new_effects = _group_effects(old), _group_effects(new)
     changes = []
     for key in old_effects | new_effects:
         before, after = old_effects.get(key), new_effects.get(key)
-        if before and after:
-            growth = abs(after.effect) - abs(before.effect)
-            follows_amplitude = growth * (new.amplitude - old.amplitude) > 0
-            if _is_different(before, after) and not follows_amplitude:
-                changes.append(EffectChange("grown" if growth > 0 else "shrunk", before, after))
+        if key[0] in converted:
+            if after and not before and _is_clear_harm(topology, after, new):
+                changes.append(EffectChange("new", None, after))
+        elif before and after:
+            changes += _compare_sizes(before, after, new.amplitude - old.amplitude)
         elif before and is_effect_ruled_out(topology, before, old, new):
             changes.append(EffectChange("resolved", before, None))
         elif after and _is_new_effect(topology, after, old, new):
             changes.append(EffectChange("new", None, after))
     return changes
+
+
+def list_harm_changes(
+    topology: Topology, old: Verdict, new: Verdict, converted: Collection[str] = ()
+) -> list[EffectChange]:
+    """Compare the possible harms of two couplings under each probe, which must be the same push in both."""
+    receiver, changes = topology.loops[new.receiver], []
+    old_harms, new_harms = (
+        {
+            (x.channel, x.moment, x.effect > 0, x.probe_index): x
+            for x in verdict.effects
+            if is_effect_harmful(receiver, x) is not False
+        }
+        for verdict in (old, new)
+    )
+    for key in old_harms | new_harms if old.effects and new.effects else ():
+        before, after = old_harms.get(key), new_harms.get(key)
+        if before and after and key[0] not in converted:
+            changes += _compare_sizes(before, after, new.amplitude - old.amplitude)
+        elif after and not before and _lacks_harm(topology, old, after, new):
+            changes.append(EffectChange("new", None, after))
+        elif before and not after and key[0] not in converted and _lacks_harm(topology, new, before, old):
+            changes.append(EffectChange("resolved", before, None))
+    return changes
+
+
+def _lacks_harm(topology: Topology, verdict: Verdict, harm: Effect, source: Verdict) -> bool:
+    """Return whether `verdict` would list `harm`, an effect of `source`, if it had existed."""
+    return (
+        not verdict.is_provisional
+        and verdict.amplitude >= source.amplitude
+        and harm.probe_index < (verdict.probe_count or math.inf)
+        and _is_clear_harm(topology, harm, source)
+    )
+
+
+def _is_clear_harm(topology: Topology, effect: Effect, verdict: Verdict) -> bool:
+    """Only an effect that is clearly above `min_effect` is listed in every verdict."""
+    receiver = find_receiver(topology, verdict)
+    return is_above_min_effect(receiver, effect) and is_effect_harmful(receiver, effect) is not False
+
+
+def _compare_sizes(before: Effect, after: Effect, amplitude_change: float) -> list[EffectChange]:
+    growth = abs(after.effect) - abs(before.effect)
+    if not _is_different(before, after) or growth * amplitude_change > 0:
+        return []
+    return [EffectChange("grown" if growth > 0 else "shrunk", before, after)]
 
 
 def _group_effects(verdict: Verdict) -> dict[tuple[str, str, bool], Effect]:
@@ -91,7 +146,7 @@ def _is_new_effect(topology: Topology, effect: Effect, old: Verdict, new: Verdic
 
     It lists every effect of at least `min_effect`, so an unlisted one near that size may be unchanged.
     """
-    receiver, test = topology.loops[new.receiver], (effect.channel, effect.moment, effect.probe_index)
+    receiver, test = find_receiver(topology, new), (effect.channel, effect.moment, effect.probe_index)
     if any((x.channel, x.moment, x.probe_index) == test for x in old.list_effects()):
         return True
     return is_above_min_effect(receiver, effect) and (

@@ -5,12 +5,11 @@ from collections.abc import Iterable, Mapping, Sequence
 from typing import NamedTuple
 
 from vantra.coordinator.fleet_registry import FleetVersion
-from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes
-from vantra.coordinator.maps.effects import RankKey, compute_rank_key, is_above_min_effect
+from vantra.coordinator.maps.change_rules import is_resolved, list_effect_changes, list_harm_changes
+from vantra.coordinator.maps.effects import RankKey, compute_rank_key, find_receiver, is_above_min_effect
 from vantra.coordinator.maps.snapshots import MapSnapshot, Pair
 from vantra.coordinator.maps.views import describe_verdict, summarize_any_pair
 from vantra.coordinator.tasks import RunBlocking
-from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import Verdict
@@ -51,8 +50,10 @@ class MapComparison(NamedTuple):
 
 
 def describe_change(before: FleetVersion, after: FleetVersion, change: Change) -> PairChange:
-    receiver, effects = after.topology.loops[change.key[2]], change.after.effects if change.after else ()
-    is_marginal = bool(effects) and not any(is_above_min_effect(receiver, effect) for effect in effects)
+    is_marginal = False
+    if change.after and change.after.effects:
+        receiver = find_receiver(after.topology, change.after)
+        is_marginal = not any(is_above_min_effect(receiver, effect) for effect in change.after.effects)
     return PairChange(
         change.kind,
         *change.key[1:],
@@ -67,7 +68,7 @@ def describe_change(before: FleetVersion, after: FleetVersion, change: Change) -
 async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: RunBlocking) -> MapComparison:
     topology = after.fleet.topology
     rows = [snapshot.view_couplings().copy_rows() for snapshot in (before, after)]
-    differences = await run_blocking(_list_differences, topology, *rows)
+    differences = await run_blocking(_list_differences, before.fleet, after.fleet, *rows)
     before_statuses = await _load_statuses(before, [key[1:] for key, old, _ in differences if old is None])
     missing_pairs = [key[1:] for key, _, new in differences if new is None]
     after_statuses = await _load_statuses(after, missing_pairs)
@@ -82,7 +83,9 @@ async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: Ru
         if old and not new:
             # An archive of format 1 has no bounds, so its uncoupled status stands as it was published.
             is_cleared = after_statuses[pair] is PairStatus.UNCOUPLED
-            has_bound = clearance is None or is_resolved(topology, old, clearance)
+            has_bound = clearance is None or is_resolved(
+                topology, old, clearance, _list_converted_channels(before.fleet, after.fleet, old, clearance)
+            )
             kind = "resolved" if is_cleared and has_bound else "unconfirmed"
         change = Change(key, kind, before_statuses.get(pair, PairStatus.COUPLED), old, new, clearance)
         changes.setdefault(kind, []).append(change)
@@ -103,14 +106,39 @@ async def _load_statuses(snapshot: MapSnapshot, pairs: Iterable[Pair]) -> dict[P
     return statuses
 
 
-def _list_differences(topology: Topology, before: Rows, after: Rows) -> list[Difference]:
-    """Return, ranked, the candidate pairs of `topology` whose couplings differ."""
+def _list_converted_channels(
+    before: FleetVersion, after: FleetVersion, old: Verdict, new: Verdict
+) -> set[str]:
+    """Return the channels whose sizes have different units in `old` and `new`."""
+    old_units, new_units = (
+        {x.id: x.unit for x in find_receiver(fleet.topology, verdict).channels}
+        for fleet, verdict in ((before, old), (after, new))
+    )
+    return {channel for channel, unit in old_units.items() if new_units.get(channel, unit) != unit}
+
+
+def _has_changed(before: FleetVersion, after: FleetVersion, old: Verdict, new: Verdict) -> bool:
+    if old == new:
+        return False
+    topology, converted = after.topology, _list_converted_channels(before, after, old, new)
+    has_same_probes = not after.record.is_sender_outdated(old)
+    return bool(
+        list_effect_changes(topology, old, new, converted)
+        or (has_same_probes and list_harm_changes(topology, old, new, converted))
+    )
+
+
+def _list_differences(
+    old_fleet: FleetVersion, fleet: FleetVersion, before: Rows, after: Rows
+) -> list[Difference]:
+    """Return, ranked, the candidate pairs of `fleet` whose couplings differ."""
+    topology = fleet.topology
     differences: list[Difference] = []
     for receiver in (before.keys() | after.keys()) & topology.loops.keys():
         old_row, new_row = before.get(receiver, {}), after.get(receiver, {})
         for sender, newest in {**old_row, **new_row}.items():
             old, new = old_row.get(sender), new_row.get(sender)
-            is_unchanged = old and new and (old == new or not list_effect_changes(topology, old, new))
+            is_unchanged = old and new and not _has_changed(old_fleet, fleet, old, new)
             if not is_unchanged and is_candidate_pair(topology, sender, receiver):
                 differences.append((compute_rank_key(newest, newest.list_effects()), old, new))
     return sorted(differences, key=lambda difference: difference[0])

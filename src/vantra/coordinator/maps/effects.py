@@ -2,6 +2,8 @@
 
 from collections.abc import Iterable, Sequence
 
+from msgspec.structs import replace
+
 from vantra.fleet.model import Channel, Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ChannelBound, Effect, PairEstimate, Verdict
@@ -22,6 +24,19 @@ def find_channel(receiver: Loop, channel_id: str) -> Channel:
         if channel.id == channel_id:
             return channel
     return Channel(channel_id)
+
+
+def find_receiver(topology: Topology, verdict: Verdict) -> Loop:
+    """Return the receiver with the units of `verdict`, and without a `min_effect_absolute` in another."""
+    receiver = topology.loops[verdict.receiver]
+    old_units = topology.find_old_units(receiver.id, verdict.decided_at)
+    if not old_units:
+        return receiver
+    restored = {
+        x: replace(find_channel(receiver, x), unit=unit, min_effect_absolute=None)
+        for x, unit in old_units.items()
+    }
+    return replace(receiver, channels=tuple(({x.id: x for x in receiver.channels} | restored).values()))
 
 
 def list_shared_resources(sender: Loop, receiver: Loop, channel_id: str) -> tuple[str, ...]:

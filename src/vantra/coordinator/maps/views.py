@@ -1,6 +1,5 @@
 """Pure functions that describe and select verdicts."""
 
-import math
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -12,6 +11,7 @@ from vantra.coordinator.maps.effects import (
     compute_noise_floor,
     compute_rank_key,
     find_channel,
+    find_receiver,
     is_effect_harmful,
     is_harmful,
     list_bounds,
@@ -41,11 +41,10 @@ _FORMAT_1_DEFAULT_PROBE_COUNT = 2
 
 
 def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
-    topology, record = fleet.topology, fleet.record
-    sender, receiver = topology.loops[verdict.sender], topology.loops[verdict.receiver]
+    topology = fleet.topology
+    sender, receiver = topology.loops[verdict.sender], find_receiver(topology, verdict)
     channel = find_channel(receiver, verdict.channel)
-    has_new_sender = record.sender_change_times.get(sender.id, -math.inf) >= verdict.decided_at
-    has_new_receiver = record.receiver_change_times.get(receiver.id, -math.inf) >= verdict.decided_at
+    has_new_sender = fleet.record.is_sender_outdated(verdict)
     pushes = {
         index: sender.compute_push_values(index, verdict.amplitude)
         for index in range(0 if has_new_sender else sender.probe_count)
@@ -65,7 +64,7 @@ def describe_verdict(fleet: FleetVersion, verdict: Verdict) -> VerdictView:
         channel.goal,
         _compute_percent(verdict, verdict.threshold),
         is_harmful(topology, verdict),
-        has_new_sender or has_new_receiver,
+        fleet.record.is_verdict_outdated(verdict),
         list(pushes.values())[:probe_count],
         list_covered_hours(verdict.evidence_spans),
     )

@@ -239,7 +239,7 @@ class SweepDriver:
 
     async def _run_sweep(self, context: SweepContext, sweep: Sweep) -> None:
         if sweep.diagnosis:
-            await self._diagnosis.load_senders(sweep.id, context.fleet.version, sweep.diagnosis)
+            await self._diagnosis.load_senders(sweep, context.fleet.version, sweep.diagnosis)
         work = self._get_work(sweep)
         await work.synchronize_demands()
         active_rounds = await self._rounds.load_ledger(sweep.id)

@@ -7,7 +7,7 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
-from vantra.fleet.topology import Topology
+from vantra.fleet.topology import Topology, UnitChange
 from vantra.planning.sweeps.scope import list_neighborhood, list_reconfigured_loops
 from vantra.protocol.records import Lease, LeaseState
 from vantra.store.fleets import FleetRecord
@@ -41,12 +41,7 @@ class FleetChange:
         while any(map(self._affects_lease, await cluster.leases.list_open_leases())):
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(2 * interval_seconds, MAX_CHECK_SECONDS)
-        old, difference, now = self._current.record, self._difference, cluster.service_clock.get_time()
-        record = FleetRecord(
-            self._topology.fleet,
-            self._update_change_times(old.sender_change_times, difference.invalidated_senders, now),
-            self._update_change_times(old.receiver_change_times, difference.invalidated_receivers, now),
-        )
+        record = await cluster.run_blocking(self._build_record, cluster.service_clock.get_time())
         repository = cluster.fleets.repository
         require_commit(
             await repository.activate_version(context.head, self.version, record, context.compares)
@@ -60,6 +55,30 @@ class FleetChange:
             return True
         # Only the settings change. A quarantine, which can last for days, then matters only for its locks.
         return old.list_locks(sender) != new.list_locks(sender)
+
+    def _build_record(self, now: float) -> FleetRecord:
+        """A loop that returns to the fleet may have changed meanwhile, and its diagnosis is retained."""
+        old, difference, loops = self._current.record, self._difference, self._topology.loops
+        goal_versions = {x: version for x, version in old.goal_change_versions.items() if x in loops}
+        unit_changes = dict(old.unit_changes)
+        for loop_id in (*difference.changed_loops, *difference.removed_loops):
+            channels = {x.id: x for x in loops[loop_id].channels} if loop_id in loops else {}
+            for before in self._current.topology.loops[loop_id].channels:
+                after = channels.get(before.id)
+                if after and after.goal != before.goal:
+                    goal_versions[loop_id] = self.version
+                if not after or after.unit != before.unit:
+                    change = UnitChange(before.id, before.unit, now)
+                    unit_changes[loop_id] = (*unit_changes.get(loop_id, ()), change)
+        senders = difference.invalidated_senders + difference.added_loops
+        receivers = difference.invalidated_receivers + difference.added_loops
+        return FleetRecord(
+            self._topology.fleet,
+            self._update_change_times(old.sender_change_times, senders, now),
+            self._update_change_times(old.receiver_change_times, receivers, now),
+            goal_versions,
+            unit_changes,
+        )
 
     def _update_change_times(
         self, times: dict[str, float], loop_ids: tuple[str, ...], now: float

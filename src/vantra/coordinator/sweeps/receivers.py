@@ -9,9 +9,9 @@ from msgspec.structs import replace
 
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
-from vantra.detection.carry_over import expire_evidence
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
-from vantra.fleet.difference import compute_difference
+from vantra.detection.reconfiguration import discard_channels, list_active_senders, restart_pairs
+from vantra.fleet.difference import compute_difference, list_unchanged_channels
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
 from vantra.planning.sweeps.returns import ReturnedLoops
@@ -166,11 +166,13 @@ class SweepReceivers:
         )
 
     async def reconcile_fleet(self, old: Topology, new: Topology, sweep: Sweep | None) -> None:
-        """Remove the pairs that `new` lacks, and open its new and changed pairs that `sweep` covers."""
+        """Remove the pairs that `new` lacks, restart its changed ones, and open those that `sweep` covers."""
         run_blocking = self._cluster.run_blocking
         difference = await run_blocking(compute_difference, old.fleet, new.fleet)
         changed_pairs = await run_blocking(list_changed_pairs, old, new, difference)
         scope = await run_blocking(expand_scope, new, sweep.scope) if sweep and sweep.scope else None
+
+        changed_receivers = set(difference.invalidated_receivers)
 
         def reconcile_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
             if receiver not in new.loops:
@@ -178,11 +180,16 @@ class SweepReceivers:
                 return state and ReceiverState(
                     receiver, 0, state.version + 1, state.last_round_id, (), (), {}, b""
                 )
-            state = state and expire_evidence(state, changed_pairs[receiver])
-            if sweep and (scope is None or receiver in scope):
-                senders = changed_pairs[receiver] & scope[receiver] if scope else changed_pairs[receiver]
-                return open_pairs(new, receiver, state, sweep.id, senders, sweep.started_at)
-            return state and open_pairs(new, receiver, state, state.sweep_id, ())
+            changed = changed_pairs[receiver]
+            if state and receiver in changed_receivers:
+                state = discard_channels(state, list_unchanged_channels(old, new, receiver))
+            is_active = sweep and state and state.sweep_id == sweep.id
+            if sweep and (scope is None or receiver in scope or is_active):
+                opened = changed if scope is None else changed.intersection(scope.get(receiver, ()))
+                if state and is_active:  # The return of a loop opens pairs outside the scope.
+                    opened |= changed & list_active_senders(state)
+                return restart_pairs(new, receiver, state, sweep.id, changed, opened, sweep.started_at)
+            return state and restart_pairs(new, receiver, state, state.sweep_id, changed, set(), 0.0)
 
         await self._update_receivers(new, [*changed_pairs, *difference.removed_loops], reconcile_receiver)
 

@@ -9,7 +9,7 @@ from vantra.planning.rounds.request import RoundRequest
 from vantra.planning.sweeps.workload import Workload
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.rounds import RoundPlan
-from vantra.protocol.sweeps import SweepProgress
+from vantra.protocol.sweeps import Sweep, SweepProgress
 from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 
 
@@ -62,4 +62,4 @@ class SenderWork(PairWork, Protocol):
 
     def create_planner(self, topology: Topology) -> SenderPlanner: ...
 
-    async def load_senders(self, sweep_id: int, fleet_version: int, request: DiagnosisRequest) -> None: ...
+    async def load_senders(self, sweep: Sweep, fleet_version: int, request: DiagnosisRequest) -> None: ...

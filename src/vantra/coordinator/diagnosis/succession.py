@@ -1,0 +1,98 @@
+"""Pure rules: what a new diagnosis takes over from the sender's previous one."""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from msgspec.structs import replace
+
+from vantra.coordinator.diagnosis.validity import list_valid_limits, may_harm, needs_retest
+from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.protocol.diagnoses import UNDECIDED_REASON, DiagnosisRecord, ParameterLimit, Tolerance
+from vantra.protocol.verdicts import Verdict
+
+DatedTolerance = tuple[Tolerance, float]  # With the service time at which it was given.
+
+
+def list_tolerances(
+    previous: DiagnosisRecord | None, requested: Iterable[Tolerance], time: float
+) -> list[DatedTolerance]:
+    """Return those of `previous`, and those `requested` at `time`, which replace them."""
+    entries: list[DatedTolerance] = []
+    if previous:
+        times = previous.tolerance_times or (previous.decided_at,) * len(previous.tolerances)
+        entries += zip(previous.tolerances, times, strict=True)
+    entries += ((tolerance, time) for tolerance in requested)
+    return list({(entry[0].receiver, entry[0].channel): entry for entry in entries}.values())
+
+
+def select_tolerances(
+    fleet: FleetVersion, entries: Iterable[DatedTolerance], receiver: str
+) -> list[Tolerance]:
+    """Return those that were given in the units that the receiver's channels have."""
+    return [x for x, time in entries if x.channel not in fleet.topology.find_old_units(receiver, time)]
+
+
+def record_tolerances(diagnosis: DiagnosisRecord, entries: Iterable[DatedTolerance]) -> DiagnosisRecord:
+    entries = [entry for entry in entries if entry[0].receiver in (None, *diagnosis.receivers)]
+    return replace(
+        diagnosis, tolerances=tuple(x for x, _ in entries), tolerance_times=tuple(x for _, x in entries)
+    )
+
+
+def should_replace(
+    previous: DiagnosisRecord | None, is_previous_outdated: bool, diagnosis: DiagnosisRecord
+) -> bool:
+    """A diagnosis that was cut short does not replace a current one that protects more receivers."""
+    if previous is None or not previous.channels:
+        return previous is None or diagnosis.token >= previous.token
+    protected = set(previous.receivers) - previous.incomplete_receivers.keys()
+    has_loss = not is_previous_outdated and not protected.isdisjoint(diagnosis.incomplete_receivers)
+    return bool(diagnosis.channels) and not has_loss
+
+
+def retain_protection(
+    fleet: FleetVersion,
+    previous: DiagnosisRecord,
+    protected: Sequence[Verdict],
+    couplings: Mapping[str, Verdict],
+    diagnosis: DiagnosisRecord,
+) -> DiagnosisRecord:
+    """Keep `diagnosis` within the limits of `previous` unless it has measured each of `protected` in full.
+
+    `protected` are the unresolved verdicts of `previous`, and `couplings` the sender's, by receiver.
+    """
+    limits = {x.parameter: x for x in list_valid_limits(fleet, previous) if x.is_narrowed}
+    causes = {cause[0] for x in limits.values() for cause in (x.low_cause, x.high_cause) if cause}
+    measured = set(diagnosis.receivers) - diagnosis.incomplete_receivers.keys()
+    unmeasured = [
+        old
+        for old in protected
+        if old.receiver not in measured
+        and (old.receiver in causes or may_harm(fleet, old))
+        and not _is_only_helpful(fleet, couplings.get(old.receiver), old.amplitude)
+    ]
+    if not (limits and unmeasured):
+        return diagnosis
+    omitted = {old.receiver: old for old in unmeasured if old.receiver not in diagnosis.receivers}
+    return replace(
+        diagnosis,
+        limits=tuple(_intersect_limits(x, limits.get(x.parameter, x)) for x in diagnosis.limits),
+        receivers=tuple(sorted({*diagnosis.receivers, *omitted})),
+        incomplete_receivers=diagnosis.incomplete_receivers | dict.fromkeys(omitted, UNDECIDED_REASON),
+        verdicts=(*diagnosis.verdicts, *omitted.values()),
+    )
+
+
+def _is_only_helpful(fleet: FleetVersion, coupling: Verdict | None, amplitude: float) -> bool:
+    """Return whether `coupling` rules out a harm of `min_effect` for pushes of up to `amplitude`."""
+    return (
+        coupling is not None
+        and coupling.amplitude >= amplitude
+        and not (coupling.is_provisional or needs_retest(fleet, coupling) or may_harm(fleet, coupling))
+    )
+
+
+def _intersect_limits(limit: ParameterLimit, other: ParameterLimit) -> ParameterLimit:
+    """Both have the same neutral value."""
+    low = min(limit, other, key=lambda x: abs(x.low - x.neutral))
+    high = min(limit, other, key=lambda x: abs(x.high - x.neutral))
+    return replace(limit, low=low.low, low_cause=low.low_cause, high=high.high, high_cause=high.high_cause)

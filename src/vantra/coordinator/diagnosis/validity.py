@@ -1,0 +1,101 @@
+"""Pure rules: which parts of a saved diagnosis still hold after the fleet or the map has changed.
+
+Its limits protect a receiver until that coupling is resolved, even if the diagnosis is out of date.
+"""
+
+from collections.abc import Mapping, Sequence
+
+from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.coordinator.maps.change_rules import (
+    EffectChange,
+    is_resolved,
+    list_effect_changes,
+    list_harm_changes,
+)
+from vantra.coordinator.maps.effects import is_harmful
+from vantra.planning.sweeps.scope import is_candidate_pair
+from vantra.protocol.diagnoses import DiagnosisRecord, ParameterLimit
+from vantra.protocol.verdicts import Verdict
+
+
+def may_harm(fleet: FleetVersion, verdict: Verdict) -> bool:
+    return is_harmful(fleet.topology, verdict) is not False
+
+
+def needs_retest(fleet: FleetVersion, coupling: Verdict) -> bool:
+    """A verdict of format 1 has no `effects`, and its receiver no noise unit or lag."""
+    return not coupling.effects or fleet.record.is_verdict_outdated(coupling)
+
+
+def is_outdated(fleet: FleetVersion, diagnosis: DiagnosisRecord, outgoing: Sequence[Verdict]) -> bool:
+    """`outgoing` has all of the sender's couplings on the map."""
+    current = {verdict.receiver: verdict for verdict in outgoing}
+    for old in diagnosis.verdicts:
+        new = current.pop(old.receiver, None)
+        if new is None or needs_retest(fleet, old) or _has_new_goal(fleet, diagnosis, old.receiver):
+            return True
+        if _list_changes(fleet, old, new):
+            return True
+    return any(may_harm(fleet, verdict) for verdict in current.values())
+
+
+def is_harm_bounded(
+    fleet: FleetVersion, diagnosis: DiagnosisRecord, diagnosed: Verdict, newest: Verdict | None
+) -> bool:
+    """Return whether the curves that were measured for `diagnosed` still bound the harm of its pair.
+
+    This is the part of `is_outdated` that can hide a harm. A new range of the sender cannot, because the
+    curves are in the parameter's unit. `newest` is the pair's verdict on the map.
+    """
+    if not are_curves_valid(fleet, diagnosis, diagnosed.receiver):
+        return False
+    has_new_parameter = len(fleet.topology.loops[diagnosis.sender].parameters) > len(diagnosis.limits)
+    if has_new_parameter or fleet.record.is_receiver_outdated(diagnosed):
+        return False
+    changes = _list_changes(fleet, diagnosed, newest) if newest else []
+    return not any(change.kind in ("new", "grown") for change in changes)
+
+
+def are_curves_valid(fleet: FleetVersion, diagnosis: DiagnosisRecord, receiver: str) -> bool:
+    """Return whether the pair exists, with the neutral values and the goals that were diagnosed."""
+    return (
+        is_candidate_pair(fleet.topology, diagnosis.sender, receiver)
+        and len(list_valid_limits(fleet, diagnosis)) == len(diagnosis.limits)
+        and not _has_new_goal(fleet, diagnosis, receiver)
+    )
+
+
+def list_valid_limits(fleet: FleetVersion, diagnosis: DiagnosisRecord) -> list[ParameterLimit]:
+    """Return the limits of the parameters that still have the same neutral value."""
+    loop = fleet.topology.loops.get(diagnosis.sender)
+    values = loop.get_neutral_values() if loop else {}
+    return [limit for limit in diagnosis.limits if values.get(limit.parameter) == limit.neutral]
+
+
+def list_protected_verdicts(
+    fleet: FleetVersion, diagnosis: DiagnosisRecord, clearances: Mapping[str, Verdict]
+) -> list[Verdict]:
+    """Return the diagnosed couplings of the fleet that none of `clearances`, by receiver, resolves."""
+    return [
+        old
+        for old in diagnosis.verdicts
+        if is_candidate_pair(fleet.topology, old.sender, old.receiver)
+        and not (
+            (new := clearances.get(old.receiver))
+            and not fleet.record.is_verdict_outdated(new)
+            and is_resolved(
+                fleet.topology, old, new, fleet.topology.find_old_units(old.receiver, old.decided_at)
+            )
+        )
+    ]
+
+
+def _has_new_goal(fleet: FleetVersion, diagnosis: DiagnosisRecord, receiver: str) -> bool:
+    return fleet.record.goal_change_versions.get(receiver, 0) > diagnosis.fleet_version
+
+
+def _list_changes(fleet: FleetVersion, old: Verdict, new: Verdict) -> list[EffectChange]:
+    """Limits are per parameter and side, so a harm that moves to another probe is a change."""
+    if new.version == old.version:
+        return []
+    return list_effect_changes(fleet.topology, old, new) + list_harm_changes(fleet.topology, old, new)
