@@ -13,10 +13,14 @@ from optuna.distributions import BaseDistribution, FloatDistribution, IntDistrib
 from optuna.storages import BaseStorage
 from optuna.trial import FrozenTrial, TrialState
 
+from vantra.agent.async_agent import RangeRequest
 from vantra.agent.sync_agent import Agent
 from vantra.agent.trial import Trial
 
 _Value = TypeVar("_Value")
+
+# They must visit each value of the distribution that the study stores.
+_ENUMERATING_SAMPLERS = (optuna.samplers.BruteForceSampler, optuna.samplers.GridSampler)
 
 
 def _select_loop_values(agent: Agent, params: Mapping[str, Any]) -> dict[str, float]:
@@ -36,15 +40,23 @@ def _replace_bounds(distribution: BaseDistribution, bounds: tuple[float, float])
     return distribution
 
 
+def _find_narrowing(agent: Agent, name: str, distribution: BaseDistribution) -> RangeRequest | None:
+    """Return the `narrow_range` call that gave `distribution` its bounds, if it narrowed them."""
+    request = agent.async_agent.range_requests.get(name)
+    is_narrowed = request and request.narrowed_range != request.full_range
+    if request and is_narrowed and _replace_bounds(distribution, request.narrowed_range) == distribution:
+        return request
+    return None
+
+
 def _restore_range(agent: Agent, name: str, value: float, distribution: BaseDistribution) -> BaseDistribution:
     """Return `distribution` with the arguments of the `narrow_range` call that gave its bounds.
 
     Samplers such as CMA-ES and GP sample a parameter at random once its stored distribution has changed.
     """
-    request = agent.async_agent.range_requests.get(name)
-    if request and request.narrowed_range != request.full_range:
+    if request := _find_narrowing(agent, name, distribution):
         full = _replace_bounds(distribution, request.full_range)
-        if _replace_bounds(distribution, request.narrowed_range) == distribution and full._contains(value):
+        if full._contains(value):
             return full
     return distribution
 
@@ -93,7 +105,6 @@ class _AttemptStorage:
     def set_trial_param(self, trial_id: int, name: str, value: float, distribution: BaseDistribution) -> None:
         distribution = _restore_range(self._agent, name, value, distribution)
         self._storage.set_trial_param(trial_id, name, value, distribution)
-        self.report_params({name: distribution.to_external_repr(value)})
 
     def set_trial_intermediate_value(self, trial_id: int, step: int, value: float) -> None:
         if not self._agent_trial.is_disturbed:
@@ -107,10 +118,6 @@ class _AttemptStorage:
 
     def get_trial_system_attrs(self, trial_id: int) -> dict[str, Any]:
         return self._storage.get_trial_system_attrs(trial_id) | self._system_attrs
-
-    def report_params(self, params: Mapping[str, Any]) -> None:
-        if values := _select_loop_values(self._agent, params):
-            self._agent.announce_parameters(values)
 
     def commit_results(self, trial_id: int) -> None:
         for key, value in self._user_attrs.items():
@@ -135,6 +142,38 @@ class _PruningCheck:
         )
 
 
+class _Suggestion:
+    """`Trial._suggest` during one attempt. It reports each value, and prunes one outside `narrow_range`.
+
+    Such a value comes from a sampler that enumerates, or from an attempt before the range changed.
+    """
+
+    def __init__(self, agent: Agent | None, trial: optuna.Trial) -> None:
+        self._agent = agent
+        self._trial = trial
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_agent": None}
+
+    def __call__(self, name: str, distribution: BaseDistribution) -> Any:
+        agent, trial = self._agent, self._trial
+        request = agent and _find_narrowing(agent, name, distribution)
+        if request and isinstance(trial.study.sampler, _ENUMERATING_SAMPLERS):
+            distribution = _replace_bounds(distribution, request.full_range)
+        value = optuna.Trial._suggest(trial, name, distribution)
+        if request and not self._is_fixed(name):
+            low, high = request.narrowed_range
+            if not (low <= value <= high or math.isclose(value, low) or math.isclose(value, high)):
+                raise optuna.TrialPruned(f"{name}={value!r} is outside narrow_range ({low!r}, {high!r})")
+        if agent and (values := _select_loop_values(agent, {name: value})):
+            agent.announce_parameters(values)
+        return value
+
+    def _is_fixed(self, name: str) -> bool:
+        """Return whether the owner has chosen the value, by `enqueue_trial` or a `PartialFixedSampler`."""
+        return any(name in getattr(x, "_fixed_params", ()) for x in (self._trial, self._trial.study.sampler))
+
+
 @contextlib.contextmanager
 def _isolate_attempt(agent: Agent, agent_trial: Trial, trial: optuna.trial.BaseTrial) -> Iterator[None]:
     """Discard what a disturbed attempt reports. The objective gets Optuna's own `trial`, not a proxy."""
@@ -148,13 +187,13 @@ def _isolate_attempt(agent: Agent, agent_trial: Trial, trial: optuna.trial.BaseT
     trial.storage = cast(BaseStorage, attempt)
     # The in-memory storage may share these dictionaries with the cache.
     cache = trial._cached_frozen_trial = copy.deepcopy(cache)
-    vars(trial)["should_prune"] = _PruningCheck(agent_trial, trial)
-    attempt.report_params(trial.params)
+    vars(trial).update(should_prune=_PruningCheck(agent_trial, trial), _suggest=_Suggestion(agent, trial))
     try:
         yield
     finally:
         trial.storage = storage
         vars(trial).pop("should_prune", None)
+        vars(trial).pop("_suggest", None)
         agent_trial.freeze_result()
         if agent_trial.is_disturbed:
             cache.user_attrs, cache.system_attrs = initial_results

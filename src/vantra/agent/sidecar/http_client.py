@@ -9,6 +9,7 @@ from yarl import URL
 
 from vantra.agent.sidecar.configuration import HttpEndpoint, HttpSource, PrometheusSource
 from vantra.documents.errors import redact_urls
+from vantra.documents.urls import split_credentials
 
 MAX_RESPONSE_BYTES = 4 << 20
 MAX_EXCERPT_LENGTH = 300
@@ -32,7 +33,8 @@ class StatusError(PlantError):
 def _redact_secrets(text: str, endpoint: HttpEndpoint) -> str:
     """A server's error page may repeat the request's URL and headers."""
     url = URL(endpoint.url)
-    header_words = [word for value in endpoint.headers.values() for word in value.split()[-1:]]
+    header_values = [*endpoint.headers.values(), *split_credentials(endpoint.url)[1].values()]
+    header_words = [word for value in header_values for word in value.split()[-1:]]
     for secret in (url.raw_query_string, *url.query.values(), url.password or "", *header_words):
         if len(secret) >= MIN_SECRET_LENGTH:
             text = text.replace(secret, "***")
@@ -63,9 +65,10 @@ async def send_request(
         # A pooled connection may be closed by its server, which makes the outcome of a write unknown.
         async with aiohttp.request(
             method,
-            url,
+            url.with_user(None),
             data=aiohttp.BytesPayload(body, content_type="application/json") if body else None,
-            headers={**endpoint.headers, **headers},
+            headers={**split_credentials(endpoint.url)[1], **endpoint.headers, **headers},
+            timeout=aiohttp.ClientTimeout(),  # The caller has one; the default would cap it at 300 s.
             allow_redirects=False,
             middlewares=[prevent_retry],
         ) as response:

@@ -3,14 +3,27 @@
 import re
 from collections.abc import Collection, Mapping, Sequence
 
+from vantra.agent.actuation import WriteRejectedError
+
 # A word in braces, with any format specification. It excludes a shell's `${NAME}` and a template's `{{end}}`.
 _PLACEHOLDER_PATTERN = re.compile(r"(?<![$%{])\{\s*(?:\w[\w.-]*(?::[\d.]*[defg]?)?)\s*\}")
 
 
-def fill_placeholders(template: str, values: Mapping[str, float]) -> str:
+def _replace_placeholders(template: str, values: Mapping[str, float]) -> str:
     for name, value in values.items():
         template = template.replace(f"{{{name}}}", repr(value))
     return template
+
+
+def fill_placeholders(template: str, values: Mapping[str, float]) -> str:
+    """Raises `WriteRejectedError` if `values` lacks a parameter of `template`."""
+    filled = _replace_placeholders(template, values)
+    if match := _PLACEHOLDER_PATTERN.search(filled):
+        raise WriteRejectedError(
+            f"the target has the placeholder {match[0]}, but the write has only {sorted(values)}: "
+            "declare the same parameters in the fleet and in the sidecar's limits"
+        )
+    return filled
 
 
 def _find_malformed_placeholder(template: str, names: Collection[str]) -> re.Match[str] | None:
@@ -32,7 +45,7 @@ def validate_placeholders(
     A target that `has_json` with all values may have no placeholder at all.
     """
     for template in templates:
-        filled = fill_placeholders(template, dict.fromkeys(names, 0))
+        filled = _replace_placeholders(template, dict.fromkeys(names, 0))
         if match := _find_malformed_placeholder(template, names) or _PLACEHOLDER_PATTERN.search(filled):
             expected = ", ".join(f"{{{name}}}" for name in names)
             raise ValueError(

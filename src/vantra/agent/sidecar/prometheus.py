@@ -2,8 +2,12 @@
 
 A query's result carries only its evaluation time. So the same request also asks for the newest sample of each
 series that the query selects, and for series that a range still covers although they have ended.
+PromQL's `timestamp` and `unless` ignore metric names, so a selector that matches several is split by name.
 """
 
+import dataclasses
+import math
+import statistics
 from collections.abc import Iterator
 from typing import Any
 
@@ -18,8 +22,11 @@ from vantra.agent.sidecar.promql import Selector, list_selectors
 DEFAULT_MAX_AGE_SECONDS = 30.0
 DEFAULT_MAX_AGE_SCRAPES = 1.5
 PROMETHEUS_LOOKBACK_SECONDS = 300.0
+# The scrape interval is the median of this many gaps between samples, so that two outages do not change it.
+INTERVAL_GAP_COUNT = 5
 
 _PART_LABEL = "vantra_part"
+_NAME_PART_PREFIX = "name:"
 # Prometheus 2 lists advice on a complete result as a warning. Any other may mean missing series.
 _INFO_PREFIX = "PromQL info:"
 
@@ -48,17 +55,25 @@ def _format_selection(selector: Selector, range_seconds: float = 0.0) -> str:
     return selector.text + offset
 
 
+def _select_name(selector: Selector, name: str) -> Selector:
+    """Return the part of `selector`, which has only label matchers, that has the metric `name`."""
+    matcher = f"__name__={msgspec.json.encode(name).decode()}"
+    return dataclasses.replace(selector, text=f"{{{matcher}, {selector.text[1:]}")
+
+
 class PrometheusReader:
     def __init__(self, source: PrometheusSource) -> None:
         self._source = source
         self._max_age_seconds = source.max_age_seconds or DEFAULT_MAX_AGE_SECONDS
         self._selectors = [s for s in list_selectors(source.query) if not s.has_fixed_time]
-        self._combined_query: str | None = None
+        self._value_query: str | None = None
+        self._names: list[tuple[int, str]] = []  # Those that the selector of each index last matched.
+        # By selector text: the time of its oldest sample, and the scrape interval before that.
+        self._intervals: dict[str, tuple[float, float]] = {}
 
     async def read_value(self) -> float:
         """Raises `PlantError` unless the query returns one value, and each of its series is fresh."""
-        self._combined_query = self._combined_query or await self._build_combined_query()
-        series = await self._query_vector(self._combined_query)
+        selectors, series = await self._query_parts()
         values = [entry.value for entry in series if entry.metric.get(_PART_LABEL, "value") == "value"]
         if len(values) != 1:
             raise PlantError(f"query={self._source.query!r} must return one series, got {len(values)}")
@@ -67,7 +82,7 @@ class PrometheusReader:
         # In `x - x offset 1h`, the sample of an hour ago is a reference, not the time of the reading.
         least_offset = min((selector.offset_seconds for selector in self._selectors), default=0.0)
         sample_times: list[float] = []
-        for index, selector in enumerate(self._selectors):
+        for index, selector in enumerate(selectors):
             if ended_count := parts.get(f"ended{index}"):
                 raise PlantError(f"{ended_count:g} series of {selector.text} in the query's range have ended")
             if (oldest := parts.get(f"oldest{index}")) is not None:
@@ -81,14 +96,39 @@ class PrometheusReader:
     async def _check_age(self, selector: Selector, oldest: float, now: float) -> None:
         age_seconds, max_age_seconds = now - selector.offset_seconds - oldest, self._max_age_seconds
         if age_seconds > max_age_seconds and self._source.max_age_seconds is None:
-            query = f"min(timestamp({selector.text}))"
-            for previous in await self._query_vector(query, time=f"{oldest - 0.001:.3f}"):
-                scrape_seconds = oldest - float(previous.value[1])
-                max_age_seconds = max(max_age_seconds, round(DEFAULT_MAX_AGE_SCRAPES * scrape_seconds))
+            scrape_seconds = await self._measure_scrape_interval(selector, oldest)
+            max_age_seconds = max(max_age_seconds, round(DEFAULT_MAX_AGE_SCRAPES * scrape_seconds))
         if age_seconds > max_age_seconds:
             raise PlantError(f"a series of {selector.text} is older than max_age_seconds={max_age_seconds:g}")
 
-    async def _build_combined_query(self) -> str:
+    async def _measure_scrape_interval(self, selector: Selector, oldest: float) -> float:
+        """Return the usual gap between the samples up to the time `oldest`, or 0 if there is only one."""
+        measured_at, seconds = self._intervals.get(selector.text, (math.nan, 0.0))
+        if measured_at != oldest:
+            query, time, gaps = f"min(timestamp({selector.text}))", oldest, list[float]()
+            while len(gaps) < INTERVAL_GAP_COUNT and (
+                previous := await self._query_vector(query, time=f"{time - 0.001:.3f}")
+            ):
+                gaps.append(time - float(previous[0].value[1]))
+                time -= gaps[-1]
+            seconds = statistics.median_low(gaps or [0.0])
+            self._intervals[selector.text] = oldest, seconds
+        return seconds
+
+    async def _query_parts(self) -> tuple[list[Selector], list[_Series]]:
+        """Return selectors of one name each, and one response with the value and their parts."""
+        self._value_query = self._value_query or await self._build_value_query()
+        while True:  # It is repeated if the response has a new name.
+            selectors = [x for x in self._selectors if x.has_one_name]
+            selectors += (_select_name(self._selectors[index], name) for index, name in self._names)
+            series = await self._query_vector(self._build_combined_query(self._value_query, selectors))
+            parts = (entry.metric.get(_PART_LABEL, "") for entry in series)
+            matches = (x.split(":", 2)[1:] for x in parts if x.startswith(_NAME_PART_PREFIX))
+            previous_names, self._names = self._names, [(int(index), name) for index, name in matches]
+            if set(self._names) <= set(previous_names):
+                return selectors, series
+
+    async def _build_value_query(self) -> str:
         query = self._source.query
         result_type = (await self._send_query(query)).result_type
         if result_type not in ("scalar", "vector"):
@@ -96,19 +136,24 @@ class PrometheusReader:
                 f"query={query!r} must return a scalar or an instant vector, got a {result_type}"
             )
         # The newline ends a comment in the query.
-        parts = {"value": f"vector({query}\n)" if result_type == "scalar" else f"{query}\n"}
-        for index, selector in enumerate(self._selectors):
+        return f"vector({query}\n)" if result_type == "scalar" else f"{query}\n"
+
+    def _build_combined_query(self, value_query: str, selectors: list[Selector]) -> str:
+        parts = {"value": value_query}
+        for index, selector in enumerate(selectors):
             parts |= {f"{name}{index}": part for name, part in self._build_age_queries(selector)}
+        for index, selector in enumerate(self._selectors):
+            if not selector.has_one_name:
+                selected = _format_selection(selector, selector.range_seconds)
+                parts[f"{_NAME_PART_PREFIX}{index}:$1"] = f"count by (__name__) ({selected})"
         return " or ".join(
-            f'label_replace({part}, "{_PART_LABEL}", "{name}", "", "")' for name, part in parts.items()
+            f'label_replace({part}, "{_PART_LABEL}", "{name}", "__name__", "(.*)")'
+            for name, part in parts.items()
         )
 
     def _build_age_queries(self, selector: Selector) -> Iterator[tuple[str, str]]:
         live, recent = _format_selection(selector), _format_selection(selector, self._max_age_seconds)
         selected = _format_selection(selector, selector.range_seconds)
-        if not selector.has_one_name:  # `timestamp` drops names, and fails if two series then are equal.
-            yield "ended", f"count({selected} unless {recent})"
-            return
         yield "oldest", f"min(timestamp({live}))"
         yield "newest", f"max(timestamp({live}))"
         if selector.range_seconds:

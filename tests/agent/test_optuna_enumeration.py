@@ -1,0 +1,50 @@
+"""Samplers that enumerate their values never give the tuner one outside `narrow_range`."""
+
+import math
+
+import optuna
+import pytest
+
+from tests.agent.test_optuna import agent as agent
+from tests.agent.test_optuna import clock as clock
+from tests.agent.test_optuna import machine as machine
+from tests.agent.test_recommended_ranges import recommend_range
+from vantra.agent.integrations.optuna import wrap_objective
+
+pytestmark = pytest.mark.filterwarnings("ignore::optuna.exceptions.ExperimentalWarning", "ignore:The value")
+
+GRID = {"mode": [0, 1], "setpoint": [16 + index / 2 for index in range(13)]}
+
+
+@pytest.mark.parametrize("initial_trial_count", [0, 5])
+@pytest.mark.parametrize("bounds", [(17.5, 19.0), (18.0, 18.0)])
+@pytest.mark.parametrize("is_grid", [True, False])
+def test_each_value_in_the_range_is_tried_once(agent, machine, is_grid, bounds, initial_trial_count):
+    def measure_cost(trial):
+        mode = trial.suggest_int("mode", 0, 1)
+        setpoint = trial.suggest_float("setpoint", *agent.narrow_range("setpoint", 16.0, 22.0), step=0.5)
+        applied.append((mode, setpoint))
+        return setpoint
+
+    samplers, applied = optuna.samplers, []
+    study = optuna.create_study(
+        sampler=samplers.GridSampler(GRID, seed=1) if is_grid else samplers.BruteForceSampler(seed=1)
+    )
+    study.optimize(wrap_objective(agent, measure_cost), initial_trial_count)
+    recommend_range(machine, *bounds)
+    study.optimize(wrap_objective(agent, measure_cost), 100)
+    allowed = {(mode, x) for mode in GRID["mode"] for x in GRID["setpoint"] if bounds[0] <= x <= bounds[1]}
+    assert sorted(applied[initial_trial_count:]) == sorted(allowed.difference(applied[:initial_trial_count]))
+    assert len(study.trials) == 26
+
+
+def test_disturbed_trial_is_not_repeated_outside_a_new_range(agent, machine):
+    def measure_cost(trial):
+        machine.written_at = -math.inf if applied else math.inf
+        applied.append(trial.suggest_float("setpoint", *agent.narrow_range("setpoint", 20.0, 22.0)))
+        recommend_range(machine, 16, 20)
+        return applied[-1]
+
+    applied = []
+    optuna.create_study().optimize(wrap_objective(agent, measure_cost), 2)
+    assert applied[0] > 20 and applied[1:] == [20]

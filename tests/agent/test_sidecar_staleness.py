@@ -1,0 +1,52 @@
+"""Stale samples of a real Prometheus are no readings. With own timestamps, they get no staleness marker."""
+
+import asyncio
+import functools
+import time
+
+import pytest
+from aiohttp import web
+
+from tests.agent.sidecar_harness import query_prometheus, start_prometheus
+from vantra.agent.sidecar import http_client, prometheus
+
+# The ages of each series' samples, in seconds before the time of the queries.
+SAMPLE_AGES = {
+    "interrupted": [165, 164, 163, 162, 161, 160, 100, 40],
+    "scraped_each_minute": [340, 280, 220, 160, 100, 40],
+    "inlet_temperature": [44, 43, 42, 41, 40],
+    "outlet_temperature": [5, 4, 3, 2, 1],
+    "inlet_flow": [4, 2],
+    "outlet_flow": [3, 1],
+}
+
+
+@pytest.fixture
+async def read_value(live, monkeypatch):
+    now, remaining = round(time.time()) - 10, {name: list(ages) for name, ages in SAMPLE_AGES.items()}
+
+    async def export_metrics(request):
+        ages = {name: x.pop(0) if x[1:] else x[0] for name, x in remaining.items()}
+        return web.Response(text="".join(f"{name} 7 {1000 * (now - age)}\n" for name, age in ages.items()))
+
+    application = web.Application()
+    application.router.add_get("/a", export_metrics)
+    url = await start_prometheus(live, await live.start_server(application), "a")
+    monkeypatch.setattr(prometheus, "fetch_body", functools.partial(http_client.fetch_body, time=str(now)))
+    async with asyncio.timeout(90):
+        while await query_prometheus(url, "timestamp(interrupted)", max_age_seconds=200) != now - 40:
+            await asyncio.sleep(0.2)
+    return functools.partial(query_prometheus, url)
+
+
+async def test_gap_is_not_taken_for_the_scrape_interval(read_value):
+    assert await read_value("scraped_each_minute") == 7
+    assert await read_value("interrupted") is None
+
+
+async def test_each_name_of_a_pattern_must_be_fresh(read_value):
+    assert await read_value('max({__name__=~"(inlet|outlet)_temperature"})') is None
+    assert await read_value('max({__name__=~".*_temperature", job="a",})', max_age_seconds=10) is None
+    reading = await read_value('sum({__name__=~"(inlet|outlet)_flow"})')
+    assert (reading, reading.age_seconds, reading.spread_seconds) == (14, 2, 1)
+    assert await read_value('sum({__name__=~"absent.*"}) or vector(0)') == 0
