@@ -112,3 +112,33 @@ def test_agent_refuses_explicit_pushes_that_lost_their_values_or_exceed_the_rang
     assert len(experiment.compute_pulse_values(sender)) == count
     for values in ((), ({"a": 1.01},) * count, ({"a": np.nan},) * count, ({"b": 0.0},) * count, ({"a": 1},)):
         assert replace(experiment, push_values=values).compute_pulse_values(sender) == []
+
+
+@pytest.mark.xfail(strict=True, reason="error_codes_collapse_limits")
+@pytest.mark.parametrize(
+    ("code", "probability"), [(-9999.0, 0.05), (65535.0, 0.2), (0.0, 0.05), (-1.0, 0.01)]
+)
+def test_error_codes_are_no_readings(code, probability):
+    rng = np.random.default_rng(0)
+
+    def add_codes(experiment, times, values):
+        values[rng.random(len(values)) < probability] = code
+
+    for seed in SEEDS[:5]:
+        diagnosis, _ = diagnose_response(lambda a: 30 * max(a - 0.3, 0), seed=seed, edit_readings=add_codes)
+        (limit,) = diagnosis.limits
+        assert (limit.low, limit.high, diagnosis.incomplete_receivers) == (
+            -1,
+            pytest.approx(0.3, abs=0.085),
+            {},
+        )
+
+
+def test_exact_value_that_a_push_causes_is_a_harm():
+    def trip_equipment(experiment, times, values):
+        for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
+            if push["a"] > 0.5:
+                values[(pulse.start < times) & (times < pulse.end)] = 120.0
+
+    diagnosis, _ = diagnose_response(lambda a: 20.0 * (a > 0.5), edit_readings=trip_equipment)
+    assert (diagnosis.limits[0].high, diagnosis.incomplete_receivers) == (pytest.approx(0.45, abs=0.051), {})

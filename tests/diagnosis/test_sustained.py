@@ -141,3 +141,38 @@ def test_single_outlier_is_no_cause():
 def test_weak_response_is_a_cause_even_if_its_shape_is_unknown():
     diagnoses = [diagnose_response(lambda a: 3 * max(a, 0), seed=seed)[0] for seed in SEEDS]
     assert "none" not in [diagnosis.channels[0].curves[0].sides[1].shape for diagnosis in diagnoses]
+
+
+@pytest.mark.xfail(strict=True, reason="joint_check_masked_by_third_parameter")
+@pytest.mark.parametrize(
+    ("compute_third", "goal", "probes"),
+    [
+        (lambda c, d: 40 * c, "minimize", ()),
+        (lambda c, d: -40 * abs(c) - 40 * d, "minimize", ()),
+        (lambda c, d: 40 * c - 40 * d, "maximize", ()),
+        (lambda c, d: 40 * c, "minimize", ({"a": "high", "b": "low", "c": "low"}, {"c": "high"})),
+    ],
+    ids=["linear", "both_sides_help", "two_helpers", "declared_probes"],
+)
+def test_helpful_parameter_masks_no_interaction_of_two_others(compute_third, goal, probes):
+    sign = 1 if goal == "minimize" else -1
+
+    def compute_effect(a, b, c, d):
+        return sign * 30 * max(a, 0) * max(-b, 0) + compute_third(c, d)
+
+    for seed in SEEDS[:3]:
+        diagnosis, _ = diagnose_response(
+            compute_effect, create_sender("abcd", probes=probes), seed=seed, goal=goal
+        )
+        a, b, *_ = diagnosis.limits
+        assert 0 < 30 * a.high * -b.low <= 1.5 * MIN_EFFECT
+
+
+@pytest.mark.xfail(strict=True, reason="joint_check_masked_by_third_parameter")
+def test_parameter_that_helps_on_both_sides_masks_no_slow_part():
+    slow_part = lambda a, b: 12 * a, Lag(300)
+    diagnosis, experiments = diagnose_response(
+        lambda a, b: 4 * a - 30 * abs(b) + 30 * a * abs(b), create_sender("ab"), slow_part=slow_part
+    )
+    assert next(x for x in experiments if x.is_sustained).push_values[-1]["b"] == 0
+    assert 0 < 16 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT
