@@ -114,7 +114,6 @@ def test_agent_refuses_explicit_pushes_that_lost_their_values_or_exceed_the_rang
         assert replace(experiment, push_values=values).compute_pulse_values(sender) == []
 
 
-@pytest.mark.xfail(strict=True, reason="error_codes_collapse_limits")
 @pytest.mark.parametrize(
     ("code", "probability"), [(-9999.0, 0.05), (65535.0, 0.2), (0.0, 0.05), (-1.0, 0.01)]
 )

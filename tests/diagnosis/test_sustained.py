@@ -143,7 +143,6 @@ def test_weak_response_is_a_cause_even_if_its_shape_is_unknown():
     assert "none" not in [diagnosis.channels[0].curves[0].sides[1].shape for diagnosis in diagnoses]
 
 
-@pytest.mark.xfail(strict=True, reason="joint_check_masked_by_third_parameter")
 @pytest.mark.parametrize(
     ("compute_third", "goal", "probes"),
     [
@@ -168,11 +167,10 @@ def test_helpful_parameter_masks_no_interaction_of_two_others(compute_third, goa
         assert 0 < 30 * a.high * -b.low <= 1.5 * MIN_EFFECT
 
 
-@pytest.mark.xfail(strict=True, reason="joint_check_masked_by_third_parameter")
 def test_parameter_that_helps_on_both_sides_masks_no_slow_part():
     slow_part = lambda a, b: 12 * a, Lag(300)
     diagnosis, experiments = diagnose_response(
         lambda a, b: 4 * a - 30 * abs(b) + 30 * a * abs(b), create_sender("ab"), slow_part=slow_part
     )
-    assert next(x for x in experiments if x.is_sustained).push_values[-1]["b"] == 0
+    assert next(x for x in experiments if x.is_sustained).push_values[-1].get("b", 0) == 0
     assert 0 < 16 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT

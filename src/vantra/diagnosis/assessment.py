@@ -2,8 +2,9 @@
 
 1. Scan every side of every parameter at fixed levels.
 2. Measure where the limits are uncertain.
-3. Push the parameters to their limits together, in every combination of two parameters' sides. A corner that
-   exceeds a tolerance is treated like a side, and its limit scales all of its parameters.
+3. Push the parameters to their limits together, in every combination of two parameters' sides, without a
+   third that helps. A corner that exceeds a tolerance is treated like a side, and its limit scales all of
+   its parameters.
 4. If a harm of the verdict has not shown, it may be slower than expected: repeat it with longer pulses.
 5. Sustain a push at the limits, as `sustained.py` describes.
 """
@@ -18,6 +19,7 @@ import numpy as np
 from vantra.diagnosis.cases import Case, Target, compute_harm
 from vantra.diagnosis.corners import (
     build_corner,
+    find_masking_sides,
     find_worst_sides,
     list_covering_orthants,
     list_harmful_orthants,
@@ -25,6 +27,7 @@ from vantra.diagnosis.corners import (
 )
 from vantra.diagnosis.curves import Curve, Prior, fit_curve, select_points
 from vantra.diagnosis.directions import MAX_LEVEL, Direction, find_level, scale_direction, split_sides
+from vantra.diagnosis.error_codes import remove_error_codes
 from vantra.diagnosis.limits import (
     CHECK_STANDARD_ERRORS,
     Limit,
@@ -116,7 +119,7 @@ class Assessment:
         self.case = case
         self.max_level = math.floor(MAX_LEVEL * amplitude)
         self.requests: list[PushRequest] = []
-        self._recordings = sorted(recordings, key=lambda recording: recording.tokens)
+        self._recordings = remove_error_codes(case.targets, sorted(recordings, key=lambda x: x.tokens))
         self._abandoned = abandoned
         # The same recordings must give the same corners, or their checks would be repeated.
         self._rng = np.random.default_rng(0)
@@ -248,7 +251,9 @@ class Assessment:
 
     def _check_corners(self) -> None:
         harmful_orthants = list_harmful_orthants(self.case, self.curves, self.max_level)
-        orthants = list_covering_orthants(self.case, harmful_orthants)
+        orthants = list_covering_orthants(
+            self.case, harmful_orthants, find_masking_sides(self.curves, self.levels)
+        )
         corners = [x for x in dict.fromkeys(build_corner(x, self.levels) for x in orthants) if len(x) > 1]
         targets = self.measured_targets if corners else []
         self._request_missing(corners, CHECK_PULSE_COUNTS[0], targets, is_joint=True)

@@ -14,6 +14,8 @@ from vantra.diagnosis.directions import Direction, build_direction, scale_direct
 
 # A side does harm if its curve does so with at least this probability.
 HARM_PROBABILITY = 0.95
+# In tolerances. A smaller helpful effect is within the standard error of a joint check.
+MIN_MASKING_EFFECT = 0.5
 
 
 def build_corner(orthant: Direction, levels: Mapping[Direction, int]) -> Direction:
@@ -67,22 +69,58 @@ def list_harmful_orthants(
     return orthants
 
 
-def list_covering_orthants(case: Case, first_orthants: Iterable[Direction]) -> list[Direction]:
-    """Extend `first_orthants` to every combination of two parameters' sides that may be pushed."""
-    orthants = list(first_orthants)
-    if case.sender.probes:  # Declared probes are the only combinations that may be pushed.
-        return list(dict.fromkeys([*orthants, *case.probes]))
-    items = [side[0] for side in case.sides]
-    missing = {(a, b) for a, b in itertools.combinations(items, 2) if a[0] != b[0]}
-    missing.difference_update(pair for orthant in orthants for pair in itertools.combinations(orthant, 2))
-    while missing:
-        signs = dict(min(missing))
+def find_masking_sides(
+    curves: Mapping[Target, Mapping[Direction, Curve]], levels: Mapping[Direction, int]
+) -> set[Direction]:
+    """Return the sides whose effect at their limit could offset a harm of other parameters."""
+    return {
+        side
+        for target, target_curves in curves.items()
+        for side, curve in target_curves.items()
+        if _is_masking(target.goal, curve, levels[side])
+    }
+
+
+def _is_masking(goal: str | None, curve: Curve, level: int) -> bool:
+    return bool(compute_harm(goal, np.array(-np.median(curve.samples[:, level]))) > MIN_MASKING_EFFECT)
+
+
+def list_covering_orthants(
+    case: Case, first_orthants: Iterable[Direction], masking_sides: Iterable[Direction] = ()
+) -> list[Direction]:
+    """Extend `first_orthants` to every combination of two parameters' sides that may be pushed.
+
+    An orthant covers a combination only if none of its other sides is in `masking_sides`.
+    """
+    masking, items = {side[0] for side in masking_sides}, [side[0] for side in case.sides]
+
+    def list_covered_pairs(orthant: Direction) -> list[Direction]:
+        masks = masking.intersection(orthant)
+        return [pair for pair in itertools.combinations(orthant, 2) if masks.issubset(pair)]
+
+    def extend_pair(pair: Direction) -> Direction:
+        if case.sender.probes:
+            probe = next(probe for probe in case.probes if set(pair).issubset(probe))
+            return tuple(item for item in probe if item in pair or item not in masking)
+        signs, masks = dict(pair), masking.intersection(pair)
         # Each further parameter takes the side that adds most combinations.
-        for name, sides in itertools.groupby(items, lambda item: item[0]):
-            gains = {x: sum((min(x, y), max(x, y)) in missing for y in signs.items()) for x in sides}
+        for name, sides in itertools.groupby((x for x in items if x not in masking), lambda item: item[0]):
+            gains = {x: sum((min(x, y), max(x, y)) in missing for y in masks or signs.items()) for x in sides}
             signs.setdefault(name, max(gains, key=gains.__getitem__)[1])
-        orthants.append(build_direction(signs))
-        missing.difference_update(itertools.combinations(orthants[-1], 2))
+        return pair if len(masks) > 1 else build_direction(signs)
+
+    # Declared probes and their parts are the only combinations that may be pushed.
+    orthants = list(dict.fromkeys([*first_orthants, *(case.probes if case.sender.probes else ())]))
+    missing: set[Direction] = {
+        (a, b)
+        for group in (case.probes if case.sender.probes else [tuple(items)])
+        for a, b in itertools.combinations(group, 2)
+        if a[0] != b[0]
+    }
+    missing.difference_update(*map(list_covered_pairs, orthants))
+    while missing:
+        orthants.append(extend_pair(min(missing)))
+        missing.difference_update(list_covered_pairs(orthants[-1]))
     return orthants
 
 
@@ -91,12 +129,20 @@ def _list_worst_signs(
 ) -> list[dict[str, float]]:
     """Return the sides that add most harm: one set, or one for each declared probe that they need."""
     worst_sides = find_worst_sides(goal, curves, max_level)
+    # A helpful side could hide the harm of another parameter.
+    opposite_goal = "maximize" if goal == "minimize" else "minimize"
+    masking = {
+        side[0]
+        for side, curve in curves.items()
+        if side not in worst_sides and _is_masking(goal, curve, max_level)
+    }
     if case.sender.probes:
         probes = (max((x for x in case.probes if side[0] in x), key=len) for side in worst_sides)
-        return [dict(probe) for probe in dict.fromkeys(probes)]
-    # A helpful side could hide the harm of another parameter.
-    helpful_sides = find_worst_sides("maximize" if goal == "minimize" else "minimize", curves, max_level)
-    signs = {name: -sign for ((name, sign),) in helpful_sides if ((name, -sign),) in curves}
+        return [dict(x for x in probe if x not in masking) for probe in dict.fromkeys(probes)]
+    signs = dict.fromkeys((name for name, _ in masking), 0.0)
+    for ((name, sign),) in find_worst_sides(opposite_goal, curves, max_level):
+        if ((name, -sign),) in curves and (name, -sign) not in masking:
+            signs[name] = -sign
     return [signs | dict(side[0] for side in worst_sides)] if worst_sides else []
 
 
