@@ -89,6 +89,7 @@ class QueueConnection:
         self.queue = asyncio.Queue()
 
     def send(self, message):
+        message = messages.decode_agent_message(messages.encode_message(message))
         asyncio.get_running_loop().call_later(0.01, self.service.handle_message, self, message)
 
     def deliver_message(self, message):

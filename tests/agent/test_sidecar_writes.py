@@ -1,0 +1,63 @@
+"""A17: writes of the sidecar that may take effect after it has given up on them."""
+
+import asyncio
+import os
+import signal
+import sys
+import time
+
+import aiohttp
+import pytest
+
+from tests.agent.harness import wait_until
+from tests.agent.sidecar_harness import write_configuration
+from vantra.agent.sidecar.server import Sidecar
+from vantra.protocol.messages import Availability
+
+WRITER = """
+import asyncio, sys
+from vantra import Actuation
+from vantra.agent.sidecar.configuration import Target
+from vantra.agent.sidecar.targets import apply_actuation
+
+target = Target(command=tuple(sys.argv[2:]), timeout_seconds=float(sys.argv[1]))
+asyncio.run(apply_actuation(target, ".", Actuation({})))
+"""
+# The subshell holds the FIFO open for as long as it lives.
+COMMAND = '(echo started; sleep 20; echo applied) > "$0"'
+
+
+@pytest.mark.xfail(strict=True, reason="killed_sidecar_leaves_command_running")
+@pytest.mark.parametrize(
+    ("signal_number", "timeout_seconds", "wrapper"),
+    [(signal.SIGKILL, 60, ()), (signal.SIGKILL, 60, ("timeout", "60")), (signal.SIGSTOP, 3, ())],
+    ids=["killed", "own process group", "stopped"],
+)
+async def test_command_outlives_neither_the_sidecar_nor_its_timeout(
+    live, signal_number, timeout_seconds, wrapper
+):
+    os.mkfifo(path := live.directory / "output")
+    reader = await live.start_process("cat", path)
+    command = (*wrapper, "sh", "-c", COMMAND, path)
+    writer = await live.start_process(sys.executable, "-c", WRITER, str(timeout_seconds), *command)
+    assert await reader.stdout.readline() == b"started\n"
+    await asyncio.sleep(0.5)
+    writer.send_signal(signal_number)
+    assert await reader.stdout.read() == b""
+
+
+@pytest.mark.xfail(strict=True, reason="sidecar_hold_ignores_unresolved_trial_write")
+async def test_hold_waits_until_the_failed_write_of_a_trial_is_resolved(live):
+    command = ["sh", "-c", 'test "$0" != 5 && touch held', "{concurrency}"]
+    sidecar = Sidecar(write_configuration(live, apply={"command": command}, max_apply_seconds=4))
+    async with sidecar.serve_api() as url, aiohttp.ClientSession(url) as session:
+        await wait_until(lambda: live.service.list_messages(Availability))
+        headers = {"Authorization": f"Bearer {sidecar.api_key_path.read_text()}"}
+        failed_at = time.monotonic()
+        async with session.post(
+            "/v1/trials", json={"parameters": {"concurrency": 5}}, headers=headers
+        ) as reply:
+            assert reply.status == 502
+        live.service.assign_round(hold=(failed_at + 1, failed_at + 100))
+        await wait_until((live.directory / "held").exists)
+        assert time.monotonic() >= failed_at + 4
