@@ -79,23 +79,19 @@ async def check_shutdown(live, script, *signal_numbers):
     assert len(live.service.tokens) in [x.token for x in live.service.list_messages(ReleaseLease)]
 
 
-@pytest.mark.xfail(strict=True, reason="sigterm_abandons_async_ramp")
 async def test_sigterm_ends_the_push_of_a_process_with_two_agents(live):
     await check_shutdown(live, TWO_ASYNCHRONOUS_TUNERS, signal.SIGTERM)
 
 
-@pytest.mark.xfail(strict=True, reason="second_interrupt_abandons_ramp")
 @pytest.mark.parametrize("script", [SYNCHRONOUS_TUNER, TWO_ASYNCHRONOUS_TUNERS], ids=["sync", "async"])
 async def test_second_interrupt_does_not_abandon_the_ramp_back(live, script):
     await check_shutdown(live, script, signal.SIGINT, signal.SIGINT)
 
 
-@pytest.mark.xfail(strict=True, reason="close_fails_recording_apply")
 async def test_close_ends_the_push_if_apply_records_its_writes(live):
     await check_shutdown(live, RECORDING_TUNER, signal.SIGINT)
 
 
-@pytest.mark.xfail(strict=True, reason="watchdog_fails_recording_apply")
 async def test_agent_that_is_not_running_accepts_the_reports_of_apply(live):
     """The watchdog calls the `apply` of an agent that is never started."""
     agent = Agent(LOOP.id, read=dict)
@@ -105,7 +101,6 @@ async def test_agent_that_is_not_running_accepts_the_reports_of_apply(live):
             report_values({"setpoint": None})
 
 
-@pytest.mark.xfail(strict=True, reason="forked_worker_keeps_lock")
 async def test_forked_child_neither_keeps_nor_releases_the_lock(live):
     tuner = await live.start_process(sys.executable, "-c", PRELUDE + FORKING_TUNER)
     try:

@@ -27,7 +27,6 @@ asyncio.run(apply_actuation(target, ".", Actuation({})))
 COMMAND = '(echo started; sleep 20; echo applied) > "$0"'
 
 
-@pytest.mark.xfail(strict=True, reason="killed_sidecar_leaves_command_running")
 @pytest.mark.parametrize(
     ("signal_number", "timeout_seconds", "wrapper"),
     [(signal.SIGKILL, 60, ()), (signal.SIGKILL, 60, ("timeout", "60")), (signal.SIGSTOP, 3, ())],

@@ -16,6 +16,7 @@ from vantra.agent.callbacks import (
     VetoCallback,
     collect_callbacks,
     convert_readings,
+    is_inside_apply,
 )
 from vantra.agent.check import CheckResult, check_wiring
 from vantra.agent.context import CallKind
@@ -26,7 +27,7 @@ from vantra.agent.limits import OwnerLimits, Values
 from vantra.agent.machine import AgentMachine
 from vantra.agent.marker import MarkerStorage
 from vantra.agent.session import SessionRunner
-from vantra.agent.signals import register_agent, unregister_agent
+from vantra.agent.signals import defer_interrupt, register_agent, unregister_agent
 from vantra.agent.transport import Connector
 from vantra.agent.trial import Trial
 from vantra.agent.watchdog import Watchdog
@@ -111,7 +112,7 @@ class AsyncAgent:
             raise TypeError(f"read must be callable, got {read!r}")
         if (pause_controller is None) != (resume_controller is None):
             raise ValueError("pause_controller and resume_controller must be set together")
-        self.loop_id = loop_id
+        self.loop_id = loop_id = str(loop_id)
         self._clock = clock or MonotonicClock()
         self._rng = rng or random.SystemRandom()
         self._storage = marker_storage or FileMarkerStorage(loop_id, state_directory)
@@ -134,10 +135,12 @@ class AsyncAgent:
         self._machine = AgentMachine(
             loop_id, incarnation, self.owner_limits, frozenset(self._callbacks), self._clock.speed
         )
-        self._machine.reports_trials = reports_trials
+        self._machine.reports_trials = bool(reports_trials)
         self.range_requests: dict[str, RangeRequest] = {}  # The last of each parameter.
         self._driver: Driver | None = None
         self._session_task: asyncio.Task[None] | None = None
+        self._flush_deadline: float | None = None  # Event-loop time.
+        self._is_closing = False
 
     @property
     def is_held(self) -> bool:
@@ -201,10 +204,7 @@ class AsyncAgent:
             if isinstance(self._storage, FileMarkerStorage):  # A simulated agent leaves signals alone.
                 register_agent(self._start_close)
             machine.start(self._storage.load_marker())
-            sessions = SessionRunner(machine, driver, self._connector, self._clock, self._rng)
-            self._session_task = asyncio.create_task(sessions.run_sessions())
-            # An unexpected error goes to the event loop's exception handler.
-            self._session_task.add_done_callback(lambda task: task.cancelled() or task.result())
+            self._start_sessions()
             driver.advance_machine()
             # Without a marker, another process may hold the loop. The service voids that before a trial.
             with contextlib.suppress(TimeoutError):
@@ -215,24 +215,29 @@ class AsyncAgent:
             raise
 
     async def close(self) -> None:
-        """End any push and hold, report them if a coordinator is reachable, and release the lock."""
-        machine, driver = self._machine, self._driver
+        """End any push and hold, report them if a coordinator is reachable, and release the lock.
+
+        A cancellation or `KeyboardInterrupt` takes effect only afterwards, and so leaves no push in force.
+        """
+        self._is_closing = True
+        cancellation: asyncio.CancelledError | None = None
         try:
-            if driver and not driver.is_stopped:
-                machine.context.now = self._clock.get_time()
-                machine.close()
-                driver.advance_machine()
-                await driver.wait_until(
-                    lambda: not machine.blocks_trials and not machine.controller.is_calling
-                )
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(FLUSH_TIMEOUT_SECONDS):
-                        await driver.wait_until(lambda: machine.is_flushed)
+            with contextlib.ExitStack() as deferrals:
+                while self._driver and not self._driver.is_stopped:
+                    # `asyncio.run` reinstalls the default handler before it cancels all tasks.
+                    deferrals.enter_context(defer_interrupt())
+                    try:
+                        await self._finish_work(self._driver)
+                        break
+                    except asyncio.CancelledError as error:
+                        cancellation = error
         finally:
             self.terminate()
             if self._session_task:
                 await asyncio.wait([self._session_task])
             await self._connector.close()
+        if cancellation:
+            raise cancellation
 
     def terminate(self) -> None:
         """Stop at once, as in a crash: write nothing, report nothing and release the lock."""
@@ -275,7 +280,7 @@ class AsyncAgent:
         The agent restores them after a hold, and the service subtracts their effect on the neighbors.
         """
         machine, tuner = self._machine, self._machine.tuner
-        if machine.actuator.move and not tuner.running_trial_count:
+        if is_inside_apply() or (machine.actuator.move and not tuner.running_trial_count):
             return  # A call from within `apply`: a push must never become the values to restore.
         converted, now = convert_parameters(values), self._clock.get_time()
         tuner.values, tuner.values_changed_at = (tuner.values or {}) | converted, now
@@ -331,6 +336,31 @@ class AsyncAgent:
             owner_limits=self.owner_limits,
             connector=self._connector,
         )
+
+    def _start_sessions(self) -> None:
+        driver = self._driver
+        if driver and not driver.is_stopped and (self._session_task is None or self._session_task.done()):
+            sessions = SessionRunner(self._machine, driver, self._connector, self._clock, self._rng)
+            self._session_task = asyncio.create_task(sessions.run_sessions())
+            self._session_task.add_done_callback(self._handle_session_end)
+
+    def _handle_session_end(self, task: asyncio.Task[None]) -> None:
+        if not task.cancelled():
+            task.result()  # An unexpected error goes to the event loop's exception handler.
+        elif self._is_closing:  # `asyncio.run` cancels all tasks at its end, but the release needs a session.
+            self._start_sessions()
+
+    async def _finish_work(self, driver: Driver) -> None:
+        machine = self._machine
+        machine.context.now = self._clock.get_time()
+        machine.close()
+        self._start_sessions()
+        driver.advance_machine()
+        await driver.wait_until(lambda: not machine.blocks_trials and not machine.controller.is_calling)
+        self._flush_deadline = self._flush_deadline or driver.event_loop.time() + FLUSH_TIMEOUT_SECONDS
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout_at(self._flush_deadline):
+                await driver.wait_until(lambda: machine.is_flushed)
 
     def _start_close(self) -> tuple[Future[None], float]:
         assert self._driver is not None

@@ -2,9 +2,11 @@
 
 import asyncio
 import contextlib
+import contextvars
 import inspect
 import math
 import threading
+import time
 from collections.abc import Awaitable, Callable, Mapping
 from concurrent.futures import Future
 from typing import Any, ParamSpec, TypeVar
@@ -20,10 +22,21 @@ ReadCallback = Callable[[], Readings | Awaitable[Readings]]
 VetoCallback = Callable[[], bool | Awaitable[bool]]
 ControllerCallback = Callable[[], object]
 
-MAX_THREADS_PER_CALLBACK = 8
+# A hung call keeps its thread. Beyond this many, calls are paced instead of refused, since the next one may
+# be the one that ends a push. The number of threads then grows with the square root of the outage's duration.
+UNPACED_THREAD_COUNT = 64
+PACING_SECONDS_PER_THREAD = 0.5
+
+_current_write: contextvars.ContextVar[Call | None] = contextvars.ContextVar("current_write", default=None)
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
+
+
+def is_inside_apply() -> bool:
+    """Return whether the caller runs on behalf of an unfinished write of an agent or a watchdog."""
+    call = _current_write.get()
+    return call is not None and call.finished_at is None
 
 
 def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str, float]:
@@ -32,7 +45,8 @@ def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str,
         return {
             name: value if keeps_dates and type(value) is DatedReading else float(value)
             for name, value in readings.items()
-            if value is not None and math.isfinite(value)
+            if value is not None
+            and (value.is_finite if type(value) is DatedReading else math.isfinite(value))
         }
     except (AttributeError, TypeError, OverflowError):
         raise TypeError(f"expected a mapping from names to numbers or None, got {readings!r}") from None
@@ -50,11 +64,15 @@ def wrap_blocking_callback(
     function: Callable[_Parameters, _Result],
 ) -> Callable[_Parameters, Awaitable[_Result]]:
     """Return a callback that runs `function` in a daemon thread, so a hung call blocks no exit."""
-    semaphore = threading.Semaphore(MAX_THREADS_PER_CALLBACK)
+    running_calls: set[Future[_Result]] = set()
+    last_call: Future[_Result] | None = None
+    last_started_at = -math.inf
 
     def start_thread(*arguments: _Parameters.args, **keywords: _Parameters.kwargs) -> Awaitable[_Result]:
-        if not semaphore.acquire(blocking=False):
-            raise WriteRejectedError(f"{MAX_THREADS_PER_CALLBACK} earlier calls have not returned")
+        nonlocal last_call, last_started_at
+        pacing_seconds = (len(running_calls) - UNPACED_THREAD_COUNT) * PACING_SECONDS_PER_THREAD
+        if last_call in running_calls and time.monotonic() < last_started_at + pacing_seconds:
+            raise WriteRejectedError(f"over {UNPACED_THREAD_COUNT} earlier calls have not returned")
         future: Future[_Result] = Future()
         future.set_running_or_notify_cancel()
 
@@ -68,9 +86,18 @@ def wrap_blocking_callback(
             except BaseException as error:
                 future.set_exception(error)
             finally:
-                semaphore.release()
+                running_calls.discard(future)
 
-        threading.Thread(target=run_function, name="vantra-callback", daemon=True).start()
+        running_calls.add(future)
+        last_call, last_started_at = future, time.monotonic()
+        context = contextvars.copy_context()
+        try:
+            threading.Thread(
+                target=context.run, args=(run_function,), name="vantra-callback", daemon=True
+            ).start()
+        except RuntimeError as error:
+            running_calls.discard(future)
+            raise WriteRejectedError(f"cannot start a thread for the callback: {error}") from error
         return asyncio.wrap_future(future)
 
     return start_thread
@@ -108,16 +135,30 @@ class CallExecutor:
 
     def _execute_call(self, call: Call) -> None:
         try:
-            arguments = [self._build_actuation(call)] if call.kind is CallKind.APPLY else call.arguments
-            result = self._callbacks[call.kind](*arguments)
-        except Exception as error:
+            result = self._start_write(call) if call.kind is CallKind.APPLY else self._start_callback(call)
+        except (Exception, asyncio.CancelledError) as error:
             self._finish_call(call, None, error)
             return
-        if result is None or type(result) is dict or not inspect.isawaitable(result):
+        if isinstance(result, asyncio.Future):
+            self._futures[call] = result
+            result.add_done_callback(lambda future: self._finish_future(call, future))
+        else:
             self._finish_call(call, result, None)
-            return
-        future = self._futures[call] = asyncio.ensure_future(result)
-        future.add_done_callback(lambda _: self._finish_future(call, future))
+
+    def _start_write(self, call: Call) -> Any:
+        token = _current_write.set(call)
+        try:
+            return self._start_callback(call)
+        finally:
+            _current_write.reset(token)
+
+    def _start_callback(self, call: Call) -> Any:
+        """Return the callback's result, or a future of it."""
+        arguments = [self._build_actuation(call)] if call.kind is CallKind.APPLY else call.arguments
+        result = self._callbacks[call.kind](*arguments)
+        if result is None or type(result) is dict or not inspect.isawaitable(result):
+            return result
+        return asyncio.ensure_future(result)
 
     def _build_actuation(self, call: Call) -> Actuation:
         configuration = self._context.configuration

@@ -16,6 +16,8 @@ logger = logging.getLogger("vantra.agent")
 # uvloop rounds timers to milliseconds; without this margin, half of them would fire early.
 TIMER_MARGIN_SECONDS = 0.001
 WARNING_INTERVAL_SECONDS = 60.0
+# After an unexpected exception, the machine runs again within one step of a ramp.
+ERROR_RETRY_TRIALS = 0.2
 
 
 class StateMachine(Protocol):
@@ -56,18 +58,45 @@ class Driver:
             while self._must_advance and not self.is_stopped:
                 self._must_advance = False
                 context.now = self._clock.get_time()
-                self._machine.advance()
-                if context.calls or context.abandoned_calls:
-                    self._executor.execute_calls()
+                try:
+                    self._machine.advance()
+                finally:  # A requested write that never starts would wait for its timeout.
+                    if context.calls or context.abandoned_calls:
+                        self._executor.execute_calls()
+        except Exception as error:
+            self._schedule_retry()
+            self.report_error(error)
+        except BaseException:  # Such as a KeyboardInterrupt, after which `close` still needs the timer.
+            self._schedule_retry()
+            raise
         finally:
             self._is_advancing = False
-        if self.is_stopped:
-            return
+            if not self.is_stopped:
+                self._publish_outputs()
+
+    def report_error(self, error: Exception) -> None:
+        """Pass an unexpected exception, after which the agent continues, to the event loop's handler."""
+        if self.log_warning(f"continuing after an unexpected {type(error).__name__}: {error}"):
+            self.event_loop.call_exception_handler({"message": "Exception in an agent", "exception": error})
+
+    def _schedule_retry(self) -> None:
+        context = self._machine.context
+        self._machine.has_changed = True
+        retry_time = context.now + ERROR_RETRY_TRIALS * context.configuration.settings.trial_seconds
+        context.wakeup_time = (
+            min(context.wakeup_time, retry_time) if context.wakeup_time > context.now else retry_time
+        )
+
+    def _publish_outputs(self) -> None:
+        context = self._machine.context
         if context.messages:
             messages, context.messages = context.messages, []
             for message in messages:
-                if self.connection:
-                    self.connection.send(message)
+                try:
+                    if self.connection:
+                        self.connection.send(message)
+                except Exception as error:
+                    context.warnings.append(f"cannot send {type(message).__name__}: {error!r}")
         while context.warnings:
             self.log_warning(context.warnings.pop(0))
         if context.wakeup_time != self._timer_time:
@@ -94,15 +123,17 @@ class Driver:
             if not future.done():
                 future.set_result(None)
 
-    def log_warning(self, text: str) -> None:
-        """Log `text`, unless it was logged in the last `WARNING_INTERVAL_SECONDS`."""
+    def log_warning(self, text: str) -> bool:
+        """Log `text` and return True, unless it was logged in the last `WARNING_INTERVAL_SECONDS`."""
         now = self.event_loop.time()
         self._warning_times = {
             t: at for t, at in self._warning_times.items() if at > now - WARNING_INTERVAL_SECONDS
         }
-        if text not in self._warning_times:
-            self._warning_times[text] = now
-            logger.warning("loop %s: %s", self._machine.context.configuration.loop.id, text)
+        if text in self._warning_times:
+            return False
+        self._warning_times[text] = now
+        logger.warning("loop %s: %s", self._machine.context.configuration.loop.id, text)
+        return True
 
     def _handle_finished_call(self, call: Call) -> None:
         if not call.is_periodic:

@@ -5,10 +5,12 @@ import fcntl
 import logging
 import os
 import time
+import weakref
 from collections.abc import Awaitable
 from concurrent.futures import Future
 from functools import cached_property
 from pathlib import Path
+from typing import BinaryIO
 from urllib.parse import quote
 
 import msgspec
@@ -21,6 +23,40 @@ logger = logging.getLogger("vantra.agent")
 # A watchdog takes the lock for a few microseconds to test it.
 LOCK_ATTEMPT_COUNT = 10
 LOCK_RETRY_SECONDS = 0.02
+
+
+_lock_files: "weakref.WeakSet[BinaryIO]" = weakref.WeakSet()
+
+
+def _close_inherited_lock_files() -> None:
+    """A forked child would keep each `flock` after the agent's death. Closing its copy unlocks nothing."""
+    for lock_file in _lock_files:
+        lock_file.close()
+
+
+os.register_at_fork(after_in_child=_close_inherited_lock_files)
+
+
+def _open_lock_file(path: Path) -> BinaryIO:
+    lock_file = os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0)
+    _lock_files.add(lock_file)
+    return lock_file
+
+
+def _try_lock(lock_file: BinaryIO, operation: int) -> bool:
+    try:
+        fcntl.flock(lock_file, operation | fcntl.LOCK_NB)
+    except BlockingIOError:
+        return False
+    return True
+
+
+def _is_locked(path: Path) -> bool:
+    try:
+        with path.open("rb") as lock_file:
+            return not _try_lock(lock_file, fcntl.LOCK_SH)
+    except FileNotFoundError:
+        return False
 
 
 def get_default_state_directory() -> Path:
@@ -41,7 +77,7 @@ class FileMarkerStorage:
         name = quote(loop_id, safe="")
         self.marker_path = self.directory / f"{name}.json"
         self._lock_path = self.directory / f"{name}.lock"
-        self._lock_descriptor: int | None = None
+        self._lock_file: BinaryIO | None = None
         self._last_write: Future[None] | None = None
         self._has_push = False  # In the marker of `_last_write`.
 
@@ -51,35 +87,24 @@ class FileMarkerStorage:
 
     def acquire_lock(self) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        descriptor = os.open(self._lock_path, os.O_RDWR | os.O_CREAT, 0o600)
+        lock_file = _open_lock_file(self._lock_path)
         for _ in range(LOCK_ATTEMPT_COUNT):
-            try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
-            except BlockingIOError:
-                time.sleep(LOCK_RETRY_SECONDS)
-            else:
-                self._lock_descriptor = descriptor
+            if _try_lock(lock_file, fcntl.LOCK_EX):
+                self._lock_file = lock_file
                 return
-        os.close(descriptor)
+            time.sleep(LOCK_RETRY_SECONDS)
+        lock_file.close()
         raise AgentRunningError(f"another agent of this loop holds the lock {self._lock_path}")
 
     def release_lock(self) -> None:
         if self._last_write:
             self._last_write.cancel()  # A queued write must not replace the marker of the lock's next holder.
-        if self._lock_descriptor is not None:
-            fcntl.flock(self._lock_descriptor, fcntl.LOCK_UN)  # A forked child may share the descriptor.
-            os.close(self._lock_descriptor)
-            self._lock_descriptor = None
+        if self._lock_file and not self._lock_file.closed:
+            fcntl.flock(self._lock_file, fcntl.LOCK_UN)  # A child that C code has forked may share the file.
+            self._lock_file.close()
 
     def is_locked(self) -> bool:
-        try:
-            with self._lock_path.open("rb") as lock_file:
-                fcntl.flock(lock_file, fcntl.LOCK_SH | fcntl.LOCK_NB)
-        except BlockingIOError:
-            return True
-        except FileNotFoundError:
-            pass
-        return False
+        return _is_locked(self._lock_path)
 
     def load_marker(self) -> Marker | None:
         try:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 from dataclasses import dataclass, field
+from numbers import Real
 
 from msgspec.structs import replace
 
@@ -29,12 +30,21 @@ class OwnerLimits:
             if not (isinstance(bounds, tuple | list) and len(bounds) == 2 and bounds[0] <= bounds[1]):
                 raise ValueError(f"limits[{name!r}] must be (minimum, maximum), got {bounds!r}")
         for name, step in self.steps.items():
-            if not (isinstance(step, int | float) and 0 < step < math.inf):
+            if not (isinstance(step, Real) and 0 < float(step) < math.inf):
                 raise ValueError(f"steps[{name!r}] must be a positive number, got {step!r}")
         if self.max_hold_seconds is not None and not self.max_hold_seconds > 0:
             raise ValueError(f"max_hold_seconds must be positive, got {self.max_hold_seconds!r}")
         if self.max_apply_seconds is not None and not 0 <= self.max_apply_seconds < math.inf:
             raise ValueError(f"max_apply_seconds must be finite and >= 0, got {self.max_apply_seconds!r}")
+        # These numbers reach the marker and the messages, whose encoders refuse other types, such as numpy's.
+        converted_fields = {
+            "ranges": self.ranges and {name: (float(a), float(b)) for name, (a, b) in self.ranges.items()},
+            "max_hold_seconds": self.max_hold_seconds and float(self.max_hold_seconds),
+            "max_apply_seconds": None if self.max_apply_seconds is None else float(self.max_apply_seconds),
+            "steps": {name: float(step) for name, step in self.steps.items()},
+        }
+        for name, value in converted_fields.items():
+            object.__setattr__(self, name, value)
 
     def find_violation(self, values: Mapping[str, float]) -> str | None:
         """Describe the first value that the agent must not apply, if there is one."""

@@ -1,5 +1,6 @@
 """A reading that was measured before it was read."""
 
+import math
 from typing import Self
 
 
@@ -21,8 +22,14 @@ class DatedReading(float):
 
     def __new__(cls, value: float, measured_at: float, read_at: float, spread_seconds: float = 0.0) -> Self:
         reading = super().__new__(cls, value)
-        reading.measured_at, reading.read_at, reading.spread_seconds = measured_at, read_at, spread_seconds
+        reading.measured_at, reading.read_at = float(measured_at), float(read_at)
+        reading.spread_seconds = float(spread_seconds)
         return reading
+
+    @property
+    def is_finite(self) -> bool:
+        """Whether the value and its dates are finite."""
+        return math.isfinite(self) and math.isfinite(self.age_seconds)
 
     @property
     def age_seconds(self) -> float:

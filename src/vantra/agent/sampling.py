@@ -134,7 +134,7 @@ def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[Gua
         elif (channel.min is not None and value < channel.min) or (
             channel.max is not None and value > channel.max
         ):
-            exceeded.append(GuardrailViolation(channel.id, value, sample.time))
+            exceeded.append(GuardrailViolation(channel.id, float(value), sample.time))
     return exceeded + missing
 
 

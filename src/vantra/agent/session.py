@@ -93,7 +93,7 @@ class SessionRunner:
         """Return None on failure, or if the current session has received its `Welcome` meanwhile."""
         try:
             connection = await self._connector.connect()
-        except OSError as error:
+        except Exception as error:
             if not self._machine.is_connected:
                 self._handle_failure(error)
             return None
@@ -113,7 +113,7 @@ class SessionRunner:
             self._send_hello(connection)
             while True:
                 self._handle_message(await connection.receive())
-        except OSError as error:
+        except Exception as error:
             # Two agents of one loop displace each other, and must not do so in a tight cycle.
             if machine.is_connected and event_loop.time() - started_at > MAX_BACKOFF_SECONDS:
                 self._backoff_seconds = MIN_BACKOFF_SECONDS
@@ -146,7 +146,9 @@ class SessionRunner:
         self._machine.handle_message(message)
         self._driver.advance_machine()
 
-    def _handle_failure(self, error: OSError) -> None:
+    def _handle_failure(self, error: Exception) -> None:
+        if not isinstance(error, OSError):
+            self._driver.report_error(error)
         self._driver.log_warning(f"no session with a coordinator: {str(error) or 'timed out'}")
         delay_seconds = self._backoff_seconds * self._rng.uniform(0.25, 1.0)
         # The timeouts of a silent node's agents are already spread, as its keepalives were.

@@ -1,12 +1,13 @@
 """Closes every agent of the process before a signal that the application does not handle ends it."""
 
 import concurrent.futures
+import contextlib
 import ctypes
 import os
 import signal
 import threading
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 
 # The signals that another process or a resource limit sends, and whose default action ends the process.
 TERMINATING_SIGNALS = (
@@ -52,6 +53,39 @@ def register_agent(start_close: StartClose) -> None:
 def unregister_agent(start_close: StartClose) -> None:
     if start_close in _close_functions:
         _close_functions.remove(start_close)
+
+
+class _InterruptDeferral:
+    """A `KeyboardInterrupt` would stop the event loop in which agents are ending their pushes."""
+
+    def __init__(self) -> None:
+        self._user_count = 0
+        self._is_interrupted = False
+
+    @contextlib.contextmanager
+    def defer_interrupt(self) -> Iterator[None]:
+        """Raise the `KeyboardInterrupt` of Python's default handler only when the last such context ends."""
+        if threading.current_thread() is not threading.main_thread():
+            yield
+            return
+        if signal.getsignal(signal.SIGINT) is signal.default_int_handler:
+            signal.signal(signal.SIGINT, self._record_interrupt)
+        self._user_count += 1
+        try:
+            yield
+        finally:
+            self._user_count -= 1
+            if not self._user_count and signal.getsignal(signal.SIGINT) == self._record_interrupt:
+                signal.signal(signal.SIGINT, signal.default_int_handler)
+                was_interrupted, self._is_interrupted = self._is_interrupted, False
+                if was_interrupted:
+                    raise KeyboardInterrupt
+
+    def _record_interrupt(self, _signal_number: int, _frame: object) -> None:
+        self._is_interrupted = True
+
+
+defer_interrupt = _InterruptDeferral().defer_interrupt
 
 
 def _handle_signal(signal_number: int, _frame: object) -> None:

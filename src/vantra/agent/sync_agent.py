@@ -4,6 +4,7 @@ import asyncio
 import atexit
 import contextlib
 import inspect
+import logging
 import os
 import threading
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
@@ -16,6 +17,8 @@ from vantra.agent.signals import install_signal_handlers
 from vantra.agent.trial import Trial
 from vantra.clock import Clock
 from vantra.fleet.model import Loop
+
+logger = logging.getLogger("vantra.agent")
 
 _Result = TypeVar("_Result")
 
@@ -76,6 +79,9 @@ class Agent:
         )
         self._event_loop: asyncio.AbstractEventLoop | None = None
         self._thread: threading.Thread | None = None
+        self._process_id: int | None = None  # Of `_thread`. A forked child inherits no threads.
+        self._is_closing = False
+        self._has_closed = threading.Event()
         self._lock = threading.RLock()  # Orders submissions to the event loop against its shutdown.
         install_signal_handlers()  # `start` may be called in another thread, where that is impossible.
 
@@ -118,6 +124,7 @@ class Agent:
             target=self._run_event_loop, args=(self._event_loop,), name=f"vantra-{self.loop_id}", daemon=True
         )
         self._thread.start()
+        self._process_id = os.getpid()
         atexit.register(self.close)
         install_signal_handlers()
         try:
@@ -127,14 +134,25 @@ class Agent:
             raise
 
     def close(self) -> None:
-        """End any push and hold, report them if a coordinator is reachable, and release the lock."""
+        """End any push and hold, report them if a coordinator is reachable, and release the lock.
+
+        A `KeyboardInterrupt` or `SystemExit` is raised only afterwards, so that it leaves no push in force.
+        """
+        if self._process_id != os.getpid():
+            return
+        interruption: BaseException | None = None
+        while not self._has_closed.is_set():
+            try:
+                with self._lock:
+                    if self._event_loop:
+                        self._event_loop.call_soon_threadsafe(self._stop_event_loop)
+                self._has_closed.wait()  # An interrupted `Thread.join` takes its thread for ended.
+            except (KeyboardInterrupt, SystemExit) as error:
+                interruption = error
+                logger.warning("loop %s: the agent is ending its hold, and exits afterwards", self.loop_id)
         atexit.unregister(self.close)
-        with self._lock:
-            if self._event_loop:
-                self._event_loop.call_soon_threadsafe(self._event_loop.stop)
-            self._event_loop = None
-        if self._thread:
-            self._thread.join()
+        if interruption:
+            raise interruption
 
     @contextlib.contextmanager
     def trial(self) -> Iterator[Trial]:
@@ -142,7 +160,7 @@ class Agent:
 
         The tuner may change parameters only inside a trial.
         """
-        future = self._submit_coroutine(self.async_agent.begin_trial())
+        future = self._submit_coroutine(self._begin_trial())
         try:
             trial = future.result()
         except BaseException:  # For example KeyboardInterrupt; the trial may still begin.
@@ -151,8 +169,7 @@ class Agent:
         try:
             yield trial
         finally:
-            with contextlib.suppress(RuntimeError):  # Another thread has closed the agent.
-                self._call_agent(lambda: self.async_agent.end_trial(trial))
+            self._call_agent(lambda: self.async_agent.end_trial(trial))
 
     def record_parameters(self, values: Mapping[str, float]) -> None:
         """See `AsyncAgent.record_parameters`."""
@@ -173,9 +190,29 @@ class Agent:
                 self._event_loop.call_soon_threadsafe(self.async_agent.abort_experiment)
 
     def _run_event_loop(self, event_loop: asyncio.AbstractEventLoop) -> None:
-        with asyncio.Runner(loop_factory=lambda: event_loop) as runner:
-            event_loop.run_forever()
-            runner.run(self.async_agent.close())
+        try:
+            with asyncio.Runner(loop_factory=lambda: event_loop) as runner:
+                try:
+                    event_loop.run_forever()
+                    runner.run(self.async_agent.close())  # Its writes may call `record_parameters`.
+                finally:
+                    with self._lock:
+                        self._event_loop = None
+                    runner.run(asyncio.sleep(0))  # Completes the calls that are already submitted.
+        finally:
+            self._has_closed.set()
+
+    def _stop_event_loop(self) -> None:
+        if not self._is_closing:
+            self._is_closing = True
+            asyncio.get_running_loop().stop()
+
+    async def _begin_trial(self) -> Trial:
+        trial = await self.async_agent.begin_trial()
+        if self._is_closing:
+            self.async_agent.end_trial(trial)
+            raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
+        return trial
 
     def _discard_trial(self, future: Future[Trial]) -> None:
         with self._lock:
@@ -193,4 +230,9 @@ class Agent:
         async def call_function() -> None:
             function()
 
-        self._submit_coroutine(call_function()).result()
+        with self._lock:
+            if self._event_loop is None:  # As in the watchdog's process, which calls `apply` too.
+                function()
+                return
+            future = self._submit_coroutine(call_function())
+        future.result()

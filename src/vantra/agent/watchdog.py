@@ -208,7 +208,7 @@ class Watchdog:
             try:
                 async with open_passive_session(connector, self._loop_id) as (connection, _):
                     await send_request(connection, release, LeaseClosed)
-            except OSError as error:
+            except Exception as error:
                 driver.log_warning(f"the watchdog cannot report proof of neutral: {error!r}")
                 await asyncio.sleep(REPORT_RETRY_SECONDS)
             else:

@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import os
 import signal
+import sys
+from collections.abc import AsyncIterator
 from http import HTTPStatus
 from pathlib import Path
 
@@ -11,6 +13,7 @@ import msgspec
 from yarl import URL
 
 from vantra.agent.actuation import Actuation, WriteRejectedError
+from vantra.agent.sidecar import command_guard
 from vantra.agent.sidecar.configuration import HttpTarget, Target
 from vantra.agent.sidecar.http_client import NotConnectedError, PlantError, StatusError, send_request
 from vantra.agent.sidecar.placeholders import fill_placeholders
@@ -31,7 +34,7 @@ async def apply_actuation(target: Target, working_directory: Path, actuation: Ac
             if target.http:
                 await _apply_by_http(target.http, values, headers)
             else:
-                await _apply_by_command(target.command, working_directory, values, headers)
+                await _apply_by_command(target, working_directory, values, headers)
     except TimeoutError as error:
         raise PlantError(f"no result within timeout_seconds={target.timeout_seconds:g}") from error
 
@@ -52,25 +55,53 @@ async def _apply_by_http(target: HttpTarget, values: dict[str, float], headers: 
         raise
 
 
+@contextlib.asynccontextmanager
+async def _start_guard(timeout_seconds: float) -> AsyncIterator[asyncio.subprocess.Process]:
+    command = (sys.executable, "-I", "-S", command_guard.__file__, str(timeout_seconds))
+    try:
+        guard = await asyncio.create_subprocess_exec(*command, stdin=asyncio.subprocess.PIPE, process_group=0)
+    except OSError as error:
+        raise WriteRejectedError(
+            f"cannot start the process that enforces timeout_seconds: {error}"
+        ) from error
+    try:
+        yield guard
+    finally:
+        if guard.returncode is None:
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(guard.pid, signal.SIGKILL)  # `Process.kill` would reap it before asyncio does.
+        await guard.wait()
+
+
 async def _apply_by_command(
-    command: tuple[str, ...], working_directory: Path, values: dict[str, float], headers: dict[str, str]
+    target: Target, working_directory: Path, values: dict[str, float], headers: dict[str, str]
 ) -> None:
+    command = target.command
     arguments = [fill_placeholders(argument, values) for argument in command]
     environment = {name: value for name, value in os.environ.items() if not name.startswith("VANTRA_")}
     environment |= {name.upper().replace("-", "_"): value for name, value in headers.items()}
-    try:
-        process = await asyncio.create_subprocess_exec(
-            *arguments, stdin=asyncio.subprocess.PIPE, cwd=working_directory, env=environment, process_group=0
-        )
-    except OSError as error:
-        raise WriteRejectedError(f"cannot start command {command[0]!r}: {error}") from error
-    try:
-        await process.communicate(msgspec.json.encode(values) + b"\n")
-    except asyncio.CancelledError:
-        with contextlib.suppress(ProcessLookupError):
-            os.killpg(process.pid, signal.SIGKILL)
-        await process.wait()
-        raise
+    async with _start_guard(target.timeout_seconds) as guard:
+        try:
+            process = await asyncio.create_subprocess_exec(
+                *arguments,
+                stdin=asyncio.subprocess.PIPE,
+                cwd=working_directory,
+                env=environment,
+                process_group=guard.pid,
+            )
+        except OSError as error:
+            raise WriteRejectedError(f"cannot start command {command[0]!r}: {error}") from error
+        except asyncio.CancelledError:
+            command_guard.kill_process_groups(guard.pid)
+            raise
+        assert guard.stdin is not None
+        guard.stdin.write(f"{process.pid}\n".encode())
+        try:
+            await process.communicate(msgspec.json.encode(values) + b"\n")
+        except asyncio.CancelledError:
+            command_guard.kill_process_groups(process.pid, guard.pid)
+            await process.wait()
+            raise
     if process.returncode:
         error_type = WriteRejectedError if process.returncode == os.EX_DATAERR else PlantError
         raise error_type(f"command {command[0]!r} exited with status {process.returncode}")
