@@ -136,7 +136,6 @@ async def test_blocking_callback_is_called_after_many_calls_have_hung():
     await asyncio.gather(*hung_calls)
 
 
-@pytest.mark.xfail(strict=True, reason="hung_write_repeats_late")
 @use_virtual_time
 async def test_hung_write_is_repeated_once_a_trial():
     plant, call_times = Plant(), []

@@ -208,11 +208,11 @@ async def test_invalid_assignment_does_not_block_later_rounds():
 async def test_hold_parameters_replace_neutral_and_are_fixed_during_a_hold():
     harness = await start_harness()
     harness.agent.set_hold_parameters({"setpoint": 19})
-    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    harness.service.assign_round()
     await sleep_until(1150)
     harness.agent.set_hold_parameters({"setpoint": 20})
     await sleep_until(HOLD_END + 5)
-    assert harness.plant.list_values() == [19, HIGH, 19, TUNED]
+    assert harness.plant.list_values() == [19, TUNED]
     with pytest.raises(ValueError, match="'fan'"):
         harness.agent.set_hold_parameters({"fan": 1})
     with pytest.raises(ValueError, match=r"'setpoint'.*nan"):

@@ -44,7 +44,6 @@ async def list_disturbances(agent, times):
     return results
 
 
-@pytest.mark.xfail(strict=True, reason="ramp_back_not_marked_disturbed")
 @pytest.mark.parametrize(("cancel_time", "dwell_seconds"), [(None, 0), (1120, 0), (1120, 60)])
 @use_virtual_time
 async def test_trial_is_disturbed_until_the_sender_is_back_at_neutral(cancel_time, dwell_seconds):
@@ -56,7 +55,6 @@ async def test_trial_is_disturbed_until_the_sender_is_back_at_neutral(cancel_tim
     assert await list_disturbances(harness.agent, [end, end + 2 * TRIAL_SECONDS + 1]) == [True, False]
 
 
-@pytest.mark.xfail(strict=True, reason="guardrail_unread_during_ramp_back")
 @use_virtual_time
 async def test_guardrail_is_read_until_the_sender_is_back_at_neutral():
     harness = await start_neighbor(replace(LOOP, channels=(Channel("temperature", max=30),)))

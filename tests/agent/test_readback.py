@@ -134,10 +134,12 @@ async def test_rounding_actuator_completes_holds_and_reduced_pushes(convert, hol
     plant.apply(Actuation({"setpoint": TUNED}))
     harness = await start_round(plant, amplitude=amplitude)
     harness.agent.set_hold_parameters({"setpoint": hold_value})
-    await sleep_until(HOLD_END + 100)
+    harness.service.assign_round(round_id=2, hold=(3000, 3100))
+    await sleep_until(3200)
     assert harness.service.list_void_reasons() == [None]
-    assert harness.service.list_observations()[0].abort_reason is None
-    assert plant.writes[-1].value == convert(TUNED)
+    assert [x.abort_reason for x in harness.service.list_observations()] == [None, None]
+    assert plant.get_value_at(3050) == convert(hold_value)
+    assert plant.get_value_at(HOLD_END + 100) == plant.writes[-1].value == convert(TUNED)
 
 
 @pytest.mark.parametrize(("convert", "high"), [(round, 20.4), (math.floor, 20.9), (math.floor, 23.99)])
@@ -150,8 +152,7 @@ async def test_extreme_between_two_steps_is_not_taken_for_a_clamp(convert, high)
 
 @use_virtual_time
 async def test_watchdog_proves_a_rounded_neutral():
-    harness = await start_round(ConvertingPlant(round))
-    harness.agent.set_hold_parameters({"setpoint": 19.3})
+    harness = await start_round(ConvertingPlant(round), Parameter(LOW, 19.3, HIGH))
     await sleep_until(PULSE_START + 50)
     harness.agent.terminate()
     start_watchdog(harness, read_parameters=harness.plant.read_parameters)

@@ -47,7 +47,6 @@ async def run_idle_trials(agent, end):
             await asyncio.sleep(TRIAL_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="hold_parameters_misstate_coupling")
 @pytest.mark.parametrize("hold_value", [LOW, 19, HIGH])
 @use_virtual_time
 async def test_sender_pushes_from_the_neutral_of_the_fleet(hold_value):
@@ -59,7 +58,6 @@ async def test_sender_pushes_from_the_neutral_of_the_fleet(hold_value):
     assert harness.plant.list_values() == [NEUTRAL, HIGH, NEUTRAL, LOW, NEUTRAL, TUNED, hold_value, TUNED]
 
 
-@pytest.mark.xfail(strict=True, reason="hold_parameters_void_every_ramp")
 @use_virtual_time
 async def test_hold_parameters_do_not_lengthen_the_ramp_of_a_push():
     harness = await start_tuned_harness(Equipment(), create_ramping_loop())
@@ -69,7 +67,6 @@ async def test_hold_parameters_do_not_lengthen_the_ramp_of_a_push():
     assert harness.service.list_void_reasons() == [None]
 
 
-@pytest.mark.xfail(strict=True, reason="hold_parameters_restore_exceeds_cap")
 @pytest.mark.parametrize(("value", "hold_value"), [(LOW, HIGH), (HIGH + 4, None)])
 @use_virtual_time
 async def test_restore_that_needs_more_than_one_ramp_ends_by_the_cap(value, hold_value):
@@ -85,7 +82,6 @@ async def test_restore_that_needs_more_than_one_ramp_ends_by_the_cap(value, hold
     assert hold_value is None or harness.service.list_observations()[0].abort_reason is None
 
 
-@pytest.mark.xfail(strict=True, reason="watchdog_restore_exceeds_cap")
 @pytest.mark.parametrize("is_paused", [False, True])
 @use_virtual_time
 async def test_ramp_of_the_watchdog_restores_by_the_cap(is_paused):
@@ -113,7 +109,6 @@ async def test_watchdog_leaves_a_restore_just_before_the_cap_to_the_agent():
         assert (plant.value, watchdog_writes, trial.is_disturbed) == (HIGH, [], False)
 
 
-@pytest.mark.xfail(strict=True, reason="restore_drifts_with_readback_offset")
 @pytest.mark.parametrize("offset", [0.1, -0.1])
 @pytest.mark.parametrize(("is_recorded", "steps"), [(True, {}), (False, {}), (False, {"setpoint": 1})])
 @use_virtual_time
@@ -140,7 +135,6 @@ async def test_small_change_that_only_the_readback_shows_is_restored():
     assert plant.list_values(since=2900) == [NEUTRAL, TUNED + 0.01]
 
 
-@pytest.mark.xfail(strict=True, reason="sidecar_restores_scraped_value")
 @pytest.mark.parametrize("is_recorded", [False, True])
 @use_virtual_time
 async def test_sample_from_before_the_last_trial_is_not_restored(is_recorded):
@@ -163,7 +157,6 @@ async def test_sample_from_before_the_last_trial_is_not_restored(is_recorded):
     assert NEUTRAL in plant.list_values() and plant.value == 20.0
 
 
-@pytest.mark.xfail(strict=True, reason="restore_dropped_after_short_outage")
 @pytest.mark.parametrize(
     ("loop", "is_recorded", "has_readback"),
     [(LOOP, True, True), (LOOP, True, False), (LOOP, False, True), (create_ramping_loop(), False, True)],
@@ -201,7 +194,6 @@ async def test_delayed_restore_does_not_replace_a_newer_write_of_the_tuner(loop,
     assert plant.list_values(since=HOLD_END) == [20.0]
 
 
-@pytest.mark.xfail(strict=True, reason="full_disk_hold_without_marker")
 @pytest.mark.parametrize("failure_time", [0, 500])
 @use_virtual_time
 async def test_no_hold_without_a_durable_marker(failure_time):
@@ -216,7 +208,6 @@ async def test_no_hold_without_a_durable_marker(failure_time):
     assert harness.service.list_observations()[0].abort_reason is VoidReason.LOCAL_LIMIT
 
 
-@pytest.mark.xfail(strict=True, reason="full_disk_makes_watchdog_overwrite_tuner")
 @pytest.mark.parametrize("loop", [LOOP, create_ramping_loop()])
 @use_virtual_time
 async def test_watchdog_does_not_act_on_a_marker_that_a_running_agent_cannot_replace(loop):

@@ -1,6 +1,7 @@
 """`vantra agent` with a real Prometheus, and with a tuner written in Bash."""
 
 import json
+import time
 
 import aiohttp
 import pytest
@@ -14,6 +15,7 @@ from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.server import Sidecar
 from vantra.agent.sidecar.sources import SourceReader
 from vantra.agent.sidecar.targets import apply_actuation
+from vantra.protocol.messages import Availability, CancelRound
 
 NEUTRAL, HIGH = 8, 14
 
@@ -72,8 +74,12 @@ async def test_abandoned_trial_expires_and_a_veto_ends_the_push(live, call_sidec
         "POST", "trials", {"parameters": {"concurrency": 5}, "timeout_seconds": 0.1}
     )
     await call_sidecar("PUT", "hold-parameters", {"concurrency": 11})
+    await wait_until(lambda: live.service.list_messages(Availability))
+    live.service.assign_round(round_id=0, hold=(time.monotonic() + 1, time.monotonic() + 100))
+    await wait_until(lambda: live.writes[-1] == (11, None))
+    live.service.send_message(CancelRound(0))
     await live.start_push(HIGH)
-    assert live.writes[-2] == (11, None)
+    assert live.writes[-2] == (NEUTRAL, None)
     assert (await call_sidecar("POST", f"trials/{trial['id']}/end"))[0] == 404
     assert (await call_sidecar("POST", "trials", {"max_wait_seconds": 0}))[0] == 409
     _, status = await call_sidecar("PUT", "participation", {"can_participate": False})

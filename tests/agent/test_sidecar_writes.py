@@ -45,7 +45,6 @@ async def test_command_outlives_neither_the_sidecar_nor_its_timeout(
     assert await reader.stdout.read() == b""
 
 
-@pytest.mark.xfail(strict=True, reason="sidecar_hold_ignores_unresolved_trial_write")
 async def test_hold_waits_until_the_failed_write_of_a_trial_is_resolved(live):
     command = ["sh", "-c", 'test "$0" != 5 && touch held', "{concurrency}"]
     sidecar = Sidecar(write_configuration(live, apply={"command": command}, max_apply_seconds=4))

@@ -11,7 +11,8 @@ class Actuation(dict[str, float]):
     Attributes:
         token: The lease's fencing token if the values belong to a push, else None.
         deadline_seconds: With `token`, the plant seconds from now by which the push must have
-            ended. It is relative because the agent and the actuator share no clock.
+            ended. It is relative because the agent and the actuator share no clock. Without `token`,
+            it is set for a step of the return from a push, which a fence must still be able to end.
         revoked_token: A token that a fenced actuator must refuse from now on, with all lower ones.
     """
 

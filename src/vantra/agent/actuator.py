@@ -2,7 +2,8 @@
 
 Invariants:
 - Every write is within the owner's limits, and within the slew limits if the position is known.
-  A ramp relies on a written or read position for at most `MAX_POSITION_AGE_STEPS` steps.
+  Only a return may start from an unknown position. A ramp continues from its own unrounded position
+  until a reading contradicts that, and waits while another process ramps to the same target.
 - `push_token` is set from before the first write under a token until a write without a token is
   confirmed. It is set again if an earlier write under that token may have taken effect since.
 - A write that failed or timed out is unresolved until it returns or `max_apply_seconds` elapses.
@@ -11,17 +12,21 @@ Invariants:
 
 import math
 from dataclasses import dataclass
+from enum import Enum, auto
 
 from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.marker import Marker
+from vantra.agent.ramp import RampSchedule, WriterDetector
 from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
 
-RAMP_STEPS_PER_TRIAL = 5
-MAX_POSITION_AGE_STEPS = 2
+# A restore without a position is direct after this many failed calls. The end of a push does not wait.
+MAX_POSITION_FAILURE_COUNT = 3
 MAX_BACKOFF_EXPONENT = 4
 FLOAT32_TOLERANCE = 2**-23
+# So that rounding errors leave no remainder after a ramp's last step.
+_STEP_MARGIN_SECONDS = 1e-5
 
 
 @dataclass(slots=True)
@@ -32,7 +37,10 @@ class Move:
     token: int | None = None  # Set if `target` is a push.
     ignores_dwell: bool = False
     is_fall: bool = False  # From a push to neutral; the steps of its ramp carry the push's token.
-    waits_for_failed_writes: bool = False  # So that a delayed step cannot reverse the ramp.
+    is_entry: bool = False  # From the tuner's parameters into a hold.
+    is_optional: bool = False  # It ends no push, so a write of the tuner or a controller supersedes it.
+    has_other_writer: bool = False  # A reading has changed between two of its writes.
+    written_values: Values | None = None  # Of its last successful write.
     started_at: float | None = None
     finished_at: float | None = None
     failure_count: int = 0  # Calls that raised or timed out.
@@ -44,6 +52,12 @@ class Move:
     verified_at: float = -math.inf  # Of the last read-back that matched.
     verified_until: float = -math.inf  # When that read-back is too old to end a phase.
     planned_end: float = math.inf  # When the next move is due.
+
+
+class _ReadPurpose(Enum):
+    BASELINE = auto()  # After a write, for `WriterDetector`.
+    POSITION = auto()  # Before a write.
+    VERIFICATION = auto()
 
 
 @dataclass(frozen=True, slots=True)
@@ -73,8 +87,9 @@ class Actuator:
     def __init__(self, context: Context) -> None:
         self._context = context
         self.move: Move | None = None  # None while the tuner controls the actuator.
-        self.is_exclusive = False  # Whether the tuner is certain not to write.
-        self.position: Values | None = None
+        self.is_exclusive = False  # Whether neither the tuner nor another process of the loop can write.
+        self.position: Values | None = None  # Unrounded.
+        self.confirmed_move: Move | None = None  # The last one.
         self.changed_at = -math.inf
         self.confirmed_at = -math.inf
         self.late_writes: list[LateWrite] = []  # Those without a token that no confirmed move has replaced.
@@ -90,12 +105,19 @@ class Actuator:
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._call_token: int | None = None  # Set if the write's values may be part of a push.
-        self._is_verifying = False
+        self._call_position: Values = {}  # Of the write, before rounding.
+        self._written_position: Values = {}  # Likewise, of the last write that succeeded.
+        self._read_purpose = _ReadPurpose.POSITION
+        self._schedule = RampSchedule(context)
+        self._detector = WriterDetector(context)
+        self._attempted_values: Values | None = None  # Of every write since `_attempted_since`.
+        self._attempted_since = math.inf
+        self._is_mid_ramp = False  # The last write was short of its target, so no dwell time applies.
         self._is_displaced = False  # From a write under a token until the next confirmed move without one.
         self._has_missed_deadline = False
         self._position_read_at = -math.inf
-        self._written_at = -math.inf
         self._next_call_time = -math.inf
+        self._skipped_at = -math.inf  # When another process was last seen, or first looked for.
         self._unresolved_writes: list[_UnresolvedWrite] = []
 
     @property
@@ -127,8 +149,6 @@ class Actuator:
     ) -> Move:
         if self.move is None:
             self._position_read_at = -math.inf
-        elif self.move.started_at is not None and self.move.finished_at is None:
-            ignores_dwell = True  # The dwell time applies at a target, not in the middle of a ramp.
         self.move = Move(
             self._context.configuration.owner_limits.clamp_values(target), token, ignores_dwell, is_fall
         )
@@ -158,11 +178,17 @@ class Actuator:
         if name in self.noisy_names:
             return self._get_expected_reading(name, target)
         reading = self._confirming_readings.get((name, target), target)
-        return target if math.isclose(reading, target, rel_tol=FLOAT32_TOLERANCE) else reading
+        parameter = self._context.configuration.loop.parameters[name]
+        offset = self._confirming_readings.get((name, parameter.neutral), math.inf) - parameter.neutral
+        if abs(offset) <= compute_tolerance(parameter, parameter.neutral):  # The read-back's own error.
+            reading = min(reading, reading - offset, key=lambda value: abs(value - target))
+        return target if math.isclose(reading, target, rel_tol=FLOAT32_TOLERANCE, abs_tol=1e-12) else reading
 
     def release_control(self) -> None:
         """Return the actuator to the tuner."""
         self.move = self.position = None
+        self._detector, self._is_mid_ramp = WriterDetector(self._context), False
+        self._written_position = {}
         self.rounded_readings.clear()
         self._confirming_readings.clear()
         self._settled_readings.clear()
@@ -175,6 +201,7 @@ class Actuator:
 
     def record_confirming_reading(self, move: Move, reading: Values) -> None:
         move.last_reading = reading
+        self._detector.record_reading(reading)
         self._confirming_readings |= {(n, v): reading[n] for n, v in move.target.items() if n in reading}
 
     def revoke_token(self, token: int) -> None:
@@ -191,7 +218,7 @@ class Actuator:
         """Take responsibility for a push of an earlier incarnation."""
         context = self._context
         self._assume_push(token)
-        self.changed_at = context.now
+        self.changed_at, self.position = context.now, None
         self.revoke_token(token)
         if is_write_pending:
             self._add_unresolved_write(None, token)
@@ -208,17 +235,15 @@ class Actuator:
         """Process the calls that have finished or timed out."""
         now, configuration = self._context.now, self._context.configuration
         # After a backward clock step, a wait restarts instead of growing by the step.
-        max_delay = max(
-            configuration.trial_seconds, configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
-        )
-        self.changed_at = min(self.changed_at, now)
+        max_delay = max(configuration.trial_seconds, self._schedule.step_seconds)
+        self.changed_at, self._skipped_at = min(self.changed_at, now), min(self._skipped_at, now)
         self._next_call_time = min(self._next_call_time, now + max_delay)
         self._has_missed_deadline |= self._is_displaced and now >= self.push_deadline
         call, move = self._call, self._call_move
         if call and move and (call.finished_at is not None or self._poll_timeout(call, move)):
             self._call = None
             if call.kind is CallKind.APPLY:
-                self._finish_write(call, move)
+                self._finish_write(call, move, self._call_position)
             else:
                 self._finish_readback(call, move)
         if self._unresolved_writes:
@@ -230,36 +255,49 @@ class Actuator:
         configuration = context.configuration
         if move is None or move.finished_at is not None or self._call is not None:
             return
+        has_ramp = configuration.ramp_seconds > 0
+        detects_writers = context.has_readback and not self.is_exclusive and (has_ramp or move.is_optional)
+        expects_late_write = context.has_readback and self._is_mid_ramp and bool(self._unresolved_writes)
+        if (detects_writers or expects_late_write) and self._detector.needs_baseline:
+            self._start_readback(move, _ReadPurpose.BASELINE)
+            return
+        # A delayed step must not reverse the ramp into a hold.
         if not context.poll_deadline(self._next_call_time) or (
-            move.waits_for_failed_writes and self._unresolved_writes
+            move.is_entry and has_ramp and self._unresolved_writes
         ):
             return
+        skip_end = self._skipped_at + self._schedule.step_seconds
+        if detects_writers and has_ramp and not context.poll_deadline(skip_end):
+            return
         is_first_write = move.started_at is None and move.target != self.position
+        ignores_dwell = move.ignores_dwell or self._is_mid_ramp
         dwell_end = self.changed_at + configuration.loop.min_dwell_seconds
-        if is_first_write and not move.ignores_dwell and not context.poll_deadline(dwell_end):
+        if is_first_write and not ignores_dwell and not context.poll_deadline(dwell_end):
             return
-        values = move.target
-        if configuration.ramp_seconds:
-            step_seconds = configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
-            idle_seconds = context.now - self._written_at
-            # After a pause, a watchdog or the fence may have moved the actuator.
-            max_age = MAX_POSITION_AGE_STEPS * step_seconds
-            is_outdated = self.position is None or not 0 <= idle_seconds <= max_age or not self.is_exclusive
-            # A reading expires too: a dwell time, a marker's save or a pause may follow it.
-            has_current_reading = 0 <= context.now - self._position_read_at <= max_age
-            if is_outdated and context.has_readback and not has_current_reading:
-                self._start_readback(move, is_verifying=False)
-                return
-            if self.position is not None:
-                # A late step catches up, but not after a pause, in which a watchdog may have stepped.
-                step_count = 1 if move.started_at is None or idle_seconds > max_age else 2
-                # After a backward clock step, a negative duration would move away from the target.
-                seconds = min(max(idle_seconds, 0.0), step_count * step_seconds)
-                values = configuration.compute_ramp_step(self.position, values, seconds)
-                values = configuration.owner_limits.clamp_values(values)
-        token = move.token if values == move.target or move.token is not None else self.push_token
-        if token is not None and not is_marker_saved:
+        # After a pause, a watchdog or the fence may have moved the actuator.
+        is_outdated = self.position is None or not self._schedule.is_recent(self._schedule.written_at)
+        needs_reading = detects_writers or (has_ramp and context.has_readback and is_outdated)
+        # A reading expires too: a dwell time, a marker's save or a pause may follow it.
+        if needs_reading and not self._schedule.is_recent(self._position_read_at):
+            self._start_readback(move, _ReadPurpose.POSITION)
             return
+        position = move.target
+        if has_ramp and self.position is not None:
+            seconds = self._schedule.compute_step_seconds(self._is_continuing(move))
+            position = configuration.compute_ramp_step(self.position, position, seconds)
+            position = configuration.owner_limits.clamp_values(position)
+        self._start_write(move, position, is_marker_saved)
+
+    def _is_continuing(self, move: Move) -> bool:
+        """Return whether the last write was a step of `move`, and no pause has followed it."""
+        return move.started_at is not None and self._schedule.is_recent(self._schedule.written_at)
+
+    def _start_write(self, move: Move, position: Values, is_marker_saved: bool) -> None:
+        context, configuration = self._context, self._context.configuration
+        token = move.token if position == move.target or move.token is not None else self.push_token
+        if (token is not None or (move.is_entry and move.started_at is None)) and not is_marker_saved:
+            return
+        values = context.resolution.round_ramp_step(configuration.loop, position, move.target)
         self._call_token = token
         for write in self._unresolved_writes:
             if (write.token is None) != (token is None) and not write.is_counted:
@@ -268,13 +306,17 @@ class Actuator:
         if token is not None and move.token is None:
             self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
         if token is None or (move.token is None and not move.is_fall):
-            actuation = Actuation(values, revoked_token=self.revoked_token)
+            is_fenced_step = token is not None and configuration.loop.fenced_actuator
+            seconds = self.push_deadline - context.now if is_fenced_step else None
+            actuation = Actuation(values, None, seconds, self.revoked_token)
         else:
             self.push_token, self._is_displaced = token, True
             actuation = Actuation(values, token, self.push_deadline - context.now)
         if move.started_at is None:
             move.started_at = context.now
-        self._position_read_at = -math.inf
+        if values != self._attempted_values:
+            self._attempted_values, self._attempted_since = values, context.now
+        self._position_read_at, self._call_position = -math.inf, position
         self._call, self._call_move = context.start_call(CallKind.APPLY, actuation), move
 
     def _assume_push(self, token: int) -> None:
@@ -291,64 +333,166 @@ class Actuator:
         context = self._context
         if move is not self.move:  # A hung call must not delay the return to neutral.
             return call.started_at + context.call_timeout_seconds / 2
+        if call.kind is CallKind.APPLY:  # It is repeated, and still counts if it succeeds later.
+            return call.started_at + context.call_timeout_seconds
         backoff = 1 << min(move.failure_count, MAX_BACKOFF_EXPONENT)
         # A longer wait would only delay the retry after the actuator has recovered.
         max_seconds = max(context.call_timeout_seconds, context.configuration.max_apply_seconds)
         return call.started_at + min(context.call_timeout_seconds * backoff, max_seconds)
 
-    def _start_readback(self, move: Move, is_verifying: bool) -> None:
-        self._is_verifying = is_verifying
+    def _start_readback(self, move: Move, purpose: _ReadPurpose) -> None:
+        self._read_purpose = purpose
         self._call, self._call_move = self._context.start_call(CallKind.READ_PARAMETERS), move
 
-    def _finish_write(self, call: Call, move: Move) -> None:
-        context = self._context
+    def _finish_write(self, call: Call, move: Move, position: Values) -> None:
+        context, configuration = self._context, self._context.configuration
         actuation: Actuation = call.arguments[0]
-        self._written_at = context.now
-        if actuation != self.position:
-            self.changed_at = context.now
-        if call.finished_at is None or call.error is not None:
+        self._schedule.record_write(call.started_at, call.has_succeeded)
+        if not isinstance(call.error, WriteRejectedError):
+            self._is_mid_ramp = actuation != move.target
+            if position != self.position:
+                self.changed_at = context.now
+        elif configuration.loop.fenced_actuator:
+            move.is_fall = False  # The fence may have revoked the token, which the other steps then omit.
+        if not call.has_succeeded:
             if call.finished_at is None:
                 context.warnings.append(f"apply({dict(actuation)!r}) timed out")
             if not _is_resolved(call):
                 self._add_unresolved_write(call, self._call_token)
-            self.position = None
+                self.position = None
             move.failure_count += 1
             self._delay_retry(move)
+            self._next_call_time = min(self._next_call_time, call.started_at + configuration.trial_seconds)
             return
-        self.position = dict(actuation)
+        self.position = self._written_position = move.written_values = dict(position)
+        self._detector.reset_baseline()
         if actuation.revoked_token == self.revoked_token:
             self.revoked_token = None
         if move is not self.move:
             return
-        if actuation != move.target:
-            step_seconds = context.configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
-            self._next_call_time = context.now + step_seconds
+        if position != move.target:
+            remaining_seconds = configuration.compute_travel_seconds(position, move.target)
+            self._next_call_time = self._schedule.compute_next_step_time(
+                remaining_seconds + _STEP_MARGIN_SECONDS
+            )
         elif context.has_readback:
-            self._start_readback(move, is_verifying=True)
+            self._start_readback(move, _ReadPurpose.VERIFICATION)
         else:
             self._confirm_move(move)
 
     def _finish_readback(self, call: Call, move: Move) -> None:
         if call.finished_at is None:
             self._context.abandoned_calls.append(call)
-        last_step, self.position = self.position, call.result
         # A call is collected after its deadline only if the process was paused, so its result is that old.
-        self._position_read_at = min(self._context.now, self._compute_call_deadline(call, move))
-        if not self._is_verifying or move is not self.move:
-            is_rising = move.token is not None and move.started_at is not None
-            if is_rising and last_step and self.position and self.list_mismatches(self.position, last_step):
-                move.failure_count += 1  # Another writer has ended the push; a further step repeats it.
-            return
-        if self.position is None:
+        read_at = min(self._context.now, self._compute_call_deadline(call, move))
+        is_complete = call.result is not None and move.target.keys() <= call.result.keys()
+        is_stale = self.position is not None and call.measured_at < min(self.changed_at, call.started_at)
+        reading = call.result if is_complete and not is_stale else None
+        if move is not self.move:
+            pass  # The next move starts its own read.
+        elif self._read_purpose is _ReadPurpose.VERIFICATION:
+            self._position_read_at = read_at if is_complete else -math.inf
+            self._verify_move(move, call.result)
+        elif self._read_purpose is _ReadPurpose.BASELINE:
+            self._adopt_baseline(move, reading)
+        else:
+            self._position_read_at, self._schedule.read_seconds = read_at, read_at - call.started_at
+            if reading is None:
+                self._handle_missing_position(move)
+            else:
+                self._adopt_position(move, reading)
+
+    def _adopt_baseline(self, move: Move, reading: Values | None) -> None:
+        self._detector.record_reading(reading)
+        if not (self.is_exclusive or self._is_continuing(move)):
+            if reading and not self._is_reading_of(reading, self.position):
+                self.position = self._correct_reading(reading)
+            self._skip_step()  # Another process's ramp shows within one step.
+
+    def _adopt_position(self, move: Move, reading: Values) -> None:
+        detector, last_step = self._detector, self.position
+        if move.token is not None and move.started_at is not None and last_step:
+            expected = self._attempted_values or last_step
+            # Another writer has ended the push; a further step repeats it.
+            move.failure_count += bool(self.list_mismatches(reading, expected))
+        if self.is_exclusive or detector.baseline is None:
+            is_moved = not self._is_reading_of(reading, last_step) and (
+                self.is_exclusive or not self._is_continuing(move)
+            )
+        else:
+            is_moved = detector.has_changed(reading, detector.baseline)
+            # A write that failed may have taken effect.
+            move.has_other_writer |= is_moved and detector.has_changed(
+                reading, self._attempted_values or detector.baseline
+            )
+            is_ramping = last_step and self._context.configuration.ramp_seconds and reading != move.target
+            if is_ramping and detector.detect_other_ramp(reading, move.target):
+                is_moved = True
+                self._skip_step()
+        if is_moved or last_step is None:
+            self.position = self._find_own_step(reading) or self._correct_reading(reading)
+        detector.record_reading(reading)
+
+    def _handle_missing_position(self, move: Move) -> None:
+        is_undisturbed = (
+            self.is_exclusive and self._context.watchdog_active_until <= self._schedule.written_at
+        )
+        if not (is_undisturbed or self._is_continuing(move)):
+            self.position = None
+        if move.token is not None and move.started_at is not None:
+            self.position = None  # Another writer may have ended the push during a pause.
+        is_outbound = move.token is not None or move.is_entry
+        can_wait = self.push_token is None and move.failure_count < MAX_POSITION_FAILURE_COUNT
+        if self.position is None and self._context.configuration.ramp_seconds and (is_outbound or can_wait):
             move.failure_count += 1
-        elif self._accept_reading(self.position, move):
+            self._position_read_at = -math.inf
+            self._delay_retry(move)
+
+    def _is_reading_of(self, reading: Values, position: Values | None) -> bool:
+        """Return whether `reading` is within its tolerance of `position`, or of the step written for it."""
+        if not position:
+            return False
+        loop = self._context.configuration.loop
+        written = self._context.resolution.round_values(loop, position, {})
+        return all(
+            min(abs(reading[name] - x[name]) for x in (position, written))
+            <= compute_tolerance(p, position[name])
+            for name, p in loop.parameters.items()
+            if name in reading and name in position
+        )
+
+    def _find_own_step(self, reading: Values) -> Values | None:
+        """Return the unrounded position that `reading` stands for, from which the ramp continues."""
+        if not self._is_mid_ramp:
+            return None
+        if reading == self._detector.baseline:
+            return self._written_position
+        loop, resolution = self._context.configuration.loop, self._context.resolution
+        values = self._correct_reading(reading)
+        steps = (self._written_position, self._call_position)
+        return next((x for x in steps if resolution.round_values(loop, x, {}) == values), None)
+
+    def _correct_reading(self, reading: Values) -> Values:
+        loop, resolution = self._context.configuration.loop, self._context.resolution
+        return {n: resolution.correct_reading(loop, n, reading[n]) for n in loop.parameters if n in reading}
+
+    def _skip_step(self) -> None:
+        self._skipped_at, self._position_read_at = self._context.now, -math.inf
+
+    def _verify_move(self, move: Move, reading: Values | None) -> None:
+        if reading is not None and move.target.keys() <= reading.keys():
+            self._detector.record_reading(reading)
+            self.position = self._correct_reading(reading)
+        if reading is None:
+            move.failure_count += 1
+        elif self._accept_reading(reading, move):
             self._confirm_move(move)
             return
         else:
             move.mismatch_count += 1
             if move.mismatch_count == MAX_BACKOFF_EXPONENT:
                 self._context.warnings.append(
-                    f"read_parameters returned {self.position!r} after apply({move.target!r})"
+                    f"read_parameters returned {reading!r} after apply({move.target!r})"
                 )
         self._delay_retry(move)
 
@@ -418,7 +562,7 @@ class Actuator:
             self._is_displaced = self._has_missed_deadline = False
         move.finished_at = move.verified_at = self.confirmed_at = self._context.now
         self.late_writes = [write for write in self.late_writes if write.time > self.confirmed_at]
-        self.position = move.target
+        self.position, self.confirmed_move = move.target, move
         self.push_token = move.token
         self._position_read_at = -math.inf
 
@@ -462,7 +606,19 @@ class Actuator:
             self.late_writes.append(LateWrite(dict(call.arguments[0]), context.now))
         if move and not (call and call.arguments[0] == move.target and write.token is None):
             self._repeat_move()
+        elif move and call and call.has_succeeded and move.finished_at is None:
+            self._accept_late_write(call, move)
         return True
+
+    def _accept_late_write(self, call: Call, move: Move) -> None:
+        """An actuator whose every write outlasts the timeout would otherwise never confirm a move."""
+        is_latest = self._attempted_values == move.target and call.started_at >= self._attempted_since
+        if not is_latest or move.token is not None or (self._call and self._call.kind is not CallKind.APPLY):
+            return
+        if self._call:
+            self._add_unresolved_write(self._call, self._call_token)
+            self._call = None
+        self._finish_write(call, move, move.target)
 
     def _poll_repetition(self, write: _UnresolvedWrite) -> bool:
         """While a push may still take effect, it is overwritten once a trial, for a bounded time."""
@@ -475,12 +631,12 @@ class Actuator:
             return False
         # Without a move the tuner is running, and its own writes soon take over this job.
         seconds = configuration.max_hold_seconds if move else configuration.settings.lease_seconds
-        time = self._written_at + configuration.trial_seconds
+        time = self._schedule.written_at + configuration.trial_seconds
         return time < write.failed_at + seconds and self._context.poll_deadline(time)
 
     def _repeat_move(self) -> None:
         if self.move:
-            self.move.finished_at = self.position = None
+            self.move.finished_at = self.position = self._attempted_values = None
             self._position_read_at = -math.inf
             if self._call:  # It started earlier, so its success must not confirm `move`.
                 self._call_move = Move(self.move.target)

@@ -124,6 +124,7 @@ class AsyncAgent:
             pause_controller=pause_controller,
             resume_controller=resume_controller,
             save_marker=self._storage.save_marker,
+            flag_marker=self._storage.flag_marker,
         )
         self.owner_limits = OwnerLimits(
             None if limits is None else dict(limits), max_hold_seconds, max_apply_seconds, dict(steps or {})
@@ -283,9 +284,15 @@ class AsyncAgent:
         if is_inside_apply() or (machine.actuator.move and not tuner.running_trial_count):
             return  # A call from within `apply`: a push must never become the values to restore.
         converted, now = convert_parameters(values), self._clock.get_time()
-        tuner.values, tuner.values_changed_at = (tuner.values or {}) | converted, now
+        tuner.record_values(converted, now)
         machine.context.resolution.observe_values(values)
         machine.trial_reporter.history.append_trial(now, converted)
+
+    def record_unresolved_write(self) -> None:
+        """Report that a trial's write has failed and may still take effect. A hold waits for that."""
+        machine, now = self._machine, self._clock.get_time()
+        machine.tuner.unresolved_until = now + machine.context.configuration.assumed_apply_seconds
+        machine.trial_reporter.history.append_unknown_entry(now)
 
     def announce_parameters(self, values: Mapping[str, float]) -> None:
         """Report values that the tuner has chosen, for a wrapper that cannot see what it applies.
@@ -298,7 +305,7 @@ class AsyncAgent:
             machine.trial_reporter.history.append_trial(self._clock.get_time(), converted)
 
     def set_hold_parameters(self, values: Mapping[str, float] | None) -> None:
-        """Use `values`, such as the best known parameters, as neutral in later holds. None resets them."""
+        """Hold at `values`, such as the best known ones, in later holds without a push. None resets them."""
         converted = None if values is None else convert_parameters(values)
         loop = self.loop_configuration
         for name in converted or ():

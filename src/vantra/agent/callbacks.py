@@ -52,6 +52,10 @@ def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str,
         raise TypeError(f"expected a mapping from names to numbers or None, got {readings!r}") from None
 
 
+def _compute_max_age(readings: Readings) -> float:
+    return max([0.0, *(x.age_seconds for x in readings.values() if type(x) is DatedReading and x.is_finite)])
+
+
 def collect_callbacks(**callbacks: Callable[..., Any] | None) -> dict[CallKind, Callable[..., Any]]:
     """Validate the callbacks that are set, and index them by kind."""
     for name, callback in callbacks.items():
@@ -161,8 +165,7 @@ class CallExecutor:
         return asyncio.ensure_future(result)
 
     def _build_actuation(self, call: Call) -> Actuation:
-        configuration = self._context.configuration
-        return self._context.resolution.build_argument(configuration.loop, call.arguments[0])
+        return self._context.resolution.build_argument(call.arguments[0])
 
     def _finish_future(self, call: Call, future: asyncio.Future[Any]) -> None:
         error: BaseException | None = asyncio.CancelledError()
@@ -178,6 +181,7 @@ class CallExecutor:
                     call.result = convert_readings(result, keeps_dates=call.kind is CallKind.READ)
                     if call.kind is CallKind.READ_PARAMETERS:
                         self._context.resolution.observe_values(result)
+                        call.measured_at -= _compute_max_age(result)
                 elif call.kind is CallKind.APPLY and not self._context.has_readback:
                     self._context.resolution.observe_values(self._build_actuation(call))
                 elif call.kind is CallKind.CAN_PARTICIPATE:

@@ -20,17 +20,28 @@ class CallKind(StrEnum):
     PAUSE_CONTROLLER = "pause_controller"
     RESUME_CONTROLLER = "resume_controller"
     SAVE_MARKER = "save_marker"
+    FLAG_MARKER = "flag_marker"
 
 
 class Call:
     """A request to the runtime to invoke a callback, and later its outcome. It may never finish."""
 
-    __slots__ = ("arguments", "error", "finished_at", "is_periodic", "kind", "result", "started_at")
+    __slots__ = (
+        "arguments",
+        "error",
+        "finished_at",
+        "is_periodic",
+        "kind",
+        "measured_at",
+        "result",
+        "started_at",
+    )
 
     def __init__(self, kind: CallKind, arguments: tuple[Any, ...], started_at: float) -> None:
         self.kind = kind
         self.arguments = arguments
         self.started_at = started_at
+        self.measured_at = started_at  # Earlier if `read_parameters` has returned a `DatedReading`.
         self.finished_at: float | None = None
         self.result: Any = None
         self.error: BaseException | None = None
@@ -56,7 +67,7 @@ class Context:
         self.has_readback = CallKind.READ_PARAMETERS in callbacks
         self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
         self.has_controller = CallKind.RESUME_CONTROLLER in callbacks
-        self.resolution = Resolution(configuration.owner_limits.steps)
+        self.resolution = Resolution(configuration.owner_limits.steps, configuration.owner_limits.ranges)
         self.speed = speed  # Plant seconds per event-loop second, for network timeouts.
         self.clock = ClockOffset()
         self.needs_clock_sync = False

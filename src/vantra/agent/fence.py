@@ -35,19 +35,21 @@ class ActuatorFence:
     def admit_write(self, actuation: Actuation, now: float) -> None:
         """Record `actuation`, which the caller then applies, or raise `WriteRejectedError`."""
         token, highest_token = actuation.token, self.state.highest_token
+        seconds = actuation.deadline_seconds
         revoked_token = max(
             self.state.revoked_token,
             actuation.revoked_token or 0,
             highest_token if now >= self.deadline else 0,
         )
         if token is None:
-            self.state = FenceState(highest_token, revoked_token)
-            self.deadline = math.inf
+            # A step of the return leaves part of the push in force, and its writer may die too.
+            is_pushing = self.state.is_pushing and seconds is not None and 0 < seconds < math.inf
+            self.state = FenceState(highest_token, revoked_token, is_pushing)
+            self.deadline = now + seconds if is_pushing and seconds else math.inf
             return
         minimum_token = max(highest_token, revoked_token + 1)
         if token < minimum_token:
             raise StaleTokenError(f"token={token} is stale; the lowest valid token is {minimum_token}")
-        seconds = actuation.deadline_seconds
         if seconds is None or not 0 < seconds < math.inf:
             raise WriteRejectedError(f"deadline_seconds must be positive and finite, got {seconds!r}")
         self.state = FenceState(token, revoked_token, is_pushing=True)

@@ -37,8 +37,8 @@ def _close_inherited_lock_files() -> None:
 os.register_at_fork(after_in_child=_close_inherited_lock_files)
 
 
-def _open_lock_file(path: Path) -> BinaryIO:
-    lock_file = os.fdopen(os.open(path, os.O_RDWR | os.O_CREAT, 0o600), "r+b", buffering=0)
+def _open_lock_file(path: Path, flags: int) -> BinaryIO:
+    lock_file = os.fdopen(os.open(path, flags, 0o600), "rb", buffering=0)
     _lock_files.add(lock_file)
     return lock_file
 
@@ -79,7 +79,8 @@ class FileMarkerStorage:
         self._lock_path = self.directory / f"{name}.lock"
         self._lock_file: BinaryIO | None = None
         self._last_write: Future[None] | None = None
-        self._has_push = False  # In the marker of `_last_write`.
+        self._flagged_file: BinaryIO | None = None
+        self._has_push = self._has_hold = False  # In the marker of `_last_write`.
 
     @cached_property
     def _device_id(self) -> int:
@@ -87,7 +88,7 @@ class FileMarkerStorage:
 
     def acquire_lock(self) -> None:
         self.directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock_file = _open_lock_file(self._lock_path)
+        lock_file = _open_lock_file(self._lock_path, os.O_RDWR | os.O_CREAT)
         for _ in range(LOCK_ATTEMPT_COUNT):
             if _try_lock(lock_file, fcntl.LOCK_EX):
                 self._lock_file = lock_file
@@ -99,12 +100,24 @@ class FileMarkerStorage:
     def release_lock(self) -> None:
         if self._last_write:
             self._last_write.cancel()  # A queued write must not replace the marker of the lock's next holder.
+        self.flag_marker(is_obsolete=False)
         if self._lock_file and not self._lock_file.closed:
             fcntl.flock(self._lock_file, fcntl.LOCK_UN)  # A child that C code has forked may share the file.
             self._lock_file.close()
 
     def is_locked(self) -> bool:
         return _is_locked(self._lock_path)
+
+    def flag_marker(self, is_obsolete: bool) -> None:
+        """The flag is an `flock` on the marker's file, so it does not pass to a marker that replaces it."""
+        if self._flagged_file:
+            self._flagged_file.close()
+        if is_obsolete and self.marker_path.exists():
+            self._flagged_file = _open_lock_file(self.marker_path, os.O_RDWR)
+            fcntl.flock(self._flagged_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+    def is_marker_obsolete(self) -> bool:
+        return _is_locked(self.marker_path)
 
     def load_marker(self) -> Marker | None:
         try:
@@ -118,8 +131,8 @@ class FileMarkerStorage:
     def save_marker(self, marker: Marker) -> Awaitable[None]:
         # The writes of a push wait for its marker, and a watchdog enforces its deadline until it is removed.
         had_push, self._has_push = self._has_push, marker.push is not None
+        had_hold, self._has_hold = self._has_hold, marker.hold is not None  # A hold's first write waits too.
+        is_urgent = had_push or self._has_push or (self._has_hold and not had_hold)
         queue = get_write_queue(self._device_id)
-        self._last_write = queue.submit_write(
-            self.marker_path, msgspec.json.encode(marker), is_urgent=had_push or self._has_push
-        )
+        self._last_write = queue.submit_write(self.marker_path, msgspec.json.encode(marker), is_urgent)
         return asyncio.wrap_future(self._last_write)

@@ -5,12 +5,12 @@
 Invariants:
 - New trials wait from DRAINING until FINISHED. That interval ends by `deadline`, which is set on
   the local clock when DRAINING starts and which no message changes.
-- The agent writes nothing while a trial or another controller is running.
+- The agent writes nothing while a trial or another controller is running, nor before its marker is saved.
+- A loop that pushes holds at the fleet's neutral, from which the service describes every push.
 - Exactly one observation is submitted, also for a hold that is refused.
 """
 
 import math
-from dataclasses import dataclass
 from enum import IntEnum, auto
 
 from msgspec.structs import replace
@@ -19,21 +19,24 @@ from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
 from vantra.agent.limits import Values
-from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker
+from vantra.agent.marker import HoldMarker
+from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.outbox import Outbox
 from vantra.agent.position_monitor import PositionMonitor
 from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sender import Sender
+from vantra.agent.tuner_state import CLOCK_RATE_MARGIN, TunerState
 from vantra.protocol.records import Observation, VoidReason
 from vantra.protocol.rounds import Experiment, Hold
 
-# Caps and rests keep this relative margin for the rate error of the local clock.
-CLOCK_RATE_MARGIN = 0.002
 MAX_ENTRY_FAILURE_COUNT = 4
 # If the actuator keeps failing, the tuner resumes after this many call timeouts.
 EXIT_TIMEOUT_CALLS = 4
 # A hold outlasts its planned end by at most this many trials, for the clock's error or the final read-back.
 MAX_END_DELAY_TRIALS = 0.25
+STALE_READ_RETRY_TRIALS = 0.1
+# From this long before a watchdog would take over a restore, the marker follows the restore's progress.
+RESTORE_PROGRESS_TRIALS = 2
 
 
 class HoldPhase(IntEnum):
@@ -43,32 +46,6 @@ class HoldPhase(IntEnum):
     HELD = auto()
     EXITING = auto()
     FINISHED = auto()
-
-
-@dataclass(slots=True)
-class TunerState:
-    running_trial_count: int = 0
-    trial_started_at: float = -math.inf
-    values: Values | None = None  # The tuner's latest parameters, if known.
-    values_changed_at: float = -math.inf
-    hold_values: Values | None = None  # Replaces neutral in later holds.
-    rest_until: float = -math.inf
-
-    def compute_values(self, context: Context) -> Values:
-        """Return the tuner's parameters where they are known, else neutral, within the owner's limits."""
-        configuration = context.configuration
-        neutral = configuration.loop.get_neutral_values()
-        values = {name: (self.values or neutral).get(name, value) for name, value in neutral.items()}
-        return configuration.owner_limits.clamp_values(values)
-
-    def get_last_write_time(self, now: float) -> float:
-        """Unless the tuner records its writes, one may have occurred at the end of its trial."""
-        return self.values_changed_at if self.values_changed_at >= self.trial_started_at else now
-
-    def start_rest(self, context: Context) -> None:
-        configuration = context.configuration
-        rest_seconds = configuration.settings.min_rest_seconds * (1 + CLOCK_RATE_MARGIN)
-        self.rest_until = context.now + rest_seconds + configuration.trial_seconds / 2
 
 
 class LocalHold:
@@ -102,6 +79,9 @@ class LocalHold:
         self._call: Call | None = None
         self._monitor: PositionMonitor | None = None
         self._first_read_seconds = 0.0
+        self._drained_at = math.inf  # When the last other writer stopped.
+        self._hold_values: Values = {}
+        self._max_ramp_seconds = context.configuration.ramp_seconds  # More if the tuner is beyond an extreme.
         self._restore: Move | None = None
         self._held_at = math.inf
         self._observation_start = math.inf  # Service time.
@@ -113,17 +93,21 @@ class LocalHold:
     def blocks_trials(self) -> bool:
         return HoldPhase.SCHEDULED < self.phase < HoldPhase.FINISHED
 
-    def advance(self, is_incarnation_saved: bool) -> None:
-        """A lease is acquired only if `is_incarnation_saved`, so that a replacement can release it."""
+    def advance(self, marker_writer: MarkerWriter) -> None:
         if self.phase is HoldPhase.SCHEDULED:
             self._advance_scheduled()
         if self.blocks_trials and self.phase < HoldPhase.EXITING:
             self._enforce_end()
+        is_taking_over = self.phase in (HoldPhase.DRAINING, HoldPhase.ENTERING) and not self._has_written()
+        if is_taking_over and marker_writer.has_error and self._loop.parameters:
+            self._context.warnings.append("refused a hold: its marker cannot be saved in state_directory")
+            self.end_hold(VoidReason.LOCAL_LIMIT)
         if self.phase is HoldPhase.DRAINING:
             self._advance_draining()
         if self.phase is HoldPhase.ENTERING:
             self._advance_entering()
-        if self.phase is HoldPhase.HELD and is_incarnation_saved:
+        # A lease is acquired only once the incarnation is saved, so that a replacement can release it.
+        if self.phase is HoldPhase.HELD and marker_writer.saved_marker is not None:
             self._sender.advance(self._held_at)
             verified_at = self._monitor.verified_at if self._monitor else math.inf
             self._sender.send_hold_progress(self._observation_start, verified_at)
@@ -131,6 +115,7 @@ class LocalHold:
                 move.planned_end = self.plan.end - self._context.clock.offset
         if self.phase is HoldPhase.EXITING:
             self._advance_exiting()
+            self._record_restore_progress()
 
     def end_hold(self, reason: VoidReason | None) -> None:
         """Refuse or end the hold. `reason` is None at the planned end."""
@@ -152,6 +137,9 @@ class LocalHold:
             self._outbox.add_observation(
                 Observation(self.plan.loop, self.round_id, time, time, [], [], {}, skip_reason)
             )
+        if self.phase is HoldPhase.ENTERING and self.marker and not self._has_written():
+            self.marker = None
+            self._actuator.release_control()
         self._exit_started_at = self._context.now
         self.phase = HoldPhase.EXITING if self.phase >= HoldPhase.ENTERING else HoldPhase.FINISHED
 
@@ -187,6 +175,10 @@ class LocalHold:
         """Return the time by which a hold that starts now must have ended (P7)."""
         return self._context.now + self._context.configuration.max_hold_seconds * (1 - CLOCK_RATE_MARGIN)
 
+    def _has_written(self) -> bool:
+        move = self._actuator.move
+        return self.marker is not None and move is not None and move.started_at is not None
+
     def _advance_scheduled(self) -> None:
         context, configuration = self._context, self._context.configuration
         start = self.plan.start - context.clock.offset
@@ -209,10 +201,14 @@ class LocalHold:
             self._call = self._call or context.start_call(CallKind.CAN_PARTICIPATE)
             if context.poll_pending_call(self._call):
                 return
-        # A response curve is measured from the configured neutral.
-        hold_values = None if any(x.push_values for x in self.experiments) else self._tuner.hold_values
-        hold_values = context.resolution.round_values(configuration.loop, hold_values or {}, {})
-        self._loop = configuration.center_loop(hold_values, is_sender=bool(self.experiments))
+        # With the fleet's neutral outside its owner's limits, a sender skips its pushes and only receives.
+        if not self.experiments or configuration.owner_limits.find_violation(
+            configuration.loop.get_neutral_values()
+        ):
+            self._hold_values = context.resolution.round_values(
+                configuration.loop, self._tuner.hold_values or {}, {}
+            )
+        self._loop = configuration.center_loop(self._hold_values)
         if reason := self._find_refusal():
             self.end_hold(reason)
             return
@@ -220,9 +216,12 @@ class LocalHold:
         self.deadline = self.compute_deadline()
         self.phase = HoldPhase.DRAINING
 
-    def _poll_entry_deadline(self) -> bool:
+    def _get_entry_deadline(self) -> float:
         """A hold that would miss half of its plan is not worth its cost."""
-        return self._context.poll_deadline((self.plan.start + self.plan.end) / 2 - self._context.clock.offset)
+        return (self.plan.start + self.plan.end) / 2 - self._context.clock.offset
+
+    def _poll_entry_deadline(self) -> bool:
+        return self._context.poll_deadline(self._get_entry_deadline())
 
     def _find_refusal(self) -> VoidReason | None:
         context = self._context
@@ -261,14 +260,24 @@ class LocalHold:
 
     def _get_latest_exit_time(self) -> float:
         configuration = self._context.configuration
-        transition_count = 1 if self._actuator.push_token is None else 2
-        exit_seconds = configuration.trial_seconds / 2 + transition_count * configuration.transition_seconds
-        return self.deadline - exit_seconds
+        actuator, move = self._actuator, self._actuator.move
+        fall_seconds = 0.0 if actuator.push_token is None else configuration.transition_seconds
+        if fall_seconds and move and move.token is None and move.started_at is not None and actuator.position:
+            fall_seconds = configuration.compute_travel_seconds(actuator.position, move.target)
+        restore_seconds = configuration.loop.min_dwell_seconds + self._max_ramp_seconds
+        return self.deadline - configuration.trial_seconds / 2 - fall_seconds - restore_seconds
 
     def _advance_draining(self) -> None:
         context, tuner, actuator = self._context, self._tuner, self._actuator
+        configuration = context.configuration
         if self._loop.parameters:
             if tuner.running_trial_count:
+                return
+            if not context.poll_deadline(
+                tuner.unresolved_until
+            ):  # That write could replace one of the hold's.
+                if tuner.unresolved_until >= self._get_entry_deadline():
+                    self.end_hold(VoidReason.ACTUATOR_ERROR)
                 return
             if context.has_controller and not self._controller.is_paused:
                 self._controller.request_pause(self.deadline)
@@ -276,24 +285,56 @@ class LocalHold:
                     context.warnings.append("refused a hold: pause_controller failed or timed out")
                     self.end_hold(VoidReason.ACTUATOR_ERROR)
                 return
-            if context.has_readback:
-                self._call = self._call or context.start_call(CallKind.READ_PARAMETERS)
-                if context.poll_pending_call(self._call):
-                    return
-                if self._call.result is None or not self._loop.parameters.keys() <= self._call.result.keys():
-                    self.end_hold(VoidReason.ACTUATOR_ERROR)
-                    return
-                self._first_read_seconds = context.now - self._call.started_at
-                if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
-                    tuner.values = self._call.result
-                    actuator.record_settled_reading(self._call.result)
-            actuator.changed_at = max(actuator.changed_at, tuner.get_last_write_time(context.now))
-            neutral = self._loop.get_neutral_values()
+            self._drained_at = min(self._drained_at, context.now)
+            if context.has_readback and not self._poll_tuner_values():
+                return
+            actuator.changed_at = max(actuator.changed_at, tuner.get_last_write_time(context))
             restore_values = tuner.compute_values(context) if tuner.values else None
-            self.marker = HoldMarker(neutral, restore_values, self.deadline)
-            move = actuator.start_move(neutral)
-            move.waits_for_failed_writes = context.configuration.ramp_seconds > 0
+            if restore_values and self._hold_values and configuration.ramp_seconds:
+                self._shorten_ramp(restore_values)
+            neutral = self._loop.get_neutral_values()
+            restore_seconds = configuration.compute_travel_seconds(neutral, restore_values or neutral)
+            self._max_ramp_seconds = max(configuration.ramp_seconds, restore_seconds)
+            self.marker = HoldMarker(neutral, restore_values, self.deadline, restore_seconds=restore_seconds)
+            actuator.start_move(neutral).is_entry = True
         self.phase = HoldPhase.ENTERING
+
+    def _poll_tuner_values(self) -> bool:
+        """Read the parameters to restore. Return whether they are known."""
+        context, tuner, actuator = self._context, self._tuner, self._actuator
+        self._call = call = self._call or context.start_call(CallKind.READ_PARAMETERS)
+        if context.poll_pending_call(call):
+            return False
+        if call.result is None or not self._loop.parameters.keys() <= call.result.keys():
+            self.end_hold(VoidReason.ACTUATOR_ERROR)
+            return False
+        is_recorded = tuner.has_recorded_values(context)
+        written_at = max(tuner.values_changed_at, tuner.unresolved_until) if is_recorded else self._drained_at
+        is_stale = call.measured_at < min(written_at, call.started_at)
+        if is_stale and not (is_recorded and written_at == tuner.values_changed_at):
+            if context.poll_deadline(
+                call.started_at + STALE_READ_RETRY_TRIALS * context.configuration.trial_seconds
+            ):
+                self._call = context.start_call(CallKind.READ_PARAMETERS)
+                context.poll_pending_call(self._call)
+            return False
+        self._first_read_seconds = context.now - call.started_at
+        if actuator.has_neutral_proof:  # Otherwise the reading may be a delayed push.
+            if not is_stale:
+                tuner.adopt_reading(context, actuator, call.result)
+                actuator.record_settled_reading(call.result)
+            if context.configuration.ramp_seconds:
+                actuator.position = tuner.values
+        return True
+
+    def _shorten_ramp(self, tuner_values: Values) -> None:
+        """Move the hold's values to within `ramp_seconds` of `tuner_values`, as the plan assumes."""
+        context, configuration = self._context, self._context.configuration
+        neutral = self._loop.get_neutral_values()
+        values = configuration.compute_ramp_step(tuner_values, neutral, configuration.ramp_seconds)
+        self._loop = configuration.center_loop(
+            context.resolution.round_values(configuration.loop, values, tuner_values)
+        )
 
     def _advance_entering(self) -> None:
         context, move = self._context, self._actuator.move
@@ -316,27 +357,30 @@ class LocalHold:
     def _advance_exiting(self) -> None:
         context, actuator = self._context, self._actuator
         configuration = context.configuration
-        timeout = EXIT_TIMEOUT_CALLS * context.call_timeout_seconds + 3 * configuration.transition_seconds
+        transition_seconds = configuration.loop.min_dwell_seconds + self._max_ramp_seconds
+        timeout = EXIT_TIMEOUT_CALLS * context.call_timeout_seconds + 3 * transition_seconds
         # A delayed write must not replace the tuner's parameters, if the cap leaves time to wait.
         resolution_time = actuator.resolution_time
         is_stopped = self._has_emergency_stop and actuator.has_neutral_proof
         if is_stopped or resolution_time > self._get_latest_exit_time():
             resolution_time = -math.inf
-        deadline = min(self.deadline, max(self._exit_started_at, resolution_time) + timeout)
+        timeout_origin = max(self._exit_started_at, resolution_time)
+        if actuator.move and actuator.move.written_values != actuator.move.target:
+            # Each repetition that fails would postpone the timeout.
+            timeout_origin = min(timeout_origin, self._exit_started_at + configuration.assumed_apply_seconds)
+        deadline = min(self.deadline, timeout_origin + timeout)
         # A process that resumes after its cap still needs time for its last move.
         deadline = max(
             deadline, self._exit_started_at + configuration.trial_seconds / 2 + configuration.ramp_seconds
         )
         if self.marker and actuator.move and not context.poll_deadline(deadline):
-            is_at_cap = context.poll_deadline(
-                self.deadline - RESTORE_LEAD_TRIALS * configuration.trial_seconds
-            )
+            is_at_cap = context.poll_deadline(self.marker.compute_restore_time(configuration.trial_seconds))
             if is_at_cap and self._restore is None and self.marker.restore_values is not None:
                 # A watchdog may have restored the loop already, so it must not return to neutral.
                 self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
             if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
                 if self._has_emergency_stop or context.poll_deadline(
-                    deadline - configuration.ramp_seconds - configuration.trial_seconds / 2
+                    deadline - self._max_ramp_seconds - configuration.trial_seconds / 2
                 ):
                     actuator.move.ignores_dwell = True
                 return
@@ -355,6 +399,21 @@ class LocalHold:
             actuator.release_control()
         self._tuner.start_rest(context)
         self.phase = HoldPhase.FINISHED
+
+    def _record_restore_progress(self) -> None:
+        """Let a watchdog finish the ramp by the cap, but only if the agent dies or hangs."""
+        context, configuration, marker = self._context, self._context.configuration, self.marker
+        restore, position = self._restore, self._actuator.position
+        if not (marker and restore and restore.started_at is not None and configuration.ramp_seconds):
+            return
+        seconds, trial_seconds = marker.restore_seconds, configuration.trial_seconds
+        if (
+            position
+            and context.now
+            >= marker.compute_restore_time(trial_seconds) - RESTORE_PROGRESS_TRIALS * trial_seconds
+        ):
+            seconds = configuration.compute_travel_seconds(position, restore.target)
+        self.marker = replace(marker, is_restoring=True, restore_seconds=seconds)
 
     def _build_observation(self, reason: VoidReason | None) -> Observation:
         clock = self._context.clock

@@ -7,8 +7,8 @@ import math
 
 from vantra.agent.actuator import Actuator, LateWrite
 from vantra.agent.context import Call, CallKind, Context
-from vantra.agent.hold import TunerState
 from vantra.agent.limits import Values
+from vantra.agent.tuner_state import TunerState
 
 
 class LateWriteMonitor:

@@ -88,18 +88,26 @@ class LoopConfiguration:
         )
         self.guardrails = tuple(channel for channel in loop.channels if channel.has_guardrail)
 
-    def center_loop(self, hold_values: Mapping[str, float] | None, is_sender: bool) -> Loop:
+    def center_loop(self, hold_values: Mapping[str, float]) -> Loop:
         """Return the loop with `hold_values`, clamped between the extremes, as its neutral."""
         if not hold_values:
             return self.loop
         parameters = dict(self.loop.parameters)
         for name, parameter in parameters.items():
-            probed_levels = {probe.get(name) for probe in self.loop.list_probes()} & {"low", "high"}
-            if is_sender and len(probed_levels) == 1:
-                continue  # Near its only extreme, the push would vanish and clear every pair.
             value = sorted((parameter.low, hold_values.get(name, parameter.neutral), parameter.high))[1]
             parameters[name] = replace(parameter, neutral=value)
         return replace(self.loop, parameters=parameters)
+
+    def compute_travel_seconds(self, position: Values, target: Values) -> float:
+        """Return the time that the slew limits require from `position` to `target`."""
+        return max(
+            (
+                abs(target[name] - position[name]) / parameter.max_slew_rate
+                for name, parameter in self.loop.parameters.items()
+                if parameter.max_slew_rate and name in target and name in position
+            ),
+            default=0.0,
+        )
 
     def compute_ramp_step(self, position: Values, target: Values, seconds: float) -> Values:
         """Return the values nearest to `target` that the slew limits allow in `seconds`."""

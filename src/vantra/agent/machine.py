@@ -8,11 +8,11 @@ import math
 
 from msgspec.structs import replace
 
-from vantra.agent.actuator import Actuator
+from vantra.agent.actuator import Actuator, Move
 from vantra.agent.clock_sync import ClockSync
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
-from vantra.agent.hold import HoldPhase, LocalHold, TunerState
+from vantra.agent.hold import HoldPhase, LocalHold
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.marker import Marker
 from vantra.agent.marker_writer import MarkerWriter
@@ -23,6 +23,7 @@ from vantra.agent.recovery import Recovery
 from vantra.agent.sampling import Sample, Sampler, list_violations
 from vantra.agent.sender import Sender
 from vantra.agent.trial_reporter import TrialReporter
+from vantra.agent.tuner_state import TunerState
 from vantra.fleet.model import Loop, Settings
 from vantra.protocol import messages
 from vantra.protocol.diagnoses import OPERATION_ROUND_ID
@@ -77,6 +78,7 @@ class AgentMachine:
         self._controlled_at = -math.inf  # An earlier time reveals a backward clock step.
         self._monitor_origin: float | None = None
         self._veto_call: Call | None = None
+        self._veto_called_at = -math.inf
         self._violated_since = math.inf
         self._clock_sync = ClockSync(context)
         self._is_closing = False
@@ -163,6 +165,10 @@ class AgentMachine:
         self.has_changed = True
         if self.holds and self.holds[0].blocks_trials:
             self.holds[0].end_hold(reason)
+        elif (
+            reason is VoidReason.OWNER_VETO
+        ):  # An earlier incarnation's push may be waiting for its dwell time.
+            self.sender.abort_experiments(reason)
 
     def handle_message(self, message: messages.CoordinatorMessage) -> None:
         self.has_changed = True
@@ -290,7 +296,7 @@ class AgentMachine:
         if not messages.is_valid_assignment(assignment):
             context.warnings.append(f"ignored the invalid assignment of round {round_id}")
             return
-        self.neighbors.add_round(round_id, assignment.neighbor_pushes)
+        self.neighbors.add_round(round_id, assignment.neighbor_pushes, assignment.return_seconds)
         if assignment.report_window and self.reports_trials:
             self.trial_reporter.add_window(round_id, assignment.report_window)
         self._sampler.reaction_seconds = assignment.reaction_seconds or self._sampler.reaction_seconds
@@ -364,7 +370,7 @@ class AgentMachine:
         if self.holds and self.holds[0].phase is HoldPhase.HELD:
             self.holds[0].add_sample(sample)
             if context.has_veto and self._veto_call is None:
-                self._veto_call = context.start_call(CallKind.CAN_PARTICIPATE)
+                self._start_veto_call()
                 self.has_changed = True
         if context.configuration.guardrails:
             self._check_guardrails(sample)
@@ -407,7 +413,12 @@ class AgentMachine:
         if had_control:
             self.written_at = context.now
         was_blocking = self.blocks_trials
-        self.blocks_trials = actuator.is_exclusive = hold is not None or self.recovery.blocks_trials
+        self.blocks_trials = hold is not None or self.recovery.blocks_trials
+        actuator.is_exclusive = self.blocks_trials and not writer.is_overdue
+        if not was_blocking:
+            self._veto_called_at = context.now
+        if context.has_veto and self.blocks_trials:
+            self._poll_veto(hold)
         self.sender.send_proven_releases()
         self._update_sampler(hold)
         if self.is_configured:
@@ -419,19 +430,42 @@ class AgentMachine:
         if context.has_controller:
             self.controller.start_next_call(self.blocks_trials, writer.is_current)
         if (move := actuator.move) and move.finished_at is None:
-            # A failing disk stops new pushes, but never a ramp back to neutral.
-            actuator.start_next_call(writer.is_current or (writer.is_failing and move.token is None))
+            actuator.start_next_call(self._is_marker_sufficient(move))
         actuator.collect_results()
         if self.blocks_trials:  # A hold is not ordinary operation.
             self.trial_reporter.cancel_round(OPERATION_ROUND_ID)
         self.trial_reporter.advance(can_send=self.is_connected and self._node_accepts_trials)
         self._send_reports()
 
+    def _is_marker_sufficient(self, move: Move) -> bool:
+        """A slow or failing disk stops new holds and pushes, but never a ramp back to neutral."""
+        writer = self.marker_writer
+        if writer.is_current or move.token is not None or move.is_entry:
+            return writer.is_current
+        return writer.is_failing or writer.covers_writes(self.actuator.push_token)
+
+    def _start_veto_call(self) -> None:
+        self._veto_call, self._veto_called_at = (
+            self.context.start_call(CallKind.CAN_PARTICIPATE),
+            self.context.now,
+        )
+        self.context.poll_pending_call(self._veto_call)
+
+    def _poll_veto(self, hold: LocalHold | None) -> None:
+        """Call `can_participate` once a trial in the phases without samples, while it has an effect."""
+        phase, context = hold.phase if hold else HoldPhase.EXITING, self.context
+        has_effect = phase < HoldPhase.HELD or (
+            phase > HoldPhase.HELD and self.actuator.push_token is not None
+        )
+        due_time = self._veto_called_at + context.configuration.trial_seconds
+        if has_effect and self._veto_call is None and context.poll_deadline(due_time):
+            self._start_veto_call()
+
     def _advance_holds(self) -> LocalHold | None:
         """Return the hold that blocks trials, if there is one."""
         while self.holds and self.context.clock.is_known:
             hold = self.holds[0]
-            hold.advance(is_incarnation_saved=self.marker_writer.saved_marker is not None)
+            hold.advance(self.marker_writer)
             if hold.phase is not HoldPhase.FINISHED:
                 return hold if hold.blocks_trials else None
             del self.holds[0]
@@ -460,13 +494,14 @@ class AgentMachine:
         if hold_marker and push_marker and move and move.token is None:
             is_restoring = move.target == hold_marker.restore_values != hold_marker.neutral_values
             hold_marker = replace(hold_marker, is_restoring=is_restoring)
+        has_tuner_values = not hold_marker and (push_marker or self.recovery.has_pending_restore)
         return Marker(
             loop=configuration.loop,
             settings=configuration.settings,
             incarnations=self._incarnations,
             hold=hold_marker,
             push=push_marker,
-            tuner_values=self.tuner.compute_values(self.context) if push_marker and not hold_marker else None,
+            tuner_values=self.tuner.compute_values(self.context) if has_tuner_values else None,
             pulse_times=self.sender.pulse_history.service_times,
             local_pulse_times=self.sender.pulse_history.local_times,
             pulses_updated_at=self.sender.pulse_history.updated_at,

@@ -1,6 +1,5 @@
 """The agent's durable local state, from which a replacement or a watchdog ends a push."""
 
-import math
 from collections.abc import Awaitable
 from typing import Literal, Protocol
 
@@ -8,7 +7,7 @@ import msgspec
 
 from vantra.fleet.model import Loop, Settings
 
-# This long before a hold's cap, the restore starts whatever else is unfinished.
+# A restore that is forced by a hold's cap is planned to end this long before it.
 RESTORE_LEAD_TRIALS = 0.25
 
 
@@ -30,8 +29,13 @@ class HoldMarker(msgspec.Struct, frozen=True):
     neutral_values: dict[str, float]
     restore_values: dict[str, float] | None  # The pre-hold parameters, if known.
     deadline: float  # Local time at which the hold reaches its cap.
-    is_restoring: bool = False  # The push ends with a move to `restore_values`, which must not be reversed.
+    is_restoring: bool = False  # The move to `restore_values` has begun, and must not be reversed.
     neutral_readings: dict[str, float] | None = None  # Where the actuator rounds `neutral_values`.
+    restore_seconds: float = 0.0  # What the slew limits require for the rest of the restore.
+
+    def compute_restore_time(self, trial_seconds: float) -> float:
+        """Return the local time at which the restore starts whatever else is unfinished."""
+        return self.deadline - RESTORE_LEAD_TRIALS * trial_seconds - self.restore_seconds
 
 
 class Marker(msgspec.Struct, frozen=True):
@@ -41,7 +45,7 @@ class Marker(msgspec.Struct, frozen=True):
     incarnations: tuple[str, ...]
     hold: HoldMarker | None = None
     push: PushMarker | None = None
-    tuner_values: dict[str, float] | None = None  # Set while `push` outlasts its hold.
+    tuner_values: dict[str, float] | None = None  # Set while `push` or the restore outlasts its hold.
     pulse_times: tuple[float, ...] = ()  # Service times counted against `max_pushes_per_day`.
     local_pulse_times: tuple[float, ...] = ()  # This and the next are as in `PulseHistory`.
     pulses_updated_at: float | None = None
@@ -55,13 +59,12 @@ class Marker(msgspec.Struct, frozen=True):
     foreign_lease_epoch: int | None = None
     format_version: Literal[1] = 1
 
-    def compute_watchdog_time(self) -> float:
-        """Return the local time from which a watchdog writes although the agent holds the lock."""
-        push_deadline = self.push.deadline if self.push and self.push.deadline is not None else math.inf
-        hold_deadline = self.hold.deadline if self.hold else math.inf
-        return min(
-            push_deadline, hold_deadline - RESTORE_LEAD_TRIALS * self.loop.get_trial_seconds(self.settings)
-        )
+    def list_watchdog_times(self) -> list[float]:
+        """Return, in order, the local times at which a watchdog writes although the agent holds the lock."""
+        times = [self.push.deadline] if self.push and self.push.deadline is not None else []
+        if self.hold:
+            times.append(self.hold.compute_restore_time(self.loop.get_trial_seconds(self.settings)))
+        return sorted(times)
 
 
 class AgentRunningError(RuntimeError):
@@ -82,13 +85,18 @@ class MarkerStorage(Protocol):
     def save_marker(self, marker: Marker) -> Awaitable[None] | None:
         """Replace the marker atomically and durably."""
 
+    def flag_marker(self, is_obsolete: bool) -> None:
+        """Set whether the marker's hold and push are over. It needs no disk space, and ends with the lock."""
+
+    def is_marker_obsolete(self) -> bool: ...
+
 
 class MemoryMarkerStorage:
     """Storage for simulations. Pass the same object to each incarnation of a loop."""
 
     def __init__(self) -> None:
         self._marker: Marker | None = None
-        self._is_locked = False
+        self._is_locked = self._is_obsolete = False
 
     def acquire_lock(self) -> None:
         if self._is_locked:
@@ -96,7 +104,7 @@ class MemoryMarkerStorage:
         self._is_locked = True
 
     def release_lock(self) -> None:
-        self._is_locked = False
+        self._is_locked = self._is_obsolete = False
 
     def is_locked(self) -> bool:
         return self._is_locked
@@ -107,3 +115,9 @@ class MemoryMarkerStorage:
     def save_marker(self, marker: Marker) -> Awaitable[None] | None:
         self._marker = marker
         return None
+
+    def flag_marker(self, is_obsolete: bool) -> None:
+        self._is_obsolete = is_obsolete
+
+    def is_marker_obsolete(self) -> bool:
+        return self._is_obsolete

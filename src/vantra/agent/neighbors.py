@@ -17,18 +17,20 @@ class NeighborPushes:
         self._by_round: dict[int, tuple[Window, ...]] = {}
         # Disjoint and sorted. Replaced, never mutated, because the tuner's thread reads it.
         self._windows: list[Window] = []
+        self._return_seconds: dict[int, float] = {}  # By round id, as in `Assignment`.
         self._clock_discrepancy = 0.0
 
     def list_unfinished_rounds(self) -> list[int]:
         now = self._context.service_time
         return [round_id for round_id, windows in self._by_round.items() if windows[-1][1] > now]
 
-    def add_round(self, round_id: int, windows: tuple[Window, ...]) -> None:
-        self._by_round[round_id] = windows
+    def add_round(self, round_id: int, windows: tuple[Window, ...], return_seconds: float = 0.0) -> None:
+        self._by_round[round_id], self._return_seconds[round_id] = windows, return_seconds
         oldest_end = (
             self._context.service_time - SECONDS_PER_DAY if self._context.clock.is_known else -math.inf
         )
         self._by_round = {key: w for key, w in self._by_round.items() if w and w[-1][1] > oldest_end}
+        self._return_seconds = {key: self._return_seconds[key] for key in self._by_round}
         merged: list[Window] = []
         for round_windows in sorted(self._by_round.values()):
             if not merged or round_windows[0][0] > merged[-1][1]:
@@ -43,16 +45,19 @@ class NeighborPushes:
         self._windows = merged
 
     def cancel_round(self, round_id: int) -> None:
-        """Drop what remains of the round after its senders have had one trial to stop.
+        """Drop what remains of the round after its senders have had one trial to stop, and time to return.
 
         A loop with a guardrail keeps the current window, because a dwell time may prolong that push.
         """
         configuration = self._context.configuration
         limit = self._context.service_time + configuration.settings.trial_seconds
-        latest_end = math.inf if configuration.guardrails else limit
+        return_seconds = self._return_seconds.get(round_id, 0.0)
+        latest_end = math.inf if configuration.guardrails else limit + return_seconds
         windows = self._by_round.get(round_id, ())
         self.add_round(
-            round_id, tuple((start, min(end, latest_end)) for start, end in windows if start < limit)
+            round_id,
+            tuple((start, min(end, latest_end)) for start, end in windows if start < limit),
+            return_seconds,
         )
 
     def find_window(self, service_time: float) -> Window | None:

@@ -4,12 +4,12 @@ import math
 
 from msgspec.structs import replace
 
-from vantra.agent.actuator import Actuator
+from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Context
-from vantra.agent.hold import TunerState
 from vantra.agent.late_writes import LateWriteMonitor
 from vantra.agent.limits import Values
 from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker, Marker
+from vantra.agent.tuner_state import TunerState
 
 
 class Recovery:
@@ -38,6 +38,17 @@ class Recovery:
     def _has_tuner_resumed(self) -> bool:
         return max(self._tuner.trial_started_at, self._tuner.values_changed_at) >= self._started_at
 
+    @property
+    def has_pending_restore(self) -> bool:
+        """Whether the tuner's parameters are still to be written, also if this process dies."""
+        move = self._actuator.move
+        return (
+            self.is_active
+            and bool(self._tuner.values)
+            and move is not None
+            and move.written_values != move.target
+        )
+
     def build_hold_marker(self) -> HoldMarker | None:
         """Return what a watchdog must know of an earlier incarnation's hold."""
         if self._hold is None or self._has_tuner_resumed:
@@ -45,7 +56,11 @@ class Recovery:
         # A watchdog waits for a restore in progress, so that two ramps do not add up. Until then the cap
         # stays as it was, or each restart would extend it.
         if self._context.poll_deadline(self._restore_time):
-            return replace(self._hold, deadline=self._restore_deadline)
+            is_ramping = bool(self._hold.restore_values and self._context.configuration.ramp_seconds)
+            is_restoring = self._hold.is_restoring or is_ramping
+            return replace(
+                self._hold, deadline=self._restore_deadline, is_restoring=is_restoring, restore_seconds=0.0
+            )
         return self._hold
 
     def adopt_marker(self, marker: Marker) -> None:
@@ -74,7 +89,21 @@ class Recovery:
                 self._targets.append(hold.neutral_values)
         if restore_values:
             # The time of the last write is unknown. The dwell time starts now, but ends before the cap.
-            latest_time = hold.deadline - configuration.trial_seconds / 2 if hold else math.inf
+            fall_seconds = configuration.ramp_seconds if marker.push else 0.0
+            exit_seconds = (
+                configuration.trial_seconds / 2 + fall_seconds + (hold.restore_seconds if hold else 0.0)
+            )
+            latest_time = hold.deadline - exit_seconds if hold else math.inf
+            if (
+                marker.loop.fenced_actuator
+                and fall_seconds
+                and marker.push
+                and marker.push.deadline is not None
+            ):
+                # The ramp starts by the pulse's planned end, or the fence would end the push with one write.
+                latest_time = min(
+                    latest_time, marker.push.deadline - fall_seconds - marker.settings.trial_seconds
+                )
             self._actuator.changed_at = min(context.now, latest_time - marker.loop.min_dwell_seconds)
             self._restore_time = self._actuator.changed_at + marker.loop.min_dwell_seconds
             self._targets.append(restore_values)
@@ -112,20 +141,25 @@ class Recovery:
                 actuator.release_control()
         has_push = actuator.push_token is not None or actuator.revoked_token is not None
         if self._has_tuner_resumed:
-            # The tuner has resumed, so its pre-hold parameters are outdated.
             self._targets.clear()
-            if actuator.move and not has_push:
+            if actuator.move and not has_push and self._is_superseded(actuator.move):
                 actuator.release_control()
             elif actuator.move:
                 actuator.move.target = tuner.compute_values(context)
                 actuator.move.follows_tuner = tuner.values_changed_at >= self._started_at
+        elif actuator.move and actuator.move.has_other_writer:
+            if context.has_controller and not (has_push or self.blocks_trials):
+                actuator.release_control()
+            else:
+                actuator.move.has_other_writer = False  # It was a watchdog or a late write.
         if actuator.move is None and context.can_apply:
             if self._targets:
                 actuator.start_move(self._targets.pop(0))
             elif has_push:
                 actuator.start_move(tuner.compute_values(context), ignores_dwell=not self._has_foreign_push)
         if actuator.move:
-            actuator.move.ignores_dwell |= self._has_foreign_push and has_emergency_stop
+            actuator.move.ignores_dwell |= has_emergency_stop
+            actuator.move.is_optional = not has_push
             self._started_at = min(self._started_at, context.now)
             if context.poll_deadline(self._started_at + self._compute_timeout()) or (
                 self._hold and actuator.move.failure_count and context.poll_deadline(self._cap_time)
@@ -146,6 +180,11 @@ class Recovery:
         if self._late_writes.poll_overwrite():
             actuator.start_move(tuner.compute_values(context), ignores_dwell=True)
             self._started_at = context.now
+
+    def _is_superseded(self, move: Move) -> bool:
+        """A trial need not write, so its start alone does not replace a pending restore."""
+        has_recorded = self._tuner.values_changed_at >= self._started_at
+        return has_recorded or move.has_other_writer or not self.has_pending_restore
 
     def _compute_timeout(self) -> float:
         return self._context.call_timeout_seconds + 2 * self._context.configuration.transition_seconds

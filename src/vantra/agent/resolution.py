@@ -6,6 +6,7 @@ from collections.abc import Mapping
 
 from vantra.agent.actuation import Actuation
 from vantra.agent.limits import Values
+from vantra.agent.readback import compute_tolerance
 from vantra.fleet.model import Loop
 
 # A failure may be an outage, so only a parameter that has always had the type `int` is taken for an integer,
@@ -17,8 +18,11 @@ _SIGNIFICANT_DIGITS = 15  # Removes the floating-point error of 3 * 0.1.
 class Resolution:
     """A parameter with a step takes the values `neutral + k * step`, with the fleet's `neutral`."""
 
-    def __init__(self, steps: Mapping[str, float]) -> None:
+    def __init__(
+        self, steps: Mapping[str, float], ranges: Mapping[str, tuple[float, float]] | None = None
+    ) -> None:
         self._declared_steps = steps
+        self._ranges = ranges or {}
         self._int_names: set[str] = set()  # The tuner or `read_parameters` has used the type `int`.
         self._fractional_names: set[str] = set()  # A fraction has been in force.
         self._failure_counts: Counter[str] = Counter()
@@ -51,20 +55,47 @@ class Resolution:
         """Round each of `values` to its step, in the direction of `toward`.
 
         A push is thus never larger than its amplitude, and still covers every value within that amplitude.
+        A value within the owner's limits stays within them: it is rounded the other way, or not at all.
         """
         rounded = dict(values)
         for name, parameter in loop.parameters.items():
-            if name in values and (step := self.get_step(name)):
-                count = round((values[name] - parameter.neutral) / step, 9)
-                if count % 1 and values[name] not in (parameter.low, parameter.high):
-                    is_above = values[name] > toward.get(name, parameter.neutral)
-                    value = parameter.neutral + step * (math.floor(count) if is_above else math.ceil(count))
-                    rounded[name] = float(f"{value:.{_SIGNIFICANT_DIGITS}g}")
+            if name in values and (neighbors := self._list_neighbors(loop, name, values[name])):
+                is_above = values[name] > toward.get(name, parameter.neutral)
+                rounded[name] = neighbors[0 if is_above else -1]
         return rounded
 
-    def build_argument(self, loop: Loop, actuation: Actuation) -> Actuation:
-        """Return a copy of `actuation` for `apply`: a ramp's steps are rounded, and integers are `int`."""
-        values = self.round_values(loop, actuation, {})
+    def round_ramp_step(self, loop: Loop, values: Values, target: Values) -> Values:
+        """Round `values` toward neutral, but not past `target`, which is written as it is."""
+        rounded = self.round_values(loop, values, {})
+        return {
+            name: rounded[name] if (rounded[name] - value) * (values[name] - value) > 0 else value
+            for name, value in target.items()
+        }
+
+    def correct_reading(self, loop: Loop, name: str, reading: float) -> float:
+        """Return the step or the extreme that is within the tolerance of `reading`, or else `reading`."""
+        parameter = loop.parameters[name]
+        clamped = sorted((parameter.low, reading, parameter.high))[1]
+        candidates = self._list_neighbors(loop, name, clamped) or [clamped]
+        value = min(candidates, key=lambda candidate: abs(candidate - reading))
+        return value if abs(value - reading) <= compute_tolerance(parameter, value) else reading
+
+    def _list_neighbors(self, loop: Loop, name: str, value: float) -> list[float]:
+        """Return the permitted steps below and above `value`, or nothing if it is not to be rounded."""
+        parameter, step = loop.parameters[name], self.get_step(name)
+        if not step or value in (parameter.low, parameter.high):
+            return []
+        count = round((value - parameter.neutral) / step, 9)
+        neighbors = [
+            float(f"{parameter.neutral + step * k:.{_SIGNIFICANT_DIGITS}g}")
+            for k in (math.floor(count), math.ceil(count))
+        ]
+        minimum, maximum = self._ranges.get(name, (-math.inf, math.inf))
+        return [x for x in neighbors if minimum <= x <= maximum] if minimum <= value <= maximum else neighbors
+
+    def build_argument(self, actuation: Actuation) -> Actuation:
+        """Return a copy of `actuation` for `apply`, in which integers are `int`."""
+        values = dict(actuation)
         for name, value in values.items():
             step = self.get_step(name)
             is_int = step % 1 == 0 if step else self.has_only_int_values(name)

@@ -192,8 +192,8 @@ class Sender:
         # After the grant, this would void only the trains drawn to start early, and spend their level (P6).
         if context.watchdog_active_until > start:
             return VoidReason.NOT_STARTED
-        if not targets:
-            return VoidReason.LOCAL_LIMIT
+        if not targets or self._loop.parameters != context.configuration.loop.parameters:
+            return VoidReason.LOCAL_LIMIT  # The service describes every push from the fleet's neutral.
         for target in targets:
             if violation := context.configuration.owner_limits.find_violation(target):
                 context.warnings.append(f"refused experiment {experiment.id}: {violation}")

@@ -36,7 +36,9 @@ class Trial:
         if self._settling_result is not None:
             return self._settling_result
         context = self._machine.context
-        written_at = max(self._machine.written_at, context.watchdog_active_until)
+        written_at = max(
+            self._machine.written_at, context.watchdog_active_until, self._machine.tuner.unresolved_until
+        )
         return self._started_at < written_at + context.configuration.settling_seconds
 
     def freeze_result(self) -> None:

@@ -4,10 +4,10 @@ import math
 
 from vantra.agent.actuator import Actuator
 from vantra.agent.context import Call, CallKind, Context
-from vantra.agent.hold import TunerState
 from vantra.agent.limits import Values
 from vantra.agent.neighbors import Window
 from vantra.agent.trial_history import TrialHistory
+from vantra.agent.tuner_state import TunerState
 from vantra.protocol.messages import ReportTrials
 
 READS_PER_TRIAL = 3

@@ -43,6 +43,7 @@ class WatchdogMachine:
         self._is_locked = False
         self._target: Values | None = None
         self._restore_time = math.inf
+        self._restore_seconds = 0.0
         self._has_adopted_push = False
 
     def observe_agent(self, marker: Marker | None, is_locked: bool) -> None:
@@ -51,6 +52,7 @@ class WatchdogMachine:
         context = self.context
         self._marker, self._is_locked, self.has_changed = marker, is_locked, True
         self._actuator = Actuator(context)
+        self._actuator.is_exclusive = not is_locked
         self._controller = Controller(context)
         self.release = self._target = None
         self._has_adopted_push = self._has_adopted_pause = False
@@ -62,9 +64,14 @@ class WatchdogMachine:
             deadline = marker.hold.deadline if marker.hold else marker.resume_deadline or math.inf
             # After a reboot, the marker's times refer to another origin of the clock.
             deadline = min(deadline, context.now + context.configuration.max_hold_seconds)
-            self._restore_time = deadline - RESTORE_LEAD_TRIALS * context.configuration.trial_seconds
-            if marker.resume_deadline is not None and not is_locked:
-                self._restore_time = context.now  # The controller can run without the dead agent.
+            self._restore_seconds = marker.hold.restore_seconds if marker.hold else 0.0
+            lead_seconds = RESTORE_LEAD_TRIALS * context.configuration.trial_seconds + self._restore_seconds
+            self._restore_time = deadline - lead_seconds
+            is_restoring = marker.hold is not None and marker.hold.is_restoring
+            if (is_restoring or marker.resume_deadline is not None) and not is_locked:
+                self._restore_time = (
+                    context.now
+                )  # The hold is over, or the controller can run without the agent.
 
     def advance(self) -> None:
         self.context.wakeup_time, self.has_changed = math.inf, False
@@ -80,7 +87,9 @@ class WatchdogMachine:
             configuration = context.configuration
             deadline = self._restore_time + RESTORE_LEAD_TRIALS * configuration.trial_seconds / 2
             deadline += (
-                0 if self._is_locked else context.call_timeout_seconds + 2 * configuration.ramp_seconds
+                self._restore_seconds
+                if self._is_locked
+                else context.call_timeout_seconds + 2 * configuration.ramp_seconds
             )
             if move is None or move.finished_at is not None or context.poll_deadline(deadline):
                 self._has_adopted_pause = True
@@ -106,15 +115,19 @@ class WatchdogMachine:
             and ((target and hold.is_restoring) or context.poll_deadline(self._restore_time))
         ):
             target = hold.restore_values
+        # The agent has died during a restore that outlasted its hold. A running controller supersedes that.
+        is_restore_pending = not (hold or push or self._is_locked or context.has_controller)
+        target = marker.tuner_values if is_restore_pending else target
         if target is None:
             return
         if target != self._target:
             state = "has missed its deadline" if self._is_locked else "is not running"
             context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
             self._target = target
+            is_fall = bool(hold and target is hold.neutral_values)
             actuator.start_move(
-                target, ignores_dwell=True, is_fall=bool(hold and target is hold.neutral_values)
-            )
+                target, ignores_dwell=True, is_fall=is_fall
+            ).yields_to_writer = is_restore_pending
         actuator.start_next_call(is_marker_saved=True)
         actuator.collect_results()
         # A holder that still has the lock may resume and write again, unless a fence refuses it.
@@ -144,6 +157,8 @@ class _ObservingMachine(WatchdogMachine):
     def advance(self) -> None:
         try:
             marker, is_locked = self._storage.load_marker(), self._storage.is_locked()
+            if is_locked and self._storage.is_marker_obsolete():
+                marker = None
             # The lock says nothing about a marker that was saved after it was tested, or replaced before.
             if is_locked or marker == self._storage.load_marker():
                 self.observe_agent(marker, is_locked)

@@ -42,6 +42,8 @@ class RoundIndex:
             self._by_sender[experiment.sender].append(experiment)
             for resource in topology.loops[experiment.sender].resources:
                 self._by_resource[resource].append(experiment)
+        senders = (topology.loops[sender] for sender in self._by_sender)
+        self._transitions = {x.id: (x.compute_ramp_seconds(), x.min_dwell_seconds) for x in senders}
 
     def get_closing_seconds(self, sender: str) -> float:
         """Return a neutral phase that suffices for every receiver of `sender`: their longest trial."""
@@ -76,13 +78,18 @@ class RoundIndex:
         own_experiments: list[Experiment] = []
         windows: list[tuple[float, float]] = []
         experiments = self.list_reaching_experiments(loop_id)
+        return_seconds = 0.0
         for experiment in experiments:
             if experiment.sender == loop_id:
                 own_experiments.append(experiment)
-            elif windows and experiment.lease_start <= windows[-1][1]:
-                windows[-1] = (windows[-1][0], max(windows[-1][1], experiment.lease_end))
+                continue
+            ramp_seconds, dwell_seconds = self._transitions[experiment.sender]
+            return_seconds = max(return_seconds, ramp_seconds + dwell_seconds)
+            end = experiment.lease_end + ramp_seconds  # The last ramp back starts at `lease_end`.
+            if windows and experiment.lease_start <= windows[-1][1]:
+                windows[-1] = (windows[-1][0], max(windows[-1][1], end))
             else:
-                windows.append((experiment.lease_start, experiment.lease_end))
+                windows.append((experiment.lease_start, end))
         hold, report_window = self.holds.get(loop_id), self.report_windows.get(loop_id)
         if not (hold or windows or report_window):
             return None
@@ -100,4 +107,5 @@ class RoundIndex:
             tuple(windows),
             reaction_seconds,
             report_window=report_window,
+            return_seconds=return_seconds,
         )

@@ -182,12 +182,14 @@ class Assignment(Message, frozen=True):
     round_id: int
     hold: Hold | None
     experiments: tuple[Experiment, ...]
-    # Merged intervals in which other senders push on the loop's resources.
+    # Merged intervals in which other senders push on the loop's resources, with their ramps back.
     neighbor_pushes: tuple[tuple[float, float], ...]
     # For a loop with a guardrail, the shortest trial of those senders: a hung read is reported within it.
     reaction_seconds: float | None = None
     # The (start, end) for `ReportTrials`, if the loop is one of some hold's `covariate_loops`.
     report_window: tuple[float, float] | None = None
+    # The longest dwell time plus ramp of those senders, by which a push may outlast its cancellation.
+    return_seconds: float = 0.0
 
 
 class CancelRound(Message, frozen=True):

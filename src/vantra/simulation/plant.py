@@ -105,7 +105,7 @@ class Plant:
         fence = actuator.fence
         if fence and (fence.state.is_pushing or isinstance(values, Actuation)):
             fence.admit_write(values if isinstance(values, Actuation) else Actuation(values), now)
-            if token is not None:
+            if fence.state.is_pushing:
                 heapq.heappush(self._deadlines, (fence.deadline, loop_id))
                 self.next_deadline = self._deadlines[0][0]
         self._apply_values(actuator, values, token, now)

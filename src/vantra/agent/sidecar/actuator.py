@@ -31,7 +31,7 @@ class SidecarActuator:
         """A sample from before the last change is missing. It may predate a push, and so proves nothing."""
         started_at = time.monotonic()
         return {
-            name: float(value)
+            name: value
             for name, value in (await self._sources.read_values()).items()
             if value is not None
             and not (isinstance(value, DatedReading) and started_at - value.age_seconds < self._changed_at)

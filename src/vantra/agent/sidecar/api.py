@@ -134,7 +134,13 @@ class SidecarApi:
 
     async def _apply_parameters(self, parameters: Values | None) -> None:
         if parameters and self._apply:
-            await self._apply(Actuation(parameters))
+            try:
+                await self._apply(Actuation(parameters))
+            except WriteRejectedError:
+                raise
+            except BaseException:
+                self._agent.record_unresolved_write()
+                raise
             self._agent.record_parameters(parameters)
 
     def _close_trial(self, trial_id: str) -> Trial:
