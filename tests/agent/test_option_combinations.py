@@ -63,6 +63,7 @@ class Case:
     tuned_value: float
     event: str | None
     event_time: float
+    save_seconds: float
 
     @property
     def rate(self):
@@ -102,6 +103,7 @@ def draw_case(seed):
         event_time=rng.choice(edges) + rng.uniform(-5, ramp_seconds + 20)
         if is_near_edge
         else rng.uniform(850, 2100),
+        save_seconds=rng.choice([0, 0.1, 2.5]),
     )
 
 
@@ -123,6 +125,7 @@ class CaseHarness(Harness):
             plant,
             EncodingStorage(),
         )
+        self.storage.save_seconds = case.save_seconds
         self.case, self.is_controller_paused, self.has_veto = case, False, False
         self.trials = []  # The start of each, and the value in force then.
 
@@ -272,6 +275,9 @@ def check_restore(case, harness):
         assert all(write.value == expected for write in writes if write.time > cap_time)
         assert harness.plant.get_value_at(cap_time) == expected
         assert all(value == expected for _, value in harness.trials)
+    if case.event == "stop":  # L13. The first trial also waits for the restore's dwell time.
+        seconds = 2 * (TRIAL_SECONDS + case.ramp_seconds) + case.dwell_seconds
+        assert any(0 <= time - case.event_time <= seconds for time, _ in harness.trials)
     if case.event not in ("kill", "pause", "close"):
         assert any(cap_time - 1 <= time <= cap_time + TRIAL_SECONDS for time, _ in harness.trials)
 
@@ -315,7 +321,7 @@ def test_options_keep_every_limit_and_deadline(first_seed):
         check_seed(seed)
 
 
-@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("seed", range(8))
 def test_loops_with_options_get_their_verdicts_from_the_real_service(seed, monkeypatch):
     rng = random.Random(seed)
     cases = {loop_id: draw_case(rng.random()) for loop_id in "abc"}

@@ -192,6 +192,16 @@ async def test_ramp_back_continues_after_the_fence_has_revoked_its_token():
     assert len(harness.service.list_messages(ReleaseLease)) == 1
 
 
+@use_virtual_time
+async def test_ramp_back_does_not_repeat_a_push_that_the_fence_has_revoked():
+    plant = Equipment(is_fenced=True)
+    await start_round(plant, create_ramping_loop(RATE, fenced_actuator=True))
+    await sleep_until(PULSE_END + 10)
+    plant.set_value(plant.fence.revoke_token(1)["setpoint"])
+    await sleep_until(HOLD_END - 1)
+    assert set(plant.list_values(since=PULSE_END + 10)) == {NEUTRAL}
+
+
 @pytest.mark.parametrize("trigger", ["failed read", "cancellation"])
 @use_virtual_time
 async def test_unconfirmed_push_stays_for_its_dwell_time(trigger):
@@ -297,3 +307,16 @@ async def test_slow_disk_does_not_delay_the_ramp_back_after_a_stop():
     await asyncio.sleep(RAMP_SECONDS)
     assert plant.value <= NEUTRAL
     assert harness.service.list_void_reasons() == [VoidReason.EMERGENCY_STOP]
+
+
+@pytest.mark.xfail(strict=True, reason="K3")
+@use_virtual_time
+async def test_agent_that_has_missed_its_deadline_resumes_in_time_after_a_stop():
+    harness = await start_round(Equipment(), max_apply_seconds=200)
+    await sleep_until(PULSE_END - 3)
+    harness.process.pause()
+    await sleep_until(PULSE_END + RAMP_SECONDS + 2 * TRIAL_SECONDS)
+    harness.service.send_message(StopState(("stop-1",)))
+    harness.process.resume()
+    await asyncio.sleep(2 * (TRIAL_SECONDS + RAMP_SECONDS))
+    assert not harness.agent.is_held

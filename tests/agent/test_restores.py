@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.agent.equipment import TRIAL_SECONDS, EncodingStorage, Equipment, create_ramping_loop
 from tests.agent.harness import (
@@ -24,6 +25,8 @@ from tests.agent.harness import (
     use_virtual_time,
 )
 from vantra import DatedReading
+from vantra.fleet.model import Parameter
+from vantra.protocol.messages import Welcome
 from vantra.protocol.records import VoidReason
 from vantra.simulation.virtual.event_loop import Process
 
@@ -239,3 +242,14 @@ async def test_watchdog_ends_the_push_of_a_paused_agent_whose_disk_was_full():
     process.pause()
     await sleep_until(PULSE_END + TRIAL_SECONDS + 1)
     assert plant.list_values() == [NEUTRAL, HIGH, NEUTRAL]
+
+
+@pytest.mark.xfail(strict=True, reason="K7")
+@use_virtual_time
+async def test_operator_cannot_widen_the_range_of_an_agent_without_limits():
+    harness = await start_harness()
+    loop = replace(LOOP, parameters={"setpoint": Parameter(LOW, NEUTRAL, 10 * HIGH)})
+    harness.service.send_message(Welcome(loop, SETTINGS, version=1))
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(HOLD_END)
+    assert max(harness.plant.list_values()) <= HIGH

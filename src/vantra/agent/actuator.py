@@ -107,6 +107,7 @@ class Actuator:
         self._call_token: int | None = None  # Set if the write's values may be part of a push.
         self._call_position: Values = {}  # Of the write, before rounding.
         self._written_position: Values = {}  # Likewise, of the last write that succeeded.
+        self._written_reading: Values | None = None  # Taken directly after that write.
         self._read_purpose = _ReadPurpose.POSITION
         self._schedule = RampSchedule(context)
         self._detector = WriterDetector(context)
@@ -188,7 +189,7 @@ class Actuator:
         """Return the actuator to the tuner."""
         self.move = self.position = None
         self._detector, self._is_mid_ramp = WriterDetector(self._context), False
-        self._written_position = {}
+        self._written_position, self._written_reading = {}, None
         self.rounded_readings.clear()
         self._confirming_readings.clear()
         self._settled_readings.clear()
@@ -257,8 +258,10 @@ class Actuator:
             return
         has_ramp = configuration.ramp_seconds > 0
         detects_writers = context.has_readback and not self.is_exclusive and (has_ramp or move.is_optional)
-        expects_late_write = context.has_readback and self._is_mid_ramp and bool(self._unresolved_writes)
-        if (detects_writers or expects_late_write) and self._detector.needs_baseline:
+        may_lose_position = self._is_mid_ramp and bool(self._unresolved_writes or move.failure_count)
+        if (
+            detects_writers or (may_lose_position and context.has_readback)
+        ) and self._detector.needs_baseline:
             self._start_readback(move, _ReadPurpose.BASELINE)
             return
         # A delayed step must not reverse the ramp into a hold.
@@ -359,13 +362,14 @@ class Actuator:
                 context.warnings.append(f"apply({dict(actuation)!r}) timed out")
             if not _is_resolved(call):
                 self._add_unresolved_write(call, self._call_token)
-                self.position = None
+            self.position = None  # Even after a rejection, since a fence may have moved the actuator.
             move.failure_count += 1
             self._delay_retry(move)
             self._next_call_time = min(self._next_call_time, call.started_at + configuration.trial_seconds)
             return
         self.position = self._written_position = move.written_values = dict(position)
         self._detector.reset_baseline()
+        self._written_reading = None
         if actuation.revoked_token == self.revoked_token:
             self.revoked_token = None
         if move is not self.move:
@@ -404,7 +408,9 @@ class Actuator:
 
     def _adopt_baseline(self, move: Move, reading: Values | None) -> None:
         self._detector.record_reading(reading)
-        if not (self.is_exclusive or self._is_continuing(move)):
+        if self._is_continuing(move):
+            self._written_reading = reading if self.position is self._written_position else None
+        elif not self.is_exclusive:
             if reading and not self._is_reading_of(reading, self.position):
                 self.position = self._correct_reading(reading)
             self._skip_step()  # Another process's ramp shows within one step.
@@ -449,23 +455,14 @@ class Actuator:
             self._delay_retry(move)
 
     def _is_reading_of(self, reading: Values, position: Values | None) -> bool:
-        """Return whether `reading` is within its tolerance of `position`, or of the step written for it."""
-        if not position:
-            return False
         loop = self._context.configuration.loop
-        written = self._context.resolution.round_values(loop, position, {})
-        return all(
-            min(abs(reading[name] - x[name]) for x in (position, written))
-            <= compute_tolerance(p, position[name])
-            for name, p in loop.parameters.items()
-            if name in reading and name in position
-        )
+        return position is not None and self._context.resolution.is_reading_of(loop, reading, position)
 
     def _find_own_step(self, reading: Values) -> Values | None:
         """Return the unrounded position that `reading` stands for, from which the ramp continues."""
         if not self._is_mid_ramp:
             return None
-        if reading == self._detector.baseline:
+        if reading == self._written_reading:
             return self._written_position
         loop, resolution = self._context.configuration.loop, self._context.resolution
         values = self._correct_reading(reading)

@@ -80,6 +80,16 @@ class Resolution:
         value = min(candidates, key=lambda candidate: abs(candidate - reading))
         return value if abs(value - reading) <= compute_tolerance(parameter, value) else reading
 
+    def is_reading_of(self, loop: Loop, reading: Values, position: Values) -> bool:
+        """Return whether `reading` is within its tolerance of `position`, or of the step written for it."""
+        written = self.round_values(loop, position, {})
+        return all(
+            min(abs(reading[name] - x[name]) for x in (position, written))
+            <= compute_tolerance(p, position[name])
+            for name, p in loop.parameters.items()
+            if name in reading and name in position
+        )
+
     def _list_neighbors(self, loop: Loop, name: str, value: float) -> list[float]:
         """Return the permitted steps below and above `value`, or nothing if it is not to be rounded."""
         parameter, step = loop.parameters[name], self.get_step(name)

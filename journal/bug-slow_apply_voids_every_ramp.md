@@ -1,0 +1,13 @@
+# With a slew limit, a slow `apply` voided every push
+
+**Found by** an independent test of the agent on real processes. At 0.15 trials per write, 7 of 7 experiments were void as `late_push`.
+
+**Cause.** Steps were timed from the end of the previous write, so each write's duration was lost.
+
+**Fix.** They are timed from its start. The first step allows for the duration of recent calls, and the last is timed so that no remainder costs another write.
+
+A seeded property test draws slew and dwell limits, steps, rounding, read-back offsets, slow calls, hold parameters, a controller, a fence, a watchdog and dated readings, with one of 11 events at any moment. It found four more defects, all fixed: a step that missed the grid by a rounding error; a fence that jumped while a replacement waited for its dwell time; a hold near its cap that was ended during the last ramp back; and [an offset in the amplitude](bug-restore_drifts_with_readback_offset.md).
+
+**Cost.** A slow actuator gets fewer and larger steps, of up to 0.7 trials' change.
+
+**Tests.** `tests/agent/test_ramps.py::test_slow_writes_complete_a_ramp_in_time` and `tests/agent/test_option_combinations.py`.
