@@ -1,0 +1,149 @@
+"""Every push that can have caused a violation is reduced, and no lease exceeds a saved amplitude."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
+from tests.coordinator.test_amplitudes import read_amplitudes
+from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons, start_pushes
+from tests.coordinator.test_leases import start_push
+from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
+from vantra.protocol.records import VoidReason
+from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
+from vantra.store.interface import Delete
+from vantra.store.rounds import RoundRepository, get_header_key
+
+
+def report_violation(cluster, monitor):
+    monitor.send_message(GuardrailViolation("temperature", 51, cluster.get_clock().get_time()))
+    monitor.send_message(GuardrailHeartbeat())
+
+
+def set_store_full(cluster, is_full):
+    for link in cluster.links.values():
+        link.is_full = is_full
+
+
+async def complete_first_experiment(cluster, next_sender):
+    """`a` pushes for one trial, and the push of `next_sender` is planned one trial later."""
+    await cluster.start_fleet(build_fleet(MONITOR))
+    agents = {x: await cluster.connect_agent(index, x) for index, x in enumerate(("monitor", "a", "b"))}
+    now = cluster.get_clock().get_time()
+    first = Experiment("1-0", "a", (Pulse(now + 5, now + 20, 0),))
+    second = Experiment("1-1", next_sender, (Pulse(now + 35, now + 95, 0),))
+    await RoundRepository(cluster.store).save_round(RoundPlan(1, 1, now, now + 200, (), (first, second)), 1)
+    await asyncio.sleep(0.2)
+    grant = await agents["a"].acquire_lease(first)
+    await cluster.sleep_until(first.end)
+    agents["monitor"].send_message(GuardrailHeartbeat())
+    await agents["a"].release_lease(first, grant.token)
+    return agents, first, second
+
+
+@pytest.mark.xfail(strict=True, reason="delayed_violation_blames_next_sender")
+@pytest.mark.parametrize(
+    "report_trials", [1.5, 2.9]
+)  # The violation started up to a trial before its report.
+@run_on_cluster
+async def test_violation_during_the_next_push_also_reduces_the_previous_sender(cluster, report_trials):
+    agents, first, second = await complete_first_experiment(cluster, "b")
+    assert isinstance(await agents["b"].acquire_lease(second), LeaseGranted)
+    await cluster.sleep_until(first.end + report_trials * TRIAL_SECONDS)
+    report_violation(cluster, agents["monitor"])
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5, "b": 0.5}
+
+
+@pytest.mark.parametrize(("report_trials", "expected"), [(0.9, {"a": 0.5}), (3.1, {"b": 0.5})])
+@run_on_cluster
+async def test_violation_reduces_no_sender_whose_push_cannot_act_then(cluster, report_trials, expected):
+    agents, first, second = await complete_first_experiment(cluster, "b")
+    await agents["b"].acquire_lease(second)
+    await cluster.sleep_until(first.end + report_trials * TRIAL_SECONDS)
+    report_violation(cluster, agents["monitor"])
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="delayed_violation_blames_next_sender")
+@pytest.mark.parametrize("case", ["next_is_not_granted", "round_is_finished"])
+@run_on_cluster
+async def test_delayed_violation_reduces_only_the_sender_that_pushed(cluster, case):
+    agents, first, _ = await complete_first_experiment(cluster, "b")
+    if case == "round_is_finished":
+        await cluster.store.commit([], [Delete(get_header_key(1))])
+    await cluster.sleep_until(first.end + 1.5 * TRIAL_SECONDS)
+    report_violation(cluster, agents["monitor"])
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="delayed_violation_blames_next_sender")
+@pytest.mark.parametrize("case", ["voided", "quarantined"])
+@run_on_cluster
+async def test_violation_reduces_a_sender_whose_push_did_not_complete(cluster, case):
+    monitor, sender, _ = await start_pushes(cluster)
+    if case == "voided":
+        await sender.release_lease(cluster.plan.experiments[0], None, void_reason=VoidReason.OWNER_VETO)
+    await asyncio.sleep(TRIAL_SECONDS if case == "voided" else 600)
+    report_violation(cluster, monitor)
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="delayed_violation_keeps_amplitude")
+@pytest.mark.parametrize("watch_delay", [0, 100])
+@run_on_cluster
+async def test_planned_experiment_above_a_reduced_amplitude_gets_no_lease(cluster, watch_delay):
+    agents, _, second = await complete_first_experiment(cluster, "a")
+    cluster.links[1].watch_delays["amplitude/"] = watch_delay
+    report_violation(cluster, agents["monitor"])
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+    assert isinstance(await agents["a"].acquire_lease(second), LeaseDenied)
+
+
+@pytest.mark.xfail(strict=True, reason="delayed_violation_keeps_amplitude")
+@run_on_cluster
+async def test_reduction_revokes_only_a_lease_above_it(cluster):
+    await cluster.start_fleet()
+    node, a, d = cluster.nodes[2], await cluster.connect_agent(0, "a"), await cluster.connect_agent(0, "d")
+    await start_push(cluster, a, "a")
+    await start_push(cluster, d, "d", amplitude=0.5)
+    for loop_id in "ad":
+        await node.amplitudes.record_violation(node.fleets.topology.loops[loop_id], 1.0)
+    await asyncio.sleep(0.1)
+    assert (get_reasons(a), get_reasons(d)) == ({VoidReason.GUARDRAIL}, set())
+
+
+@pytest.mark.xfail(strict=True, reason="full_store_drops_guardrail")
+@run_on_cluster
+async def test_full_store_ends_only_the_guarded_pushes_within_one_trial(cluster):
+    monitor, sender, unrelated = await start_pushes(cluster)
+    set_store_full(cluster, True)
+    report_violation(cluster, monitor)
+    await asyncio.sleep(TRIAL_SECONDS / 2)
+    assert (get_reasons(sender), get_reasons(unrelated)) == ({VoidReason.GUARDRAIL_STALE}, set())
+
+
+@pytest.mark.xfail(strict=True, reason="full_store_loses_amplitude_reduction")
+@pytest.mark.parametrize("fault", ["restart", "node_loss", "restart_without_quorum"])
+@run_on_cluster
+async def test_reduction_that_the_store_refused_outlasts_its_node(cluster, fault):
+    monitor, _, _ = await start_pushes(cluster)
+    if fault == "restart_without_quorum":
+        cluster.links[0].connected.clear()
+    else:
+        set_store_full(cluster, True)
+    report_violation(cluster, monitor)
+    await asyncio.sleep(200)
+    if fault == "node_loss":
+        await cluster.crash_nodes(0)
+        set_store_full(cluster, False)
+    else:
+        await cluster.crash_nodes()
+        await cluster.start_nodes()
+    await asyncio.sleep(3)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+    assert not any(cluster.storages[index].load_values() for index in cluster.nodes)
