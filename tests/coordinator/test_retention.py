@@ -4,7 +4,7 @@ import asyncio
 
 from tests.coordinator.scripted_cluster import run_on_cluster
 from vantra.coordinator.retention import SUBJECT_PREFIX, RetentionLimits, prune_records
-from vantra.coordinator.safety.stops import CLEARED_PREFIX, CONFIRMED_PREFIX
+from vantra.coordinator.safety.stop_records import CLEARED_PREFIX, CONFIRMED_PREFIX
 from vantra.store.interface import Put
 
 

@@ -6,8 +6,8 @@ import pytest
 
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_leases import restore_backup, start_push
+from vantra.coordinator.safety.stop_records import Stop
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
-from vantra.coordinator.safety.stops import Stop
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.codec import Codec
 
@@ -52,7 +52,6 @@ async def read_scopes_after_recovery(cluster):
     return scopes[0]
 
 
-@pytest.mark.xfail(strict=True, reason="stop_id_collision_loses_scope")
 @pytest.mark.parametrize(("resources", "expected"), [(["r3"], ("r1", "r3")), ([], ())])
 @pytest.mark.parametrize("isolated_count", [1, 2])
 @run_on_cluster
@@ -70,7 +69,6 @@ async def test_stops_with_one_id_bind_the_union_of_their_scopes(cluster, isolate
     assert await read_scopes_after_recovery(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="stop_id_collision_loses_scope")
 @run_on_cluster
 async def test_release_does_not_end_a_scope_that_the_store_never_had(cluster):
     await cluster.start_fleet()
@@ -81,7 +79,6 @@ async def test_release_does_not_end_a_scope_that_the_store_never_had(cluster):
     assert await read_scopes_after_recovery(cluster) == {"s1": ("r3",)}
 
 
-@pytest.mark.xfail(strict=True, reason="acknowledged_stop_vanishes")
 @pytest.mark.parametrize(
     "history", ["saw_release", "missed_release", "restarted", "restarted_with_slow_clock"]
 )
@@ -110,7 +107,6 @@ async def test_stop_with_a_released_id_is_refused_or_stays_in_force(cluster, his
     assert await read_scopes_after_recovery(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="unsaved_stop_is_acknowledged")
 @run_on_cluster
 async def test_stop_that_no_disk_has_says_so_and_is_saved_once_there_is_space(cluster):
     storage = cluster.storages[0] = FailingStorage()
@@ -127,7 +123,6 @@ async def test_stop_that_no_disk_has_says_so_and_is_saved_once_there_is_space(cl
     assert await read_scopes_after_recovery(cluster) == {"s1": ("r1",)}
 
 
-@pytest.mark.xfail(strict=True, reason="unsaved_stop_is_acknowledged")
 @pytest.mark.parametrize("method", ["load", "delete"])
 @run_on_cluster
 async def test_failing_disk_ends_no_worker_and_brings_back_no_released_stop(cluster, method):
@@ -143,7 +138,6 @@ async def test_failing_disk_ends_no_worker_and_brings_back_no_released_stop(clus
     assert await read_scopes_after_recovery(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="invalid_stop_crashes_workers")
 @run_on_cluster
 async def test_oversized_stop_is_refused_and_changes_nothing(cluster):
     await cluster.start_fleet()
@@ -153,7 +147,6 @@ async def test_oversized_stop_is_refused_and_changes_nothing(cluster):
     assert await read_scopes_after_recovery(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="invalid_stop_crashes_workers")
 @run_on_cluster
 async def test_oversized_stop_on_a_disk_binds_the_whole_fleet(cluster):
     await cluster.start_fleet()
@@ -162,7 +155,6 @@ async def test_oversized_stop_on_a_disk_binds_the_whole_fleet(cluster):
     assert await read_scopes_after_recovery(cluster) == {"s1": ()}
 
 
-@pytest.mark.xfail(strict=True, reason="partial_stop_confirms_open_push")
 @pytest.mark.parametrize("history", ["quarantined", "active", "active_before_restart"])
 @run_on_cluster
 async def test_replacement_does_not_confirm_for_an_open_lease_without_a_quorum(cluster, history):
@@ -182,7 +174,6 @@ async def test_replacement_does_not_confirm_for_an_open_lease_without_a_quorum(c
     assert (await cluster.nodes[0].stops.create_stop(["r1"], "", "operator")).unconfirmed_loops == ["a"]
 
 
-@pytest.mark.xfail(strict=True, reason="partial_stop_confirms_open_push")
 @run_on_cluster
 async def test_loop_that_a_restore_quarantined_has_not_confirmed(cluster):
     await cluster.start_fleet()

@@ -1,8 +1,9 @@
 """`vantra stop`, `vantra stops`, `vantra quarantine`, `vantra amplitude` and `vantra audit`."""
 
 import secrets
-import time
 from contextlib import suppress
+from http import HTTPStatus
+from pathlib import Path
 from typing import Annotated, Any
 
 import typer
@@ -20,6 +21,7 @@ from vantra.cli.output import (
 PARTIAL_EXIT_CODE = 3
 UNCONFIRMED_EXIT_CODE = 4
 _POLL_SECONDS = 0.3
+_DELIVERY_SECONDS = 1.0
 
 
 async def create_stop(
@@ -47,64 +49,81 @@ async def create_stop(
     from vantra.api.schemas import normalize_reason
 
     stop_id, reason = stop_id or secrets.token_hex(6), normalize_reason(reason)
-    status = await _send_to_all_nodes(session, {"id": stop_id, "resources": resources, "reason": reason})
+    deadline = asyncio.get_running_loop().time() + wait_seconds
+    body = {"id": stop_id, "resources": resources, "reason": reason}
+    status = await _send_to_all_nodes(session, body, deadline)
     if not session.is_json:
         print(f"Emergency stop {stop_id} is in force for {_format_scope(status)}.", flush=True)
-    deadline = time.monotonic() + wait_seconds
-    while not _is_confirmed(status) and not status["is_partial"] and time.monotonic() < deadline:
-        await asyncio.sleep(_POLL_SECONDS)
-        with suppress(ApiError):
-            for other in await session.client.get("/v1/stops"):
-                if other["stop"]["id"] == stop_id:
-                    status |= {field: other[field] for field in ("unconfirmed_loops", "is_fleet_known")}
+    with suppress(TimeoutError):
+        async with asyncio.timeout_at(deadline):
+            while not (_is_confirmed(status) or status["is_partial"]):
+                await asyncio.sleep(_POLL_SECONDS)
+                with suppress(ApiError):
+                    for other in await session.client.get("/v1/stops"):
+                        if other["stop"]["id"] == stop_id and not other["is_partial"]:
+                            status |= other
     session.print_result(status, _print_stop_result)
     if status["is_partial"] or not _is_confirmed(status):
         raise typer.Exit(PARTIAL_EXIT_CODE if status["is_partial"] else UNCONFIRMED_EXIT_CODE)
 
 
-async def _send_to_all_nodes(session: Session, body: dict[str, Any]) -> dict[str, Any]:
-    """Return the first result that a quorum saved, or else the combination of the partial results."""
+async def _send_to_all_nodes(session: Session, body: dict[str, Any], deadline: float) -> dict[str, Any]:
+    """Return the first result that a quorum saved, or else the combination of the partial results.
+
+    Once a node has accepted the stop, the others are awaited until `deadline`, in event-loop time.
+    """
     import asyncio
 
     from vantra.api.errors import ApiError
 
-    async def send_stop(endpoint: str) -> Any:
-        try:
-            return await session.client.send_request("POST", "/v1/stops", body=body, endpoint=endpoint)
-        except ApiError as error:
-            return error
+    results: list[dict[str, Any]] = []
+    errors: list[ApiError] = []
 
-    tasks = [asyncio.create_task(send_stop(endpoint)) for endpoint in session.client.endpoints]
-    errors: dict[str, None] = {}
-    partial_results: list[dict[str, Any]] = []
-    for task in asyncio.as_completed(tasks):
-        result = await task
-        if isinstance(result, ApiError):
-            errors[str(result)] = None
-        elif not result["is_partial"]:
-            # A node that is cut off from its peers learns of the stop only from this client.
-            await asyncio.wait(tasks, timeout=1.0)
-            for other_task in tasks:
-                other_task.cancel()
-            return dict(result)
-        else:
-            partial_results.append(result)
-    if not partial_results:
+    async def send_stop(endpoint: str) -> None:
+        try:
+            results.append(
+                await session.client.send_request("POST", "/v1/stops", body=body, endpoint=endpoint)
+            )
+        except ApiError as error:
+            errors.append(error)
+
+    event_loop = asyncio.get_running_loop()
+    endpoints = {asyncio.create_task(send_stop(x)): x for x in session.client.endpoints}
+    pending = set(endpoints)
+    while pending and all(result["is_partial"] for result in results):
+        timeout = max(deadline - event_loop.time(), 0.0) if results else None
+        done, pending = await asyncio.wait(pending, timeout=timeout, return_when=asyncio.FIRST_COMPLETED)
+        if not done:
+            break
+    if pending:  # A node that is cut off from its peers learns of the stop only from this client.
+        _, pending = await asyncio.wait(pending, timeout=_DELIVERY_SECONDS)
+    for task in pending:
+        task.cancel()
+    if saved_result := next((result for result in results if not result["is_partial"]), None):
+        return saved_result
+    if not results:
         retry_hint = f"To retry without the risk of a second stop, add --id {body['id']}"
-        raise CommandError("\n".join(["no node acknowledged the emergency stop:", *errors, retry_hint]))
-    return _combine_partial_results(partial_results)
+        messages = dict.fromkeys(map(str, errors))
+        raise CommandError("\n".join(["no node acknowledged the emergency stop:", *messages, retry_hint]))
+    if conflict := next((error for error in errors if error.status == HTTPStatus.CONFLICT), None):
+        raise CommandError(
+            f"{conflict}\nRepeat the command with another --id. "
+            f"A node without a quorum has accepted {body['id']}, so release that stop too."
+        )
+    return _combine_partial_results(results) | {"silent_nodes": sorted(endpoints[x] for x in pending)}
 
 
 def _combine_partial_results(results: list[dict[str, Any]]) -> dict[str, Any]:
-    """A loop has confirmed, and a node is reached, if any node says so."""
-    combined = max(results, key=lambda result: result["is_fleet_known"])
-    for result in results:
-        fields = (
-            ("unreached_nodes", "unconfirmed_loops") if result["is_fleet_known"] else ("unreached_nodes",)
-        )
-        for field in fields:
-            combined[field] = sorted({*combined[field]} & {*result[field]})
-    return combined
+    """A loop has confirmed if one node says so and none knows a quarantine of it."""
+    informed = [result for result in results if result["is_fleet_known"]] or results
+    quarantined = {loop for result in informed for loop in result.get("quarantined_loops", ())}
+    unconfirmed = set.intersection(*(set(result["unconfirmed_loops"]) for result in informed))
+    return informed[0] | {
+        "unreached_nodes": sorted(set.intersection(*(set(x["unreached_nodes"]) for x in results))),
+        "unconfirmed_loops": sorted(unconfirmed | quarantined),
+        "quarantined_loops": sorted(quarantined),
+        "is_durable": any(result.get("is_durable", True) for result in results),
+    }
 
 
 def _is_confirmed(status: dict[str, Any]) -> bool:
@@ -114,10 +133,18 @@ def _is_confirmed(status: dict[str, Any]) -> bool:
 def _print_stop_result(status: dict[str, Any]) -> None:
     if status["is_partial"]:
         print("PARTIAL: no quorum has saved it. The nodes that have it enforce it and keep forwarding it.")
-        if status["unreached_nodes"]:
-            print(f"Nodes not reached: {', '.join(status['unreached_nodes'])}")
+        if not status["is_durable"]:
+            print("It is not saved on the disk of any node that answered, so a restart loses it.")
+        for label, field in (
+            ("Nodes not reached", "unreached_nodes"),
+            ("No answer in time from", "silent_nodes"),
+        ):
+            if status[field]:
+                print(f"{label}: {', '.join(status[field])}")
     if loops := status["unconfirmed_loops"]:
         print(f"Loops that have not confirmed ({len(loops)}): {format_sample(loops)}")
+    elif status["is_fleet_known"] and status["is_partial"]:
+        print("The known processes of every affected loop have confirmed. Only a quorum can rule out others.")
     elif status["is_fleet_known"]:
         print("Every affected loop has confirmed.")
     else:
@@ -144,7 +171,7 @@ def _print_stops(statuses: list[dict[str, Any]]) -> None:
             format_time(status["stop"]["created_at"]),
             status["stop"]["actor"],
             status["stop"]["reason"],
-            status["is_partial"],
+            status["is_partial"] if status.get("is_durable", True) else "yes, and not on disk",
             format_sample(status["unconfirmed_loops"]) if status["is_fleet_known"] else "unknown",
         )
         for status in statuses
@@ -173,10 +200,11 @@ def _print_quarantines(quarantines: list[dict[str, Any]]) -> None:
             format_duration(quarantine["age_seconds"]),
             quarantine["token"],
             quarantine["reason"],
+            (quarantine.get("restore_proof") or "").replace("_", " "),
         )
         for quarantine in quarantines
     )
-    headers = ("loop", "resources", "possible values", "age", "token", "reason")
+    headers = ("loop", "resources", "possible values", "age", "token", "reason", "proof since restore")
     print_table(headers, rows, "No loop is quarantined.")
 
 
@@ -188,6 +216,39 @@ async def release_quarantine(
     """Free a loop's resources. You assert that it is at neutral and that its process is dead."""
     result = await session.client.post("/v1/quarantines/release", {"loop": loop, "reason": reason})
     session.print_result(result, lambda _: print(f"Released the quarantine of {loop}."))
+
+
+async def confirm_restore(
+    session: Session,
+    path: Annotated[Path, typer.Argument(metavar="FLEET", help="The fleet file with every loop that ran.")],
+    reason: Annotated[str, typer.Option(help="How you verified that no other process is left.")],
+    include_restarted: Annotated[
+        bool,
+        typer.Option("--include-restarted", help="Also release loops whose process is not the backup's."),
+    ] = False,
+) -> None:
+    """Allow pushes after a restore, and release the loops that have proven neutral.
+
+    You assert that these loops have no other process that is paused or cut off, or that left a push in force.
+    """
+    import msgspec
+
+    from vantra.fleet.loading import load_fleet
+
+    preview = await session.client.put("/v1/fleet", msgspec.json.encode(load_fleet(path)), dry_run=True)
+    if any(preview["difference"].values()):
+        raise CommandError(f"the fleet in force differs from {path}; run `vantra fleet apply {path}` first")
+    body = {"fleet_version": preview["version"], "reason": reason, "include_restarted": include_restarted}
+    session.print_result(
+        await session.client.post("/v1/quarantines/confirm-restore", body), _print_confirmation
+    )
+
+
+def _print_confirmation(quarantines: list[dict[str, Any]]) -> None:
+    print("The restore is confirmed." + (" These loops stay quarantined:" if quarantines else ""))
+    _print_quarantines(quarantines)
+    if any(quarantine["restore_proof"] == "other_process" for quarantine in quarantines):
+        print("Once no earlier process of the restarted loops is left, repeat this with --include-restarted.")
 
 
 async def list_amplitudes(session: Session) -> None:
@@ -237,6 +298,7 @@ def register_commands(app: typer.Typer) -> None:
     quarantine = typer.Typer(no_args_is_help=True, help="List and release quarantines.")
     quarantine.command("list")(connect_command(list_quarantines))
     quarantine.command("release")(connect_command(release_quarantine))
+    quarantine.command("confirm-restore")(connect_command(confirm_restore))
     amplitude = typer.Typer(no_args_is_help=True, help="List and reset amplitudes that guardrails reduced.")
     amplitude.command("list")(connect_command(list_amplitudes))
     amplitude.command("reset")(connect_command(reset_amplitude))

@@ -11,7 +11,7 @@ from vantra.coordinator.analysis.analyzer import Analyzer
 from vantra.coordinator.analysis.observations import ObservationRouter
 from vantra.coordinator.analysis.outcomes import Outcomes
 from vantra.coordinator.analysis.process import AnalysisProcess
-from vantra.coordinator.audit import AuditLog
+from vantra.coordinator.audit import AuditedStore, AuditLog
 from vantra.coordinator.diagnosis.recommendations import Recommendations
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.work import DiagnosisWork
@@ -38,8 +38,10 @@ from vantra.coordinator.safety.guardrails import Guardrails
 from vantra.coordinator.safety.incarnations import Incarnations
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.restore_confirmation import Restores
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage, StopStorage
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.safety.suspect_pushes import SuspectPushes
 from vantra.coordinator.safety.violations import ViolationRecorder
 from vantra.coordinator.sessions.connections import AgentConnection, Connections
 from vantra.coordinator.sessions.session import SessionServices
@@ -90,7 +92,8 @@ class Coordinator:
         """
         timing = timing or CoordinatorTiming()
         self.node_id = node_id
-        self.store = store
+        store = AuditedStore(store)
+        self.store: Store = store
         self.run_blocking = run_blocking
         self.statistics = Statistics()
         self.tasks = RequestTasks()
@@ -126,17 +129,30 @@ class Coordinator:
         self.presence = Presence(store, self.election, timing)
         self.faults = LoopFaults(store, self.presence, service_clock, timing)
         self._incarnations = Incarnations(store, self.presence, service_clock, self.tasks, timing)
+        self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
+        stop_storage = stop_storage or MemoryStopStorage()
         self.stops = Stops(
             store,
-            stop_storage or MemoryStopStorage(),
+            stop_storage,
             lambda: plans.topology,
+            self.election,
             self.presence,
+            self.quarantines,
             self.audit,
             service_clock,
             rng,
             timing,
         )
-        self.quarantines = Quarantines(store, lambda: plans.topology, self.audit, service_clock)
+        self.restores = Restores(
+            store,
+            self.fleets,
+            self.election,
+            self.presence,
+            self.quarantines,
+            self.audit,
+            service_clock,
+            timing,
+        )
         self.outcomes = Outcomes(store)
         self._guardrails = Guardrails(self.presence, service_clock)
         self.leases = Leases(
@@ -146,6 +162,7 @@ class Coordinator:
             self.stops,
             self.quarantines,
             self._guardrails,
+            self.amplitudes,
             self.presence,
             service_clock,
             self.statistics,
@@ -189,10 +206,18 @@ class Coordinator:
         for source in (self.election, self.stops, self._guardrails):
             source.add_listener(self.leases.revoke_unsafe_leases)
         self.election.add_listener(self._update_readiness)
-        self.presence.add_listener(
-            ViolationRecorder(
-                store, self.presence, self.rounds, self.amplitudes, service_clock, self.tasks, timing
-            ).record_alarms
+        self._suspect_pushes = SuspectPushes(
+            store, stop_storage, peers, self.fleets, self.amplitudes, self.tasks, timing.retry_seconds
+        )
+        self._violations = ViolationRecorder(
+            self.presence,
+            plans,
+            self.quarantines,
+            self.amplitudes,
+            self._suspect_pushes,
+            service_clock,
+            self.tasks,
+            timing,
         )
         session_services = SessionServices(
             service_clock,
@@ -253,6 +278,7 @@ class Coordinator:
                     self.presence,
                     self.stops,
                     self.quarantines,
+                    self.amplitudes,
                     self.faults,
                     self._incarnations,
                     self._guardrails,
@@ -263,6 +289,7 @@ class Coordinator:
                 ):
                     group.create_task(service.run())
                 for job in (
+                    self._suspect_pushes.resume_reductions,
                     self.snapshots.run,
                     self._recommendations.run,
                     partial(share_sweep_opening, self.receivers, self.fleets),
@@ -308,6 +335,7 @@ class Coordinator:
                 partial(self._members.publish_members, leadership),
                 partial(self._maintenance.run, leadership),
                 partial(prune_periodically, self.store, self.fleets),
+                self.restores.follow_fleet,
                 self.diagnoses.follow_sweeps,
                 partial(self.drive_sweeps, leadership),
             ):
@@ -316,6 +344,8 @@ class Coordinator:
     def _apply_fleet(self) -> None:
         topology = self.fleets.topology
         self._guardrails.set_topology(topology)
+        if self._guardrails.is_guarded(topology.senders_by_resource):
+            self.amplitudes.start_mirror()
         self.election.quorum_timeout_factor = 1 + min(len(topology.loops) / DOUBLED_TIMEOUT_LOOP_COUNT, 1)
 
     def _update_readiness(self) -> None:

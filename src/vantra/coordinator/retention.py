@@ -13,7 +13,7 @@ from vantra.coordinator.audit import AUDIT_PREFIX
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.membership.loop_faults import FAULT_PREFIX
 from vantra.coordinator.safety.incarnations import INCARNATION_PREFIX
-from vantra.coordinator.safety.stops import CLEARED_PREFIX, CONFIRMED_PREFIX
+from vantra.coordinator.safety.stop_records import CLEARED_PREFIX, CONFIRMED_PREFIX, COPY_PREFIX
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Store, StoreError
 from vantra.store.mirror import iterate_pages
 
@@ -46,6 +46,7 @@ async def prune_records(store: Store, limits: RetentionLimits) -> None:
             if key.split("/")[1] in cleared_ids
         ),
         *tombstones[limits.cleared_stop_count :],
+        *(await _list_newest_first(store, COPY_PREFIX))[limits.cleared_stop_count :],
         *(await _list_newest_first(store, SUBJECT_PREFIX))[limits.subject_count :],
         # Unlike revisions, the order of audit keys survives a restore.
         *sorted(await _list_newest_first(store, AUDIT_PREFIX))[limits.audit_record_count :],

@@ -8,6 +8,7 @@ import msgspec
 
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
+from vantra.api.readiness import is_ready_or_full, require_ready_or_full
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import (
     Acknowledgment,
@@ -24,6 +25,7 @@ from vantra.coordinator.audit import AuditRecord
 from vantra.coordinator.safety.amplitudes import ReducedAmplitude
 from vantra.coordinator.safety.quarantines import Quarantine
 from vantra.coordinator.safety.stops import StopStatus
+from vantra.store.interface import StoreError
 
 routes = RouteTable()
 
@@ -61,6 +63,14 @@ class QuarantineRelease(Input, frozen=True):
     reason: Reason
 
 
+class RestoreConfirmation(Input, frozen=True):
+    fleet_version: Annotated[int, msgspec.Meta(description="The version in force, with every loop that ran.")]
+    reason: Reason
+    include_restarted: Annotated[
+        bool, msgspec.Meta(description="Also release the loops whose `restore_proof` is `other_process`.")
+    ] = False
+
+
 class AmplitudeReset(Input, frozen=True):
     loop: Identifier
     reason: Reason = ""
@@ -80,7 +90,9 @@ async def create_stop(context: RequestContext, body: StopRequest) -> StopResult:
         normalize_reason(body.reason or ""),
         context.actor,
     )
-    creation = asyncio.create_task(accept_forwarded_stop(context, stop))
+    creation = asyncio.create_task(
+        context.coordinator.stops.create_stop(stop.resources, stop.reason, stop.actor, stop.id)
+    )
     await asyncio.wait([creation], timeout=_FORWARD_DELAY_SECONDS)
     if creation.done() and (error := creation.exception()):
         raise error
@@ -93,14 +105,17 @@ async def create_stop(context: RequestContext, body: StopRequest) -> StopResult:
 
 
 def _build_view(context: RequestContext, status: StopStatus) -> StopView:
-    is_fleet_known = context.coordinator.fleets.version > 0 or context.coordinator.is_ready
+    is_fleet_known = context.coordinator.fleets.version > 0 or context.coordinator.is_readable
     return StopView(**msgspec.structs.asdict(status), is_fleet_known=is_fleet_known)
 
 
-@routes.register_route("POST", FORWARD_PATH, (Role.NODE,), requires_ready=False)
+@routes.register_route(
+    "POST", FORWARD_PATH, (Role.NODE,), requires_ready=False, max_body_bytes=_MAX_STOP_BYTES
+)
 async def accept_forwarded_stop(context: RequestContext, stop: ForwardedStop) -> StopStatus:
     """Accept an emergency stop from another node."""
-    return await context.coordinator.stops.create_stop(stop.resources, stop.reason, stop.actor, stop.id)
+    stops = context.coordinator.stops
+    return await stops.apply_stop(stops.build_stop(stop.resources, stop.reason, stop.actor, stop.id))
 
 
 @routes.register_route("GET", "/v1/stops", READERS, requires_ready=False)
@@ -109,8 +124,12 @@ async def list_stops(context: RequestContext) -> list[StopView]:
 
     A node without quorum lists the stops that it knows, or answers 503 if it knows none.
     """
-    statuses = await context.coordinator.stops.list_statuses()
-    if not (statuses or context.services.is_ready):
+    try:
+        statuses = await context.coordinator.stops.read_statuses()
+        is_complete = is_ready_or_full(context.services)
+    except StoreError:
+        statuses, is_complete = context.coordinator.stops.list_local_statuses(), False
+    if not (statuses or is_complete):
         raise ApiError(503, "not_ready", "the node knows no emergency stop, but it has no quorum")
     return [_build_view(context, status) for status in statuses]
 
@@ -122,9 +141,10 @@ async def release_stop(context: RequestContext, body: StopRelease) -> Acknowledg
     return Acknowledgment()
 
 
-@routes.register_route("GET", "/v1/quarantines", READERS)
+@routes.register_route("GET", "/v1/quarantines", READERS, requires_time=False)
 async def list_quarantines(context: RequestContext) -> list[Quarantine]:
     """List the senders whose lease expired without proof of neutral, oldest first."""
+    require_ready_or_full(context.services)
     return await context.coordinator.quarantines.list_quarantines()
 
 
@@ -138,7 +158,18 @@ async def release_quarantine(context: RequestContext, body: QuarantineRelease) -
     return Acknowledgment()
 
 
-@routes.register_route("GET", "/v1/amplitudes", READERS)
+@routes.register_route("POST", "/v1/quarantines/confirm-restore", OPERATORS)
+async def confirm_restore(context: RequestContext, body: RestoreConfirmation) -> list[Quarantine]:
+    """Allow leases after a restore, release the loops that have proven neutral, and list the others.
+
+    The operator asserts that the fleet is current, and that no other process of those loops is left.
+    """
+    return await context.coordinator.restores.confirm_restore(
+        body.fleet_version, context.actor, body.reason, include_restarted=body.include_restarted
+    )
+
+
+@routes.register_route("GET", "/v1/amplitudes", READERS, requires_time=False)
 async def list_amplitudes(context: RequestContext) -> list[ReducedAmplitude]:
     """List the senders whose amplitude a guardrail violation has reduced."""
     topology = (await context.coordinator.fleets.load_current()).topology

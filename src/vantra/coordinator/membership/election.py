@@ -108,6 +108,11 @@ class Election(Observable[[]]):
         self._heartbeats: dict[str, Heartbeat] = {}  # By node, during a term.
 
     @property
+    def can_publish(self) -> bool:
+        """Whether presence and alarms travel between the workers. A full store answers, but carries none."""
+        return self.has_quorum and not self.is_store_full
+
+    @property
     def heartbeats(self) -> Mapping[str, Heartbeat]:
         """The last heartbeat of each live node. It is current only while this node leads."""
         return self._heartbeats

@@ -1,12 +1,15 @@
-"""Node-local storage for emergency stops that have not reached the store."""
+"""Node-local storage for the emergency stops and guardrail violations that have not reached the store."""
 
 import asyncio
+import logging
 import os
-from contextlib import suppress
+from collections.abc import Callable
 from pathlib import Path
 from typing import Protocol
 
 from vantra.files import write_atomically
+
+logger = logging.getLogger(__name__)
 
 POLL_SECONDS = 0.1
 
@@ -21,7 +24,24 @@ class StopStorage(Protocol):
     def delete_value(self, name: str) -> None: ...
 
     async def wait_for_change(self) -> None:
-        """Return when the set of names differs from that at the previous return."""
+        """Return when the set of names differs from that of the last `load_values`."""
+
+
+async def follow_values(
+    storage: StopStorage, apply_values: Callable[[dict[str, bytes]], None], retry_seconds: float
+) -> None:
+    """Call `apply_values` now and after each change. A failing disk ends no worker."""
+    has_failed = False
+    while True:
+        try:
+            apply_values(storage.load_values())
+            has_failed = False
+            await storage.wait_for_change()
+        except OSError as error:
+            if not has_failed:
+                logger.error("Cannot read this node's unsaved stops and violations: %s", error)
+            has_failed = True
+            await asyncio.sleep(retry_seconds)
 
 
 class MemoryStopStorage:
@@ -34,15 +54,18 @@ class MemoryStopStorage:
 
     async def save_value(self, name: str, value: bytes) -> None:
         self._values[name] = value
-        self._changed.set()
+        self._notify_waiters()
 
     def delete_value(self, name: str) -> None:
         self._values.pop(name, None)
-        self._changed.set()
+        self._notify_waiters()
 
     async def wait_for_change(self) -> None:
         await self._changed.wait()
-        self._changed.clear()
+
+    def _notify_waiters(self) -> None:
+        self._changed.set()
+        self._changed = asyncio.Event()
 
 
 class DirectoryStopStorage:
@@ -54,10 +77,14 @@ class DirectoryStopStorage:
         self._names: list[str] = []
 
     def load_values(self) -> dict[str, bytes]:
-        values = {}
-        for name in self._list_names():
-            with suppress(FileNotFoundError):
+        values, self._names = {}, self._list_names()
+        for name in self._names:
+            try:
                 values[name] = (self._directory / name).read_bytes()
+            except FileNotFoundError:
+                continue
+            except OSError:  # It counts as corrupt, and does not hide the other files.
+                values[name] = b""
         return values
 
     async def save_value(self, name: str, value: bytes) -> None:
@@ -67,9 +94,9 @@ class DirectoryStopStorage:
         (self._directory / name).unlink(missing_ok=True)
 
     async def wait_for_change(self) -> None:
-        while (names := self._list_names()) == self._names:
+        names = self._names
+        while self._list_names() == names:
             await asyncio.sleep(POLL_SECONDS)
-        self._names = names
 
     def _list_names(self) -> list[str]:
         return sorted(name for name in os.listdir(self._directory) if not name.startswith("."))

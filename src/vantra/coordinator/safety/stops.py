@@ -1,51 +1,54 @@
 """Emergency stops.
 
-A stop takes effect on the node that receives it before the store is involved. It is saved in local
-storage, where the node's other workers find it, and is removed from there only once the store has
-it. Clearing leaves a tombstone, so a copy that is forwarded late does not bring a stop back.
+A stop takes effect on the node that receives it before the store is involved. The node holds a copy until
+the store has it. Requests with one id bind the union of their scopes, and only a release ends a stop.
 """
 
 import asyncio
-import logging
 import random
 import re
 from collections.abc import Callable, Sequence
 from contextlib import suppress
+from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog, validate_text
-from vantra.coordinator.membership.presence import Presence, compute_process_id
+from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.safety.local_stops import COPY_SUFFIX, LocalStops
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.stop_confirmations import LeaseHolders, StopConfirmations
+from vantra.coordinator.safety.stop_records import (
+    CLEARED_PREFIX,
+    MAX_SCOPE_BYTES,
+    STOP_CODEC,
+    STOP_PREFIX,
+    VERSION_NAME,
+    Stop,
+    StopCopy,
+    StopRepository,
+    build_fallback_stop,
+    count_scope_bytes,
+    covers_scope,
+    decode_stop,
+    merge_stops,
+)
 from vantra.coordinator.safety.stop_storage import StopStorage
-from vantra.coordinator.tasks import Observable
+from vantra.coordinator.tasks import Observable, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.batch_writer import BatchWriter
-from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import Compare, Delete, Put, Store, StoreError
-from vantra.store.leases import SENDER_LOCK_PREFIX
-from vantra.store.mirror import Mirror, load_prefix
+from vantra.store.interface import Compare, Store, StoreError
+from vantra.store.mirror import Mirror
 
-logger = logging.getLogger(__name__)
-
-STOP_PREFIX = "stop/"
-CLEARED_PREFIX = "stop-cleared/"
-CONFIRMED_PREFIX = "stop-confirmed/"
 MAX_STOP_RESOURCES = 10_000
 HEARTBEATS_PER_POLL = 2
-_VERSION_NAME = ".version"  # Rewritten with each change; grants compare its revision.
 _STOP_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
-
-
-class Stop(msgspec.Struct, frozen=True):
-    id: str
-    resources: tuple[str, ...]  # Empty for the whole fleet.
-    reason: str
-    actor: str
-    created_at: float
 
 
 class StopStatus(msgspec.Struct, frozen=True):
@@ -54,26 +57,22 @@ class StopStatus(msgspec.Struct, frozen=True):
     is_partial: bool
     unconfirmed_loops: list[str]
     unknown_resources: list[str]  # If there are any, the stop binds the whole fleet.
+    quarantined_loops: list[str]  # Of `unconfirmed_loops`, those whose push may still be in force.
+    is_durable: bool  # False if neither the store nor this node's disk has the stop.
 
 
-_STOP_CODEC = Codec(Stop)
-_LOOPS_CODEC = Codec(list[str])
+def _validate_stop(stop: Stop) -> None:
+    validate_text(reason=stop.reason, actor=stop.actor)
+    if not _STOP_ID.fullmatch(stop.id):
+        raise ValueError(f"stop_id must match {_STOP_ID.pattern}, got {stop.id[:80]!r}")
+    if len(stop.resources) > MAX_STOP_RESOURCES:
+        raise ValueError(f"resources may have {MAX_STOP_RESOURCES} items, got {len(stop.resources)}")
+    if (byte_count := count_scope_bytes(stop.resources)) > MAX_SCOPE_BYTES:
+        raise ValueError(f"resources may take {MAX_SCOPE_BYTES:,} bytes, got {byte_count:,}")
 
 
-def _build_fallback_stop(name: str) -> Stop | None:
-    """The scope of an unreadable stop is unknown, so it binds the whole fleet until it is cleared."""
-    return None if name == _VERSION_NAME else Stop(name, (), "the stored stop is unreadable", "", 0.0)
-
-
-def _decode_value(value: bytes) -> Stop | None:
-    return _STOP_CODEC.decode(value) if value else None
-
-
-def _decode_stop(key: str, value: bytes) -> Stop | None:
-    try:
-        return _decode_value(value)
-    except StoredFormatError:
-        return _build_fallback_stop(key.removeprefix(STOP_PREFIX))
+def _build_release_conflict(stop_id: str) -> ConflictError:
+    return ConflictError(f"stop_id={stop_id!r} was cleared; a new stop needs a new id")
 
 
 class Stops(Observable[[]]):
@@ -82,49 +81,67 @@ class Stops(Observable[[]]):
         store: Store,
         storage: StopStorage,
         get_topology: Callable[[], Topology | None],
+        election: Election,
         presence: Presence,
+        quarantines: Quarantines,
         audit: AuditLog,
         clock: ServiceClock,
         rng: random.Random,
         timing: CoordinatorTiming,
     ) -> None:
         super().__init__()
-        self._store = store
-        self._storage = storage
+        self._repository = StopRepository(store, audit, clock)
         self._get_topology = get_topology
-        self._presence = presence
-        self._audit = audit
+        self._quarantines = quarantines
         self._clock = clock
         self._rng = rng
         self._timing = timing
-        self._worker_id = f"{rng.getrandbits(48):012x}"
         self._mirror: Mirror[Stop | None] = Mirror(
-            store, STOP_PREFIX, _decode_value, self._apply_change, _build_fallback_stop
+            store,
+            STOP_PREFIX,
+            lambda value: STOP_CODEC.decode(value) if value else None,
+            self._apply_change,
+            lambda name: None if name == VERSION_NAME else build_fallback_stop(name),
         )
-        self._writer = BatchWriter(store, timing.retry_seconds)
-        self._local_stops: dict[str, Stop] = {}
-        self._confirmations: dict[str, set[str]] = {}  # Of this worker's sessions, by stop id.
+        self._local = LocalStops(storage, timing.retry_seconds)
+        self._holders = LeaseHolders(presence, election, clock, get_topology)
+        self._confirmations = StopConfirmations(
+            self._repository,
+            BatchWriter(store, timing.retry_seconds),
+            storage,
+            self._local,
+            presence,
+            self._holders,
+            quarantines,
+            self._draw_id(),
+            timing.retry_seconds,
+        )
+        self._stops: dict[str, Stop] = {}  # The stored stops, merged with the local copies.
+        self._released_ids: set[str] = set()  # Those that this worker knows.
         self._scopes: dict[str, tuple[Stop, Topology | None, frozenset[str]]] = {}
-        self.add_listener(self._scopes.clear)
-        self._has_local_stops = asyncio.Event()
-        self._has_confirmations = asyncio.Event()
-        self._load_local_stops()
+        self._local.add_listener(self._update_stops)
+        self._update_stops()
 
     @property
     def fence(self) -> Compare:
         """True while the store has no change to stops that this node has not seen."""
-        return Compare(STOP_PREFIX + _VERSION_NAME, self._mirror.revisions.get(_VERSION_NAME, 0))
+        return Compare(STOP_PREFIX + VERSION_NAME, self._mirror.revisions.get(VERSION_NAME, 0))
 
     def list_stops(self) -> list[Stop]:
-        stops = self._local_stops | self._mirror.values
-        return [stop for _, stop in sorted(stops.items()) if stop]
+        return list(self._stops.values())
 
     def list_stop_ids(self, loop: Loop | None) -> tuple[str, ...]:
-        return tuple(stop.id for stop in self.list_stops() if self._affects_loop(stop, loop))
+        return tuple(stop.id for stop in self._stops.values() if self._affects_loop(stop, loop))
 
     def list_stopped_resources(self, topology: Topology) -> frozenset[str]:
-        scopes = [self._get_scope(stop) or topology.senders_by_resource for stop in self.list_stops()]
+        scopes = [self._get_scope(stop) or topology.senders_by_resource for stop in self._stops.values()]
         return frozenset().union(*scopes)
+
+    def build_stop(
+        self, resources: Sequence[str] | None, reason: str, actor: str, stop_id: str | None = None
+    ) -> Stop:
+        stop_id = self._draw_id() if stop_id is None else stop_id
+        return Stop(stop_id, tuple(sorted(set(resources or ()))), reason, actor, self._clock.get_time())
 
     async def create_stop(
         self, resources: Sequence[str] | None, reason: str, actor: str, stop_id: str | None = None
@@ -132,83 +149,99 @@ class Stops(Observable[[]]):
         """Stop the loops on `resources`, or on all if there are none. Idempotent by `stop_id`."""
         if unknown_resources := self._list_unknown_resources(resources or ()):
             raise ValueError(f"resources contains {unknown_resources[0]!r}, which is not in the fleet")
-        stop_id = f"{self._rng.getrandbits(48):012x}" if stop_id is None else stop_id
-        resources = tuple(sorted(set(resources or ())))
-        return await self.apply_stop(Stop(stop_id, resources, reason, actor, self._clock.get_time()))
+        stop = self.build_stop(resources, reason, actor, stop_id)
+        if (other := self._stops.get(stop.id)) and not covers_scope(other.resources, stop.resources):
+            raise ConflictError(f"stop_id={stop.id!r} is in use for other resources")
+        return await self.apply_stop(stop)
 
     async def apply_stop(self, stop: Stop) -> StopStatus:
-        """Put a new or forwarded stop in force."""
-        self._validate_stop(stop)
-        self._add_local_stop(stop)
+        """Put a new or forwarded stop in force, in addition to any other with its id."""
+        _validate_stop(stop)
+        if stop.id in self._released_ids:
+            raise _build_release_conflict(stop.id)
+        if other := self._stops.get(stop.id):  # The first request's reason stays.
+            stop = replace(other, resources=stop.resources)
+        latest_time = sum(self._clock.get_time_and_error())
+        copy = StopCopy(self._draw_name(stop.id), stop, False, self._clock.timeline, latest_time)
+        await self._local.save_copy(copy)
         try:
-            await self._storage.save_value(f"{stop.id}.stop", _STOP_CODEC.encode(stop))
-        except OSError:
-            logger.exception("Cannot save emergency stop %s locally", stop.id)
-        try:
-            if not await self._commit_stop(stop):
-                raise ConflictError(f"stop_id={stop.id!r} was cleared; a new stop needs a new id")
+            revision = await self._repository.create_stop(copy)
         except StoreError:
-            return self._build_local_status(stop)
+            await self._local.save_copy(replace(copy, name=self._draw_name(stop.id), is_acknowledged=True))
+            return self._build_local_status(merge_stops(self._stops.get(stop.id), stop))
+        if revision is None:
+            self._remove_copy(copy)
+            raise _build_release_conflict(stop.id)
+        stop = merge_stops(self._mirror.values.get(stop.id), stop)
         try:
-            return await self._read_status(stop)
+            return self._build_status(stop, await self._confirmations.read_confirmed_loops(stop.id))
         except StoreError:
-            return msgspec.structs.replace(self._build_local_status(stop), is_partial=False)
+            return self._build_status(stop, self._confirmations.list_confirmed_loops(stop.id))
 
     async def clear_stop(self, stop_id: str, actor: str) -> None:
         """End a stop. This needs a quorum."""
-        key = STOP_PREFIX + stop_id
-        if not _STOP_ID.fullmatch(stop_id) or not (
-            stop_id in self._local_stops or await self._store.get(key)
-        ):
+        for copy in self._local.list_copies(stop_id):
+            await self._repository.save_copy(copy)
+        if not (_STOP_ID.fullmatch(stop_id) and await self._repository.clear_stop(stop_id, actor)):
             raise LookupError(f"no emergency stop has stop_id={stop_id!r}")
-        operations: list[Put | Delete] = [
-            Delete(key),
-            Delete(f"{CONFIRMED_PREFIX}{stop_id}/", is_prefix=True),
-            Put(CLEARED_PREFIX + stop_id, b""),
-            Put(self.fence.key, b""),
-            self._audit.build_put(actor, "clear_stop", stop_id),
-        ]
-        await self._store.commit([], operations)
 
     async def is_stop_cleared(self, stop_id: str) -> bool:
         """Also true for a `stop_id` that no stop can have."""
-        return not _STOP_ID.fullmatch(stop_id) or await self._store.get(CLEARED_PREFIX + stop_id) is not None
+        return not _STOP_ID.fullmatch(stop_id) or await self._repository.is_cleared(stop_id)
 
     async def list_statuses(self) -> list[StopStatus]:
         """Return the stops in force. Without a quorum, return what this node knows."""
         try:
-            page = await self._store.get_range(STOP_PREFIX)
-            saved = [stop for entry in page.entries if (stop := _decode_stop(entry.key, entry.value))]
-            statuses = {stop.id: await self._read_status(stop) for stop in saved}
-            for stop in list(self._local_stops.values()):
-                if stop.id not in statuses and not await self._store.get(CLEARED_PREFIX + stop.id):
-                    statuses[stop.id] = self._build_local_status(stop)
-            return list(statuses.values())
+            return await self.read_statuses()
         except StoreError:
-            return [self._build_local_status(stop) for stop in self.list_stops()]
+            return self.list_local_statuses()
+
+    async def read_statuses(self) -> list[StopStatus]:
+        """Return the stops in force. Raises `StoreError`."""
+        copies = list(self._local.copies.values())  # Before the read, because a saved copy is removed.
+        saved = {stop.id: stop for stop in map(decode_stop, await self._repository.list_entries())}
+        stops = dict(saved)
+        for copy in copies:
+            stop = merge_stops(stops.get(copy.stop.id), copy.stop)
+            if stop != stops.get(stop.id) and not await self._repository.is_released(copy):
+                stops[stop.id] = stop
+        return [
+            self._build_status(stop, await self._confirmations.read_confirmed_loops(stop.id))
+            if stop == saved.get(stop.id)
+            else self._build_local_status(stop)
+            for stop in stops.values()
+        ]
+
+    def list_local_statuses(self) -> list[StopStatus]:
+        return [self._build_local_status(stop) for stop in self._stops.values()]
 
     def record_confirmation(self, loop_id: str, incarnation: str, stop_ids: Sequence[str]) -> None:
-        names = (loop_id, f"{loop_id}/{compute_process_id(incarnation)}")
-        for stop in self.list_stops():
-            if stop.id in stop_ids:
-                self._confirmations.setdefault(stop.id, set()).update(names)
-                for name in names:
-                    self._writer.enqueue_value(f"{CONFIRMED_PREFIX}{stop.id}/{name}", b"")
-                self._has_confirmations.set()
+        for stop_id in self._stops:
+            if stop_id in stop_ids:
+                self._confirmations.record_confirmation(stop_id, loop_id, incarnation)
 
     async def wait_until_loaded(self) -> None:
+        """Call it once, after the fleet has loaded."""
         await self._mirror.wait_until_loaded()
+        if self._get_topology():
+            await self._confirmations.load_holders()
+        if self.fence.revision:  # The store has had a stop.
+            read_ids = partial(self._repository.read_names, CLEARED_PREFIX)
+            released_ids = await retry_store_errors(read_ids, self._timing.retry_seconds)
+            self._released_ids |= released_ids - self._mirror.values.keys()
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
-            group.create_task(self._mirror.run())
-            group.create_task(self._writer.run())
-            group.create_task(self._forward_local_stops())
+            for service in (self._mirror, self._local, self._confirmations):
+                group.create_task(service.run())
+            group.create_task(self._forward_copies())
             group.create_task(self._poll_stops())
-            group.create_task(self._share_confirmations())
-            while True:
-                await self._storage.wait_for_change()
-                self._load_local_stops()
+
+    def _draw_id(self) -> str:
+        return f"{self._rng.getrandbits(48):012x}"
+
+    def _draw_name(self, stop_id: str) -> str:
+        return f"{stop_id}.{self._draw_id()}{COPY_SUFFIX}"
 
     def _affects_loop(self, stop: Stop, loop: Loop | None) -> bool:
         """A loop whose configuration is unknown (None) is affected by every stop."""
@@ -230,115 +263,70 @@ class Stops(Observable[[]]):
         topology = self._get_topology()
         return [name for name in resources if topology and name not in topology.senders_by_resource]
 
-    def _validate_stop(self, stop: Stop) -> None:
-        validate_text(reason=stop.reason, actor=stop.actor)
-        if not _STOP_ID.fullmatch(stop.id):
-            raise ValueError(f"stop_id must match {_STOP_ID.pattern}, got {stop.id[:80]!r}")
-        if len(stop.resources) > MAX_STOP_RESOURCES:
-            raise ValueError(f"resources may have {MAX_STOP_RESOURCES} items, got {len(stop.resources)}")
-        if any(other.id == stop.id and other.resources != stop.resources for other in self.list_stops()):
-            raise ConflictError(f"stop_id={stop.id!r} is in use for other resources")
+    def _apply_change(self, name: str, old_stop: Stop | None, _new_stop: Stop | None) -> None:
+        if self._mirror.values.get(name):
+            self._released_ids.discard(name)
+        elif old_stop:
+            self._released_ids.add(name)
+        self._update_stops()
 
-    def _apply_change(self, _name: str, old_stop: Stop | None, new_stop: Stop | None) -> None:
-        if old_stop and not new_stop:
-            self._confirmations.pop(old_stop.id, None)
-        if old_stop != new_stop:
+    def _update_stops(self) -> None:
+        stops = {name: stop for name, stop in self._mirror.values.items() if stop}
+        for copy in self._local.copies.values():
+            stops[copy.stop.id] = merge_stops(stops.get(copy.stop.id), copy.stop)
+        if stops != self._stops:
+            for stop_id in self._stops.keys() - stops.keys():
+                self._confirmations.forget_stop(stop_id)
+            self._stops, self._scopes = dict(sorted(stops.items())), {}
             self._notify_listeners()
-
-    def _load_local_stops(self) -> None:
-        for name, value in self._storage.load_values().items():
-            if name.endswith(".stop"):
-                stop_id = name.removesuffix(".stop")
-                if stop := _decode_stop(stop_id, value) or _build_fallback_stop(stop_id):
-                    self._add_local_stop(stop)
 
     async def _poll_stops(self) -> None:
         """A watch can stall while requests succeed, and a stop must not wait for it."""
         while True:
             await asyncio.sleep(HEARTBEATS_PER_POLL * self._timing.heartbeat_seconds)
-            with suppress(StoreError):
-                for entry in (await self._store.get_range(STOP_PREFIX)).entries:
-                    if entry.revision > self._mirror.revision and (
-                        stop := _decode_stop(entry.key, entry.value)
-                    ):
-                        self._add_local_stop(stop)
+            try:
+                entries = await self._repository.list_entries()
+            except StoreError:
+                self._holders.postpone_departures()
+                continue
+            self._holders.forget_departures()
+            for entry in entries:
+                if entry.revision > self._mirror.revision:
+                    stop = decode_stop(entry)
+                    self._local.add_copy(StopCopy(f"{stop.id}.{entry.revision}", stop))
 
-    def _add_local_stop(self, stop: Stop) -> None:
-        if stop.id not in self._local_stops:
-            self._local_stops[stop.id] = stop
-            self._has_local_stops.set()
-            self._notify_listeners()
-
-    async def _commit_stop(self, stop: Stop) -> bool:
-        """Save the stop unless the store has it. Return False if it was cleared."""
-        key, cleared_key = STOP_PREFIX + stop.id, CLEARED_PREFIX + stop.id
-        operations = [
-            Put(key, _STOP_CODEC.encode(stop)),
-            Put(self.fence.key, b""),
-            self._audit.build_put(stop.actor, "create_stop", stop.id, stop.reason),
-        ]
-        if await self._store.commit([Compare(key, 0), Compare(cleared_key, 0)], operations):
-            return True
-        return await self._store.get(cleared_key) is None
-
-    async def _forward_local_stops(self) -> None:
+    async def _forward_copies(self) -> None:
         while True:
-            await self._has_local_stops.wait()
+            await self._local.has_copies.wait()
             await asyncio.sleep(self._timing.retry_seconds)
-            for stop in list(self._local_stops.values()):
+            for copy in list(self._local.copies.values()):
                 with suppress(StoreError):
-                    await self._commit_stop(stop)
-                    if version := await self._store.get(self.fence.key):
-                        await self._mirror.wait_for_revision(version.revision)
-                    self._remove_local_stop(stop.id)
+                    revision = await self._repository.save_copy(copy)
+                    if revision is None or revision <= self._mirror.revision:
+                        self._remove_copy(copy)
 
-    def _remove_local_stop(self, stop_id: str) -> None:
-        for name in self._storage.load_values():
-            if name.startswith(f"{stop_id}."):
-                self._storage.delete_value(name)
-        del self._local_stops[stop_id]
-        if not self._local_stops:
-            self._has_local_stops.clear()
-        self._notify_listeners()
-
-    async def _share_confirmations(self) -> None:
-        while True:
-            await self._has_confirmations.wait()
-            self._has_confirmations.clear()
-            for stop_id in list(self._local_stops):
-                value = _LOOPS_CODEC.encode(sorted(self._confirmations.get(stop_id, ())))
-                with suppress(OSError):  # The loops then stay listed as unconfirmed.
-                    await self._storage.save_value(f"{stop_id}.{self._worker_id}.confirmed", value)
-            await asyncio.sleep(self._timing.retry_seconds)
-
-    async def _read_status(self, stop: Stop) -> StopStatus:
-        confirmed = await self._read_names(f"{CONFIRMED_PREFIX}{stop.id}/")
-        # A replacement process cannot confirm for a predecessor whose lease is still open.
-        return self._build_status(stop, False, confirmed - await self._read_names(SENDER_LOCK_PREFIX))
-
-    async def _read_names(self, prefix: str) -> set[str]:
-        return {entry.key.removeprefix(prefix) for entry in (await load_prefix(self._store, prefix)).entries}
+    def _remove_copy(self, copy: StopCopy) -> None:
+        self._local.remove_copies([copy])
+        if not self._local.list_copies(copy.stop.id):
+            self._confirmations.delete_files(copy.stop.id)
 
     def _build_local_status(self, stop: Stop) -> StopStatus:
-        confirmed = set(self._confirmations.get(stop.id, ()))
-        for name, value in self._storage.load_values().items():
-            if name.startswith(f"{stop.id}.") and name.endswith(".confirmed"):
-                with suppress(StoredFormatError):
-                    confirmed.update(_LOOPS_CODEC.decode(value))
-        return self._build_status(stop, stop.id not in self._mirror.values, confirmed)
+        saved = self._mirror.values.get(stop.id)
+        status = self._build_status(stop, self._confirmations.list_confirmed_loops(stop.id))
+        # The mirror may lack a release that preceded an acknowledged copy.
+        has_acknowledged_copy = any(copy.is_acknowledged for copy in self._local.list_copies(stop.id))
+        if saved and covers_scope(saved.resources, stop.resources) and not has_acknowledged_copy:
+            return status
+        return replace(status, is_partial=True, is_durable=self._local.is_saved(stop.id))
 
-    def _is_confirmed(self, loop_id: str, confirmed: set[str]) -> bool:
-        """Each connected process of a loop confirms for itself."""
-        process_ids = self._presence.list_process_ids(loop_id)
-        return loop_id in confirmed and all(f"{loop_id}/{x}" in confirmed for x in process_ids)
-
-    def _build_status(self, stop: Stop, is_partial: bool, confirmed: set[str]) -> StopStatus:
+    def _build_status(self, stop: Stop, confirmed_loops: set[str]) -> StopStatus:
+        """Return the status of a stop that the store has."""
         topology = self._get_topology()
         unconfirmed = [
             loop.id
             for loop in (topology.loops.values() if topology else ())
-            if loop.parameters
-            and not self._is_confirmed(loop.id, confirmed)
-            and self._affects_loop(stop, loop)
+            if loop.parameters and loop.id not in confirmed_loops and self._affects_loop(stop, loop)
         ]
-        return StopStatus(stop, is_partial, unconfirmed, self._list_unknown_resources(stop.resources))
+        quarantined = [x for x in unconfirmed if self._quarantines.list_sender_leases(x)]
+        unknown_resources = self._list_unknown_resources(stop.resources)
+        return StopStatus(stop, False, unconfirmed, unknown_resources, quarantined, is_durable=True)

@@ -64,7 +64,10 @@ function describeFailure({ isOutcomeKnown, message, status }) {
   return `${outcome} ${capitalizeText(message)}. ${advice}`;
 }
 
-function reportPartialStop({ unreached_nodes: unreachedNodes }) {
+function reportPartialStop({ unreached_nodes: unreachedNodes, is_durable: isDurable }) {
+  const outcome = isDurable
+    ? "This node has no quorum and saved the stop locally."
+    : "The stop is in force but not saved: this node has no quorum, and its disk refused it. A restart of the node loses it.";
   const advice =
     unreachedNodes.length > 0
       ? `These nodes were not reached: ${unreachedNodes.join(", ")}. Repeat the stop on each of them.`
@@ -73,7 +76,7 @@ function reportPartialStop({ unreached_nodes: unreachedNodes }) {
     createForm(
       "stack",
       closeDialog,
-      createNotice("warning", `This node has no quorum and saved the stop locally. ${advice}`),
+      createNotice("warning", `${outcome} ${advice}`),
       createElement("button", {}, "Close"),
     ),
   );

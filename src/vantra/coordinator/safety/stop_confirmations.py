@@ -1,0 +1,161 @@
+"""Which loops have confirmed a stop: each process has answered, and no lease of the loop may be open."""
+
+import asyncio
+import math
+from collections.abc import Callable, Iterable
+from contextlib import suppress
+from functools import partial
+
+from vantra.coordinator.membership.election import Election
+from vantra.coordinator.membership.presence import Presence, compute_process_id
+from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.safety.local_stops import LocalStops
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.stop_records import CONFIRMED_PREFIX, StopRepository
+from vantra.coordinator.safety.stop_storage import StopStorage
+from vantra.coordinator.tasks import retry_store_errors
+from vantra.fleet.topology import Topology
+from vantra.leasing.rules import QUARANTINE_DELAY_LEASES
+from vantra.store.batch_writer import BatchWriter
+from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.leases import SENDER_LOCK_PREFIX
+
+_SUFFIX = ".confirmed"
+_NAMES_CODEC = Codec(list[str])
+_UNKNOWN_PROCESS_ID = -1
+
+
+class LeaseHolders:
+    """The processes that may hold a lease, as far as a node knows without reading the store."""
+
+    def __init__(
+        self,
+        presence: Presence,
+        election: Election,
+        clock: ServiceClock,
+        get_topology: Callable[[], Topology | None],
+    ) -> None:
+        self._presence = presence
+        self._election = election
+        self._clock = clock
+        self._get_topology = get_topology
+        self._connected_ids: dict[str, frozenset[int]] = {}  # By loop id.
+        self._departure_times: dict[str, dict[int, float]] = {}  # By loop id and process id; local time.
+        presence.add_listener(self._apply_presence)
+
+    def list_process_ids(self, loop_id: str) -> frozenset[int]:
+        return self._presence.list_process_ids(loop_id).union(self._departure_times.get(loop_id, ()))
+
+    def add_unknown_holders(self, loop_ids: Iterable[str]) -> None:
+        """Record the leases that were granted before this worker started."""
+        for loop_id in loop_ids:
+            self._record_departure(loop_id, _UNKNOWN_PROCESS_ID)
+
+    def forget_departures(self) -> None:
+        """Forget the processes whose leases are closed or quarantined. Call it after a read of the store."""
+        topology, now = self._get_topology(), self._clock.local_clock.get_time()
+        horizon = now - QUARANTINE_DELAY_LEASES * topology.settings.lease_seconds if topology else -math.inf
+        can_quarantine = self._election.can_publish and self._clock.is_synchronized
+        self._departure_times = {
+            loop_id: {x: time if can_quarantine else now for x, time in times.items() if time > horizon}
+            for loop_id, times in self._departure_times.items()
+            if times
+        }
+
+    def postpone_departures(self) -> None:
+        """Call it after a failed read: no lease is known to be quarantined while the store is unreachable."""
+        now = self._clock.local_clock.get_time()
+        self._departure_times = {x: dict.fromkeys(times, now) for x, times in self._departure_times.items()}
+
+    def _record_departure(self, loop_id: str, process_id: int) -> None:
+        self._departure_times.setdefault(loop_id, {})[process_id] = self._clock.local_clock.get_time()
+
+    def _apply_presence(self, loop_id: str) -> None:
+        process_ids = self._presence.list_process_ids(loop_id)
+        for process_id in self._connected_ids.pop(loop_id, frozenset()) - process_ids:
+            self._record_departure(loop_id, process_id)
+        if process_ids:
+            self._connected_ids[loop_id] = process_ids
+
+
+class StopConfirmations:
+    """A confirmation is named by a loop id, or by a loop id and a process id."""
+
+    def __init__(
+        self,
+        repository: StopRepository,
+        writer: BatchWriter,
+        storage: StopStorage,
+        local_stops: LocalStops,
+        presence: Presence,
+        holders: LeaseHolders,
+        quarantines: Quarantines,
+        worker_id: str,
+        retry_seconds: float,
+    ) -> None:
+        self._repository = repository
+        self._writer = writer
+        self._storage = storage
+        self._local_stops = local_stops
+        self._presence = presence
+        self._holders = holders
+        self._quarantines = quarantines
+        self._worker_id = worker_id
+        self._retry_seconds = retry_seconds
+        self._names: dict[str, set[str]] = {}  # Of this worker's sessions, by stop id.
+        self._has_new_names = asyncio.Event()
+
+    async def load_holders(self) -> None:
+        read_senders = partial(self._repository.read_names, SENDER_LOCK_PREFIX)
+        self._holders.add_unknown_holders(await retry_store_errors(read_senders, self._retry_seconds))
+
+    async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._writer.run())
+            while True:
+                await self._has_new_names.wait()
+                self._has_new_names.clear()
+                for stop_id in dict.fromkeys(copy.stop.id for copy in self._local_stops.copies.values()):
+                    value = _NAMES_CODEC.encode(sorted(self._names.get(stop_id, ())))
+                    with suppress(OSError):  # The loops then stay listed as unconfirmed.
+                        await self._storage.save_value(f"{stop_id}.{self._worker_id}{_SUFFIX}", value)
+                await asyncio.sleep(self._retry_seconds)
+
+    def record_confirmation(self, stop_id: str, loop_id: str, incarnation: str) -> None:
+        for name in (loop_id, f"{loop_id}/{compute_process_id(incarnation)}"):
+            self._names.setdefault(stop_id, set()).add(name)
+            self._writer.enqueue_value(f"{CONFIRMED_PREFIX}{stop_id}/{name}", b"")
+        self._has_new_names.set()
+
+    def forget_stop(self, stop_id: str) -> None:
+        self._names.pop(stop_id, None)
+
+    def delete_files(self, stop_id: str) -> None:
+        for name in self._load_files(stop_id):
+            self._local_stops.delete_file(name)
+
+    async def read_confirmed_loops(self, stop_id: str) -> set[str]:
+        names = await self._repository.read_names(f"{CONFIRMED_PREFIX}{stop_id}/")
+        # A replacement process cannot confirm for a predecessor whose lease is still open.
+        senders = await self._repository.read_names(SENDER_LOCK_PREFIX)
+        return self._select_loops(names, self._presence.list_process_ids) - senders
+
+    def list_confirmed_loops(self, stop_id: str) -> set[str]:
+        """Return what this node knows without the store."""
+        names = set(self._names.get(stop_id, ()))
+        for value in self._load_files(stop_id).values():
+            with suppress(StoredFormatError):
+                names.update(_NAMES_CODEC.decode(value))
+        return self._select_loops(names, self._holders.list_process_ids)
+
+    def _load_files(self, stop_id: str) -> dict[str, bytes]:
+        values = self._local_stops.load_values()
+        return {x: values[x] for x in values if x.startswith(f"{stop_id}.") and x.endswith(_SUFFIX)}
+
+    def _select_loops(self, names: set[str], list_process_ids: Callable[[str], frozenset[int]]) -> set[str]:
+        return {
+            name
+            for name in names
+            if all(f"{name}/{x}" in names for x in list_process_ids(name))
+            and not self._quarantines.list_sender_leases(name)
+        }
