@@ -1,5 +1,8 @@
 """What the API and the commands report while the store is full or has no quorum."""
 
+import json
+import time
+
 import pytest
 
 from tests.api.harness import serve_api, wait_until
@@ -9,6 +12,7 @@ from tests.api.test_failover import create_partitioned_store, format_url
 from tests.api.test_metrics import scrape_metrics, select_by_worker
 from vantra.api.errors import ApiError
 from vantra.cluster.process import reserve_port
+from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.store.format import has_current_format
 from vantra.store.interface import Put, StoreFullError
 from vantra.store.memory import MemoryStore
@@ -35,13 +39,17 @@ def store():
     return QuotaStore()
 
 
-@pytest.mark.xfail(strict=True, reason="refused_release_takes_effect")
 @pytest.mark.parametrize(
     ("path", "body", "action"),
     [
         ("/v1/stops/release", {"id": "leak"}, "clear_stop"),
         ("/v1/sweeps", {}, "start_sweep"),
-        ("/v1/credentials/revoke", {"role": "loop", "subject": "a"}, "revoke_credentials"),
+        pytest.param(
+            "/v1/credentials/revoke",
+            {"role": "loop", "subject": "a"},
+            "revoke_credentials",
+            marks=pytest.mark.xfail(strict=True, reason="refused_release_takes_effect"),
+        ),
     ],
 )
 async def test_change_gets_507_only_if_the_store_did_not_apply_it(server, store, path, body, action):
@@ -59,7 +67,6 @@ async def test_change_gets_507_only_if_the_store_did_not_apply_it(server, store,
     assert store.is_full and await count_changes() == 1
 
 
-@pytest.mark.xfail(strict=True, reason="full_store_restart_refuses_cancel")
 async def test_node_that_starts_on_a_full_store_reports_it_and_cancels_a_sweep(store, tmp_path):
     async with serve_api(tmp_path, store) as server:
         await server.operator.put("/v1/fleet", FLEET)
@@ -76,9 +83,6 @@ async def test_node_that_starts_on_a_full_store_reports_it_and_cancels_a_sweep(s
         assert (await server.operator.post("/v1/sweeps/cancel"))["state"] == "cancelling"
 
 
-@pytest.mark.xfail(
-    strict=True, reason="stop_metric_is_zero_without_quorum, quarantine_metric_lost_after_restart"
-)
 @pytest.mark.parametrize("name", ["vantra_emergency_stops", "vantra_quarantines"])
 async def test_count_is_zero_only_with_a_quorum(server, store, tmp_path, name):
     assert select_by_worker(await scrape_metrics(server), name) == {None: 0}
@@ -88,7 +92,6 @@ async def test_count_is_zero_only_with_a_quorum(server, store, tmp_path, name):
             assert select_by_worker(await scrape_metrics(node), name) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="stop_waits_for_silent_nodes")
 async def test_stop_command_does_not_wait_for_the_timeout_of_a_silent_node(server, run_command):  # noqa: F811
     server.services.store.is_connected.clear()
     with reserve_port() as silent:
@@ -100,7 +103,6 @@ async def test_stop_command_does_not_wait_for_the_timeout_of_a_silent_node(serve
     assert f"No answer in time from: {url}" in output
 
 
-@pytest.mark.xfail(strict=True, reason="acknowledged_stop_vanishes")
 async def test_stop_command_shows_a_conflict_beside_a_partial_result(server, store, run_command, tmp_path):  # noqa: F811
     await server.operator.post("/v1/stops", {"id": "leak"})
     await server.operator.post("/v1/stops/release", {"id": "leak"})
@@ -109,3 +111,16 @@ async def test_stop_command_shows_a_conflict_beside_a_partial_result(server, sto
         assert "new id" in await run_command(
             "stop", "--id", "leak", expected_code=1, VANTRA_ENDPOINTS=endpoints
         )
+
+
+async def test_restore_is_confirmed_only_with_the_fleet_in_force(server, store, run_command, tmp_path):  # noqa: F811
+    await start_new_epoch(store, time.time() + 3600)
+    assert "confirm-restore" in await run_command("status")
+    arguments = ("quarantine", "confirm-restore", "fleet.json", "--reason", "one pod for each loop")
+    (tmp_path / "fleet.json").write_text(
+        json.dumps(FLEET | {"loops": [*FLEET["loops"], FLEET["loops"][0] | {"id": "e"}]})
+    )
+    assert "vantra fleet apply" in await run_command(*arguments, expected_code=1)
+    (tmp_path / "fleet.json").write_text(json.dumps(FLEET))
+    assert "missing" in await run_command(*arguments)
+    assert not (await server.operator.get("/v1/status"))["is_restore_unconfirmed"]

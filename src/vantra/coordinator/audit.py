@@ -1,12 +1,14 @@
 """The durable log of operators' actions."""
 
 import random
+from collections.abc import Sequence
+from typing import Any
 
 import msgspec
 
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.store.codec import Codec
-from vantra.store.interface import Put, Store
+from vantra.store.interface import Compare, Delete, Put, Store, StoreFullError
 
 AUDIT_PREFIX = "audit/"
 MAX_TEXT_LENGTH = 2000
@@ -29,6 +31,29 @@ def validate_text(**texts: str) -> None:
     for name, text in texts.items():
         if len(text) > MAX_TEXT_LENGTH:
             raise ValueError(f"{name} must have at most {MAX_TEXT_LENGTH} characters, got {len(text)}")
+
+
+class AuditedStore:
+    """Implements `Store`. For an operator's change, `StoreFullError` means that nothing was applied.
+
+    etcd applies the transaction that exceeds its quota, and still reports the error. The key of an audit
+    record is unique, so it tells the outcome. If that read fails, its error says that the outcome is unknown.
+    """
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+
+    def __getattr__(self, name: str) -> Any:
+        return getattr(self._store, name)
+
+    async def commit(self, compares: Sequence[Compare], operations: Sequence[Put | Delete]) -> int | None:
+        try:
+            return await self._store.commit(compares, operations)
+        except StoreFullError:
+            keys = [x.key for x in operations if isinstance(x, Put) and x.key.startswith(AUDIT_PREFIX)]
+            if keys and (entry := await self._store.get(keys[0])):
+                return entry.revision
+            raise
 
 
 class AuditLog:

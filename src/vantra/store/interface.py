@@ -18,7 +18,7 @@ class StoreUnavailableError(StoreError):
 
 
 class StoreFullError(StoreError):
-    """The quota or the disk is exhausted."""
+    """The quota or the disk is exhausted. The write may have been applied, but will not be later."""
 
 
 class CompactedError(StoreError):

@@ -10,6 +10,7 @@ from aiohttp import web
 from prometheus_client.core import GaugeMetricFamily, Metric
 
 from vantra.api.errors import ApiError
+from vantra.api.readiness import is_ready_or_full, require_ready_or_full
 from vantra.api.routing import PUBLIC, READERS, RequestContext, RouteTable
 from vantra.api.schemas import ListPage, PageQuery
 from vantra.coordinator.node import Coordinator
@@ -34,6 +35,7 @@ class Status(SweepStatus, frozen=True):
     stop_count: int
     misbehaving_loops: dict[str, str]  # By loop id: what its agent has recently done wrong.
     is_store_full: bool  # No experiment starts, and no result is saved.
+    is_restore_unconfirmed: bool  # No experiment starts.
 
 
 class Health(msgspec.Struct, frozen=True):
@@ -42,9 +44,10 @@ class Health(msgspec.Struct, frozen=True):
     is_leader: bool
 
 
-@routes.register_route("GET", "/v1/status", READERS)
+@routes.register_route("GET", "/v1/status", READERS, requires_time=False)
 async def get_status(context: RequestContext) -> Status:
     """Get the service time, the sweep's progress and the counts of holds, quarantines and stops."""
+    require_ready_or_full(context.services)
     coordinator = context.coordinator
     return Status(
         **msgspec.structs.asdict(await coordinator.sweeps.get_status()),
@@ -53,6 +56,7 @@ async def get_status(context: RequestContext) -> Status:
         stop_count=len(coordinator.stops.list_stops()),
         misbehaving_loops=dict(itertools.islice(coordinator.faults.list_faults().items(), MAX_LISTED_FAULTS)),
         is_store_full=coordinator.election.is_store_full,
+        is_restore_unconfirmed=coordinator.quarantines.is_restore_unconfirmed,
     )
 
 
@@ -95,21 +99,25 @@ async def check_readiness(context: RequestContext) -> Health:
 @routes.register_route("GET", "/metrics", READERS, requires_ready=False, response_media_types=("text/plain",))
 async def get_metrics(context: RequestContext) -> web.StreamResponse:
     """Get the Prometheus metrics of all of the node's workers."""
-    families = list(_collect_safety_metrics(context.coordinator))
+    families: list[Metric] = []
     status = None
-    if context.services.is_ready:
-        with suppress(StoreError, TimeoutError):
+    if is_ready_or_full(context.services):
+        with suppress(ApiError, StoreError, TimeoutError):
             status = await asyncio.wait_for(get_status(context), _STORE_TIMEOUT_SECONDS)
             families += _collect_status_metrics(status)
+    families += _collect_safety_metrics(context.coordinator, has_quorum=status is not None)
     families.append(GaugeMetricFamily("vantra_quorum", "1 if the scrape read the store.", status is not None))
     body = await context.services.metrics.render_exposition(families)
     return web.Response(body=body, headers={"Content-Type": "text/plain; version=0.0.4; charset=utf-8"})
 
 
-def _collect_safety_metrics(coordinator: Coordinator) -> Iterator[Metric]:
-    quarantines = coordinator.quarantines.list_alerts()
-    yield GaugeMetricFamily("vantra_emergency_stops", "Stops in force.", len(coordinator.stops.list_stops()))
-    yield GaugeMetricFamily("vantra_quarantines", "Quarantined leases.", len(quarantines))
+def _collect_safety_metrics(coordinator: Coordinator, *, has_quorum: bool) -> Iterator[Metric]:
+    """Without a quorum, a node reports those that it knows, but never that there is none."""
+    stops, quarantines = coordinator.stops.list_stops(), coordinator.quarantines.list_alerts()
+    if stops or has_quorum:
+        yield GaugeMetricFamily("vantra_emergency_stops", "Stops in force.", len(stops))
+    if quarantines or has_quorum:
+        yield GaugeMetricFamily("vantra_quarantines", "Quarantined leases.", len(quarantines))
     ages = GaugeMetricFamily(
         "vantra_quarantine_age_seconds",
         "Time since a lease expired without proof of neutral.",

@@ -1,5 +1,6 @@
 """Sweep control and the sweep policy."""
 
+from vantra.api.readiness import require_ready_or_full
 from vantra.api.routing import OPERATORS, READERS, RequestContext, RouteTable
 from vantra.api.schemas import Input, SweepId
 from vantra.fleet.loading import MAX_FLEET_BYTES
@@ -49,15 +50,17 @@ class SweepSelector(Input, frozen=True):
     id: SweepId | None = None
 
 
-@routes.register_route("GET", "/v1/sweeps", READERS)
+@routes.register_route("GET", "/v1/sweeps", READERS, requires_time=False)
 async def list_sweeps(context: RequestContext) -> list[Sweep]:
     """List the retained sweeps with their progress and cost."""
+    require_ready_or_full(context.services)
     return await context.coordinator.sweeps.list_sweeps()
 
 
-@routes.register_route("GET", "/v1/sweep", READERS)
+@routes.register_route("GET", "/v1/sweep", READERS, requires_time=False)
 async def get_sweep(context: RequestContext, query: SweepQuery) -> Sweep:
     """Get one sweep."""
+    require_ready_or_full(context.services)
     return await context.coordinator.sweeps.get_sweep(query.id)
 
 
@@ -81,9 +84,10 @@ async def start_sweep(context: RequestContext, body: SweepRequest) -> Sweep:
     )
 
 
-@routes.register_route("POST", "/v1/sweeps/pause", OPERATORS)
+@routes.register_route("POST", "/v1/sweeps/pause", OPERATORS, requires_time=False)
 async def pause_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
     """Pause the active sweep."""
+    require_ready_or_full(context.services)
     return await context.coordinator.sweeps.pause_sweep(context.actor, body.id)
 
 
@@ -93,9 +97,10 @@ async def resume_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
     return await context.coordinator.sweeps.resume_sweep(context.actor, body.id)
 
 
-@routes.register_route("POST", "/v1/sweeps/cancel", OPERATORS)
+@routes.register_route("POST", "/v1/sweeps/cancel", OPERATORS, requires_time=False)
 async def cancel_sweep(context: RequestContext, body: SweepSelector) -> Sweep:
     """Cancel the active sweep. Its saved verdicts stay in the map."""
+    require_ready_or_full(context.services)
     return await context.coordinator.sweeps.cancel_sweep(context.actor, body.id)
 
 

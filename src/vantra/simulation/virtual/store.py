@@ -96,10 +96,12 @@ class StoreClient:
         )
 
     async def commit(self, compares: Sequence[Compare], operations: Sequence[Put | Delete]) -> int | None:
-        compares, operations = tuple(compares), tuple(operations)
+        compares, operations, was_full = tuple(compares), tuple(operations), self._cluster.is_full
 
         async def apply_transaction() -> int | None:
             if self._cluster.is_full and any(isinstance(operation, Put) for operation in operations):
+                if not was_full:  # etcd applies a write that it admitted before the quota was reached.
+                    await self._data.commit(compares, operations)
                 raise StoreFullError("the simulated quota is exhausted")
             return await self._data.commit(compares, operations)
 
