@@ -150,7 +150,7 @@ def test_reduced_amplitude_lasts_until_it_is_reset_or_the_push_values_change():
         narrowed = build_loop("a", parameters={"cap": Parameter(0.6, 1.0, 1.4)})
         await harness.call_service("fleets.apply_fleet", build_fleet([narrowed, loops[1]]))
         assert await run_sweep() == (False, 1.0)
-        assert not (await harness.retry_request(lambda node: node.store.get_range("amplitude/"))).entries
+        assert not await harness.retry_request(lambda node: node.store.get("amplitude/a"))
 
 
 def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_restart():

@@ -7,7 +7,7 @@ import pytest
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.test_amplitudes import read_amplitudes
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons, start_pushes
-from tests.coordinator.test_leases import start_push
+from tests.coordinator.test_leases import is_denied, start_push
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
@@ -41,7 +41,6 @@ async def complete_first_experiment(cluster, next_sender):
     return agents, first, second
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_violation_blames_next_sender")
 @pytest.mark.parametrize(
     "report_trials", [1.5, 2.9]
 )  # The violation started up to a trial before its report.
@@ -66,7 +65,6 @@ async def test_violation_reduces_no_sender_whose_push_cannot_act_then(cluster, r
     assert await read_amplitudes(cluster.nodes[2]) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_violation_blames_next_sender")
 @pytest.mark.parametrize("case", ["next_is_not_granted", "round_is_finished"])
 @run_on_cluster
 async def test_delayed_violation_reduces_only_the_sender_that_pushed(cluster, case):
@@ -79,7 +77,6 @@ async def test_delayed_violation_reduces_only_the_sender_that_pushed(cluster, ca
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_violation_blames_next_sender")
 @pytest.mark.parametrize("case", ["voided", "quarantined"])
 @run_on_cluster
 async def test_violation_reduces_a_sender_whose_push_did_not_complete(cluster, case):
@@ -92,7 +89,6 @@ async def test_violation_reduces_a_sender_whose_push_did_not_complete(cluster, c
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_violation_keeps_amplitude")
 @pytest.mark.parametrize("watch_delay", [0, 100])
 @run_on_cluster
 async def test_planned_experiment_above_a_reduced_amplitude_gets_no_lease(cluster, watch_delay):
@@ -104,10 +100,10 @@ async def test_planned_experiment_above_a_reduced_amplitude_gets_no_lease(cluste
     assert isinstance(await agents["a"].acquire_lease(second), LeaseDenied)
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_violation_keeps_amplitude")
 @run_on_cluster
 async def test_reduction_revokes_only_a_lease_above_it(cluster):
-    await cluster.start_fleet()
+    await cluster.start_fleet(build_fleet(MONITOR))
+    await cluster.connect_agent(0, "monitor")
     node, a, d = cluster.nodes[2], await cluster.connect_agent(0, "a"), await cluster.connect_agent(0, "d")
     await start_push(cluster, a, "a")
     await start_push(cluster, d, "d", amplitude=0.5)
@@ -117,7 +113,6 @@ async def test_reduction_revokes_only_a_lease_above_it(cluster):
     assert (get_reasons(a), get_reasons(d)) == ({VoidReason.GUARDRAIL}, set())
 
 
-@pytest.mark.xfail(strict=True, reason="full_store_drops_guardrail")
 @run_on_cluster
 async def test_full_store_ends_only_the_guarded_pushes_within_one_trial(cluster):
     monitor, sender, unrelated = await start_pushes(cluster)
@@ -127,7 +122,6 @@ async def test_full_store_ends_only_the_guarded_pushes_within_one_trial(cluster)
     assert (get_reasons(sender), get_reasons(unrelated)) == ({VoidReason.GUARDRAIL_STALE}, set())
 
 
-@pytest.mark.xfail(strict=True, reason="full_store_loses_amplitude_reduction")
 @pytest.mark.parametrize("fault", ["restart", "node_loss", "restart_without_quorum"])
 @run_on_cluster
 async def test_reduction_that_the_store_refused_outlasts_its_node(cluster, fault):
@@ -147,3 +141,28 @@ async def test_reduction_that_the_store_refused_outlasts_its_node(cluster, fault
     await asyncio.sleep(3)
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
     assert not any(cluster.storages[index].load_values() for index in cluster.nodes)
+
+
+@pytest.mark.parametrize(("other_suspects", "reply_type"), [((), LeaseGranted), (("b",), LeaseDenied)])
+@run_on_cluster
+async def test_suspects_of_one_violation_do_not_push_in_close_succession(cluster, other_suspects, reply_type):
+    await cluster.start_fleet(build_fleet(MONITOR))
+    node, now = cluster.nodes[0], cluster.get_clock().get_time()
+    for loop_id, others in (("a", other_suspects), ("b", ())):
+        await node.amplitudes.record_violation(node.fleets.topology.loops[loop_id], 1.0, "monitor", others)
+    experiments = tuple(
+        Experiment(f"1-{index}", sender, (Pulse(now + start, now + start + 5, 0),), 0.5)
+        for index, (sender, start) in enumerate((("a", 5), ("b", 25)))
+    )
+    await RoundRepository(cluster.store).save_round(RoundPlan(1, 1, now, now + 200, (), experiments), 1)
+    await cluster.connect_agent(0, "monitor")
+    assert isinstance(await (await cluster.connect_agent(1, "b")).acquire_lease(experiments[1]), reply_type)
+
+
+@run_on_cluster
+async def test_reduction_binds_after_its_guardrail_is_removed(cluster):
+    await cluster.start_fleet()
+    node, agent = cluster.nodes[2], await cluster.connect_agent(0, "a")
+    await node.amplitudes.record_violation(node.fleets.topology.loops["a"], 1.0)
+    assert await is_denied(cluster, agent, "a")
+    await start_push(cluster, agent, "a", amplitude=0.5)

@@ -3,8 +3,10 @@
 Each violation halves its sender's amplitude for the rest of the sweep. It also binds later sweeps, until the
 sender's push values change or an operator resets it, unless the evidence says that the push did not cause it:
 the limit was also violated without a push, or the sender turned out not to affect the reporting loop.
+A violation with several suspects halves each, until another of them explains it.
 """
 
+import asyncio
 from collections.abc import Callable, Mapping, Sequence
 
 import msgspec
@@ -12,9 +14,11 @@ from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.tasks import Observable
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
+from vantra.protocol.verdicts import Verdict
 from vantra.store.codec import Codec, StoredFormatError
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import Mirror, load_prefix
@@ -32,6 +36,7 @@ class Violation(msgspec.Struct, frozen=True):
     amplitude: float  # Of the push.
     reporter: str | None = None  # The loop with the guardrail, if known.
     has_outside_cause: bool = False  # Its limit was also violated when no push could act on it.
+    other_suspects: tuple[str, ...] = ()  # The senders whose pushes could also act on it then.
 
 
 class ReducedAmplitude(msgspec.Struct, frozen=True):
@@ -42,10 +47,14 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
     violations: tuple[Violation, ...] = ()
     restore_count: int = 0
 
+    @property
+    def is_ambiguous(self) -> bool:
+        return any(violation.other_suspects for violation in self.violations)
+
     def applies_to(self, loop: Loop | None) -> bool:
         if loop is None or not self.amplitude:
             return loop is not None
-        values = _compute_push_values(loop, self.amplitude)
+        values = compute_push_values(loop, self.amplitude)
         # A later release may append default probes, which must not lift a reduction.
         return self.push_values == (values if loop.probes else values[: len(self.push_values)])
 
@@ -70,7 +79,7 @@ def _decode_entry(entry: Entry) -> ReducedAmplitude:
         return _build_fallback_record(entry.key.removeprefix(AMPLITUDE_PREFIX))
 
 
-def _compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
+def compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
     return tuple(loop.compute_push_values(index, amplitude) for index in range(loop.probe_count))
 
 
@@ -78,7 +87,7 @@ def _replace_violations(
     record: ReducedAmplitude, sender: Loop, violations: list[Violation]
 ) -> ReducedAmplitude:
     amplitude = min((REDUCTION_FACTOR * violation.amplitude for violation in violations), default=1.0)
-    values = _compute_push_values(sender, amplitude)
+    values = compute_push_values(sender, amplitude)
     return replace(record, amplitude=amplitude, push_values=values, violations=tuple(violations))
 
 
@@ -90,16 +99,46 @@ def select_amplitudes(records: Mapping[str, ReducedAmplitude], topology: Topolog
     }
 
 
-class Amplitudes:
+class Amplitudes(Observable[[str]]):
+    """Listeners get the id of each sender whose record has changed."""
+
     def __init__(self, store: Store, audit: AuditLog, clock: ServiceClock) -> None:
+        super().__init__()
         self._store = store
         self._audit = audit
         self._clock = clock
+        self.mirror = self.create_mirror(lambda sender_id, *_: self._notify_listeners(sender_id))
+        self._is_mirror_needed = asyncio.Event()
 
-    def create_mirror(self) -> Mirror[ReducedAmplitude]:
-        return Mirror(self._store, AMPLITUDE_PREFIX, _CODEC.decode, build_fallback=_build_fallback_record)
+    async def run(self) -> None:
+        await self._is_mirror_needed.wait()
+        await self.mirror.run()
 
-    async def record_violation(self, sender: Loop, amplitude: float, reporter: str | None = None) -> int:
+    def start_mirror(self) -> None:
+        """A fleet without guardrails needs none, unless a grant fails at `get_fence`."""
+        self._is_mirror_needed.set()
+
+    def create_mirror(self, on_change: Callable[..., None] | None = None) -> Mirror[ReducedAmplitude]:
+        return Mirror(self._store, AMPLITUDE_PREFIX, _CODEC.decode, on_change, _build_fallback_record)
+
+    def get_reduction(self, sender: Loop) -> ReducedAmplitude | None:
+        record = self.mirror.values.get(sender.id)
+        return record if record and record.amplitude < 1 and record.applies_to(sender) else None
+
+    def get_amplitude(self, sender: Loop) -> float:
+        return record.amplitude if (record := self.get_reduction(sender)) else 1.0
+
+    def get_fence(self, sender_id: str) -> Compare:
+        """Return a compare that is true while `get_amplitude` is current for the sender."""
+        return Compare(AMPLITUDE_PREFIX + sender_id, self.mirror.revisions.get(sender_id, 0))
+
+    async def record_violation(
+        self,
+        sender: Loop,
+        amplitude: float,
+        reporter: str | None = None,
+        other_suspects: tuple[str, ...] = (),
+    ) -> int:
         """Reduce the amplitude after a violation at `amplitude`, once. Return the record's revision."""
 
         def add_violation(record: ReducedAmplitude | None) -> ReducedAmplitude:
@@ -110,7 +149,9 @@ class Amplitudes:
                 return record
             others = [violation for violation in violations if violation != Violation(amplitude)]
             record = replace(record, reduced_at=self._clock.get_time())
-            return _replace_violations(record, sender, [*others, Violation(amplitude, reporter)])
+            return _replace_violations(
+                record, sender, [*others, Violation(amplitude, reporter, other_suspects=other_suspects)]
+            )
 
         return await self._update_record(sender.id, add_violation)
 
@@ -125,27 +166,34 @@ class Amplitudes:
 
         await self._update_record(sender_id, mark_violations)
 
-    async def restore_amplitudes(self, topology: Topology, compares: Sequence[Compare]) -> int:
-        """Forget the violations that no push caused. Call it before a full sweep opens its pairs.
+    async def restore_amplitudes(
+        self, topology: Topology, compares: Sequence[Compare], *, only_explained: bool = False
+    ) -> dict[str, int]:
+        """Forget the violations that their senders did not cause. Call it while none of their pairs is open.
 
-        Returns the revision of the last change, or 0.
+        With `only_explained`, another sender must explain each. Returns each change's revision, by sender.
         """
-        revision = 0
+        revisions = {}
         for entry in (await load_prefix(self._store, AMPLITUDE_PREFIX)).entries:
             record = _decode_entry(entry)
             sender = topology.loops.get(record.loop)
             due_at = record.reduced_at + (RESTORE_BACKOFF**record.restore_count - 1) * _WEEK_SECONDS
             if not (sender and record.applies_to(sender)) or self._clock.get_time() < due_at:
                 continue
-            violations = [x for x in record.violations if await self._is_attributable(record, x)]
+            violations = [
+                x
+                for x in record.violations
+                if not await self._is_explained(record, x)
+                and (only_explained or await self._is_attributable(record, x))
+            ]
             if len(violations) < len(record.violations):
                 record = replace(record, restore_count=record.restore_count + 1)
                 put = Put(entry.key, _CODEC.encode(_replace_violations(record, sender, violations)))
-                revision = (
-                    await self._store.commit([*compares, Compare(entry.key, entry.revision)], [put])
-                    or revision
-                )
-        return revision
+                if revision := await self._store.commit(
+                    [*compares, Compare(entry.key, entry.revision)], [put]
+                ):
+                    revisions[sender.id] = revision
+        return revisions
 
     async def list_amplitudes(self, topology: Topology) -> list[ReducedAmplitude]:
         page = await load_prefix(self._store, AMPLITUDE_PREFIX)
@@ -178,11 +226,28 @@ class Amplitudes:
     async def _is_attributable(self, record: ReducedAmplitude, violation: Violation) -> bool:
         if violation.reporter is None or violation.has_outside_cause:
             return not violation.has_outside_cause
-        state = (await ReceiverRepository(self._store).load_receiver(violation.reporter)).state
         return not any(
             verdict.sender == record.loop and not verdict.coupled and verdict.decided_at >= record.reduced_at
-            for verdict in (state.verdicts if state else ())
+            for verdict in await self._load_verdicts(violation.reporter)
         )
+
+    async def _is_explained(self, record: ReducedAmplitude, violation: Violation) -> bool:
+        """Return whether the sender does not affect the reporter, and another suspect is known to."""
+        if not (violation.reporter and violation.other_suspects):
+            return False
+        is_coupled = {x.sender: x.coupled for x in await self._load_verdicts(violation.reporter)}
+        if is_coupled.get(record.loop, record.loop != violation.reporter):  # No verdict covers a loop itself.
+            return False
+        entries = await self._store.get_many([AMPLITUDE_PREFIX + x for x in violation.other_suspects])
+        return any(map(is_coupled.get, violation.other_suspects)) or any(
+            x.reporter == violation.reporter and not (x.other_suspects or x.has_outside_cause)
+            for entry in filter(None, entries)
+            for x in _decode_entry(entry).violations
+        )
+
+    async def _load_verdicts(self, receiver: str) -> Sequence[Verdict]:
+        state = (await ReceiverRepository(self._store).load_receiver(receiver)).state
+        return state.verdicts if state else ()
 
     async def _update_record(
         self, sender_id: str, update: Callable[[ReducedAmplitude | None], ReducedAmplitude | None]

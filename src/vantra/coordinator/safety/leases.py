@@ -1,9 +1,9 @@
 """Serves lease requests with the rules of `vantra.leasing.rules`.
 
 A grant, a renewal and a release each take one store transaction. A grant is decided on this node's
-mirrors, which may lag; its transaction compares the revisions of the round, the stops, the epoch
-and the timeline, so a decision on outdated state never commits. A fleet change first cancels the
-rounds that it affects.
+mirrors, which may lag; its transaction compares the revisions of the round, the stops, the sender's
+amplitude, the epoch and the timeline, so a decision on outdated state never commits. A fleet change
+first cancels the rounds that it affects.
 """
 
 import asyncio
@@ -16,9 +16,11 @@ from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.presence import Presence, compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
+from vantra.coordinator.safety.amplitudes import Amplitudes
 from vantra.coordinator.safety.guardrails import Guardrails
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
+from vantra.coordinator.safety.violations import follows_other_suspect
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 from vantra.coordinator.tasks import Observable
@@ -68,6 +70,7 @@ class Leases(Observable[[str]]):
         stops: Stops,
         quarantines: Quarantines,
         guardrails: Guardrails,
+        amplitudes: Amplitudes,
         presence: Presence,
         clock: ServiceClock,
         statistics: Statistics,
@@ -81,6 +84,7 @@ class Leases(Observable[[str]]):
         self._stops = stops
         self._quarantines = quarantines
         self._guardrails = guardrails
+        self._amplitudes = amplitudes
         self._presence = presence
         self._clock = clock
         self._statistics = statistics
@@ -88,7 +92,9 @@ class Leases(Observable[[str]]):
         self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
         # By sender: an experiment that had no record at its last denial, and no later write of this node.
         self._ungranted_ids: dict[str, str] = {}
+        self._granted_version = 0  # The fleet version of this node's last grant.
         presence.add_listener(self._revoke_if_unsafe)
+        amplitudes.add_listener(self._revoke_if_unsafe)
 
     async def run(self) -> None:
         await self._merging_store.run()
@@ -211,7 +217,11 @@ class Leases(Observable[[str]]):
     def list_proof_requests(self, sender: str, incarnation: str | None) -> list[RevokeLease | ProveNeutral]:
         """Return what a session of `sender` is asked to prove; `incarnation` is None for a watchdog."""
         reasons = [
-            (lease, VoidReason.LEASE_EXPIRED) for lease in self._quarantines.list_sender_leases(sender)
+            (lease, VoidReason.LEASE_EXPIRED)
+            for lease in self._quarantines.list_sender_leases(sender)
+            if not rules.has_restore_proof(
+                lease, None if incarnation is None else compute_process_id(incarnation)
+            )
         ]
         local = self._local_leases.get(sender)
         if local and self._clock.get_time() < local.record.lease.expires_at:
@@ -249,20 +259,32 @@ class Leases(Observable[[str]]):
         earliest_time, latest_time = rules.compute_grant_window(experiment, topology.settings)
         if now > latest_time:
             return VoidReason.LATE_GRANT
+        if experiment.amplitude > self._amplitudes.get_amplitude(topology.loops[lease.sender]):
+            return VoidReason.CANCELLED  # The next round has the reduced amplitude.
+        if follows_other_suspect(index, experiment, self._amplitudes):
+            return VoidReason.CANCELLED
         if revocation_reason := self._find_revocation_reason(lease, is_granted=False):
             return revocation_reason
-        if now < earliest_time or self._quarantines.is_blocked(lease.locks):
+        if now < earliest_time or self._quarantines.is_blocked(lease.locks, topology.settings):
             return VoidReason.LEASE_DENIED
-        # A sender that is unproven since a restore may be pushing, but holds no concurrency lock.
-        push_limit = topology.settings.max_concurrent_pushes
-        if push_limit and self._quarantines.restore_count + (experiment.concurrency_index or 0) >= push_limit:
-            return VoidReason.LEASE_DENIED
-        fences = [*self._plans.list_fences(round_id), self._stops.fence]
+        fences = [
+            *self._plans.list_fences(round_id),
+            self._stops.fence,
+            self._amplitudes.get_fence(lease.sender),
+        ]
+        # The locks exclude every quarantine but one that preceded a new limit, and so this fleet version.
+        fleet_version = self._plans.feed.rounds[round_id].fleet.version
+        if topology.settings.max_concurrent_pushes and fleet_version > self._granted_version:
+            fences.append(self._quarantines.fence)
         try:
             record = await self.repository.create_lease(lease, experiment, epoch.token_offset, fences)
         except StoreFullError:
             return VoidReason.STORE_FULL
-        return record or VoidReason.LEASE_DENIED
+        if record is None:
+            self._amplitudes.start_mirror()
+            return VoidReason.LEASE_DENIED
+        self._granted_version = max(self._granted_version, fleet_version)
+        return record
 
     def _merges_updates(self) -> bool:
         return len(self._plans.fleets.topology.loops) >= LARGE_LOOP_COUNT
@@ -302,12 +324,16 @@ class Leases(Observable[[str]]):
             return VoidReason.CANCELLED
         if self._presence.list_process_ids(lease.sender) - {compute_process_id(lease.incarnation)}:
             return VoidReason.AGENT_RESTARTED
-        if not self._election.has_quorum and self._guardrails.is_guarded(loop.resources):
+        # A grant on a full store fails by itself. Otherwise the space has returned, and alarms travel again.
+        can_get_alarms = self._election.can_publish if is_granted else self._election.has_quorum
+        if not can_get_alarms and self._guardrails.is_guarded(loop.resources):
             return VoidReason.GUARDRAIL_STALE
         experiment = index.experiments[lease.experiment_id]
-        return self._guardrails.find_revocation_reason(
+        reason = self._guardrails.find_revocation_reason(
             loop.resources, lease.granted_at, experiment.start, is_granted=is_granted
         )
+        is_reduced = experiment.amplitude > self._amplitudes.get_amplitude(loop)
+        return reason or (VoidReason.GUARDRAIL if is_reduced else None)
 
     def _find_urgent_reason(self, lease: Lease) -> VoidReason | None:
         """Return the alarm for which a revoked or expired push must stop waiting for its dwell time."""

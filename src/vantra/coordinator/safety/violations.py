@@ -1,78 +1,119 @@
-"""Attributes each guardrail violation that is reported to this node to the pushes before it."""
+"""Attributes each guardrail violation that is reported to this node to the pushes before it.
 
-from collections.abc import Awaitable, Callable
+A reading cannot tell the push in force from an earlier one with a delayed effect, so each of them is reduced.
+"""
+
+import asyncio
+from collections.abc import Iterator
 from functools import partial
 
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.round_feed import RoundFeed
-from vantra.coordinator.safety.amplitudes import Amplitudes
-from vantra.coordinator.safety.guardrails import list_guarded_resources
+from vantra.coordinator.plans import Plans
+from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.safety.amplitudes import Amplitudes, compute_push_values
+from vantra.coordinator.safety.guardrails import has_guardrail, list_guarded_resources
+from vantra.coordinator.safety.quarantines import Quarantines
+from vantra.coordinator.safety.suspect_pushes import SuspectPush, SuspectPushes, ViolationReport
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.experiment.round_index import RoundIndex
-from vantra.fleet.model import Loop
-from vantra.protocol.records import LeaseState, VoidReason
+from vantra.fleet.model import Loop, Settings
+from vantra.fleet.topology import Topology
+from vantra.leasing.rules import QUARANTINE_DELAY_LEASES
+from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment
-from vantra.store.interface import Store
-from vantra.store.leases import LeaseRepository
+from vantra.store.leases import is_restore_lease, parse_round_id
 
 # A push can cause a violation until this many lag time constants, plus trials of the reporting loop, later.
 DELAYED_EFFECT_TIME_CONSTANTS = 3
 DELAYED_EFFECT_TRIALS = 2
-# A violation that a push has caused ends within this many further trials.
+REPORT_TRIALS = 1  # A loop reads its guardrails once a trial.
+# A violation that a push has caused ends within this many trials after `DELAYED_EFFECT_TRIALS`.
 RECOVERY_TRIALS = 2
 
 ChannelKey = tuple[str, int | None]  # A loop id and a channel index.
 
 
-def _compute_effect_delay(index: RoundIndex, loop: Loop, trial_count: int) -> float:
+def compute_effect_delay(loop: Loop, settings: Settings, extra_trial_count: int) -> float:
     lag_seconds = max((x.lag_seconds for x in loop.channels if x.has_guardrail), default=0.0)
-    return DELAYED_EFFECT_TIME_CONSTANTS * lag_seconds + trial_count * loop.get_trial_seconds(
-        index.topology.settings
-    )
+    trial_count = DELAYED_EFFECT_TRIALS + extra_trial_count
+    return DELAYED_EFFECT_TIME_CONSTANTS * lag_seconds + trial_count * loop.get_trial_seconds(settings)
 
 
-def _group_preceding_experiments(
-    index: RoundIndex, key: ChannelKey, time: float, max_delay: float
-) -> list[list[Experiment]]:
-    """Return, for each resource of the channel, the experiments that can act on it at `time`, in order."""
-    loops, (loop_id, channel_index) = index.topology.loops, key
-    experiments = [
-        x for x in index.list_reaching_experiments(loop_id) if x.start <= time <= x.end + max_delay
-    ]
-    return [
-        group
-        for resource in list_guarded_resources(loops[loop_id], channel_index)
-        if (group := [x for x in experiments if resource in loops[x.sender].resources])
-    ]
+def follows_other_suspect(index: RoundIndex, experiment: Experiment, amplitudes: Amplitudes) -> bool:
+    """Return whether a violation would reduce two reduced senders again, of which one may be innocent.
+
+    Such an experiment gets no lease. So a sender is halved at most once for the violations of another.
+    """
+    topology, sender = index.topology, index.topology.loops[experiment.sender]
+    if (record := amplitudes.get_reduction(sender)) is None:
+        return False
+    for other in filter(None, map(topology.loops.get, amplitudes.mirror.values)):
+        other_record = amplitudes.get_reduction(other)
+        if other is sender or not (other_record and (record.is_ambiguous or other_record.is_ambiguous)):
+            continue
+        ends = [
+            x.lease_end + other.compute_ramp_seconds()
+            for x in index.list_own_experiments(other.id)
+            if (x.lease_start, x.id) < (experiment.lease_start, experiment.id)
+            and x.amplitude <= other_record.amplitude
+        ]
+        for loop in map(
+            topology.loops.__getitem__, (sender.id, *topology.list_receivers(sender.id)) if ends else ()
+        ):
+            resources = set(list_guarded_resources(loop))
+            is_reached = all(not resources.isdisjoint(x.resources) for x in (sender, other))
+            if is_reached and experiment.lease_start <= max(ends) + compute_effect_delay(
+                loop, topology.settings, REPORT_TRIALS
+            ):
+                return True
+    return False
 
 
 class ViolationRecorder:
-    """Also covers a violation that starts after the lease has closed."""
+    """Also covers a violation that starts after the lease has closed, or after its round has finished."""
 
     def __init__(
         self,
-        store: Store,
         presence: Presence,
-        feed: RoundFeed,
+        plans: Plans,
+        quarantines: Quarantines,
         amplitudes: Amplitudes,
+        suspects: SuspectPushes,
         clock: ServiceClock,
         tasks: RequestTasks,
         timing: CoordinatorTiming,
     ) -> None:
-        self._repository = LeaseRepository(store)
         self._presence = presence
-        self._feed = feed
+        self._plans = plans
+        self._quarantines = quarantines
         self._amplitudes = amplitudes
+        self._suspects = suspects
         self._clock = clock
         self._tasks = tasks
         self._timing = timing
         self._latest_intervals: dict[ChannelKey, tuple[float, float]] = {}
         # The last round in which the channel's violations were attributed to senders, and those senders.
         self._attributions: dict[ChannelKey, tuple[int, list[str]]] = {}
+        self._finished_rounds: dict[int, RoundIndex] = {}  # Those whose pushes can still cause a violation.
+        self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which that lasts.
+        plans.feed.add_listener(self._retain_finished_round)
+        presence.add_listener(self._record_alarms)
 
-    def record_alarms(self, loop_id: str) -> None:
+    def _retain_finished_round(self, active_round: ActiveRound) -> None:
+        index, topology = active_round.index, active_round.index.topology
+        if not active_round.is_finished:
+            return
+        if self._retention[0] is not topology:
+            loops = filter(has_guardrail, topology.loops.values())
+            delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
+            self._retention = (topology, max(delays, default=0.0))
+        if seconds := self._retention[1] / self._clock.speed:
+            self._finished_rounds[index.plan.id] = index
+            asyncio.get_running_loop().call_later(seconds, self._finished_rounds.pop, index.plan.id, None)
+
+    def _record_alarms(self, loop_id: str) -> None:
         for alarm in self._presence.get_local_presence(loop_id).alarms:
             key = (loop_id, alarm.channel_index)
             start, end = self._latest_intervals.get(key, (None, 0.0))
@@ -80,46 +121,61 @@ class ViolationRecorder:
                 continue
             self._latest_intervals[key] = alarm.start, alarm.end
             round_id, senders = self._attributions.get(key, (0, []))
-            if senders and (active_round := self._feed.rounds.get(round_id)):
-                now = self._clock.get_time()
-                self._start_task(partial(self._check_outside_cause, active_round.index, key, senders, now))
-            if alarm.start != start:
-                self._attribute_violation(key, alarm.start)
+            if senders and (self._plans.get_round(round_id) or round_id in self._finished_rounds):
+                report = self._build_report(key, self._clock.get_time(), RECOVERY_TRIALS)
+                check = partial(self._check_outside_cause, report, senders)
+                self._tasks.start_task(retry_store_errors(check, self._timing.retry_seconds))
+            if (
+                alarm.start != start
+                and (report := self._build_report(key, alarm.start, REPORT_TRIALS)).suspects
+            ):
+                self._tasks.start_task(self._reduce_amplitudes(key, report))
 
-    def _attribute_violation(self, key: ChannelKey, time: float) -> None:
-        for active_round in self._feed.rounds.values():
-            index = active_round.index
-            if loop := index.topology.loops.get(key[0]):
-                max_delay = _compute_effect_delay(index, loop, DELAYED_EFFECT_TRIALS)
-                groups = _group_preceding_experiments(index, key, time, max_delay)
-                for experiment in {group[-1].id: group[-1] for group in groups}.values():
-                    self._start_task(partial(self._reduce_amplitude, index, key, experiment))
+    def _build_report(self, key: ChannelKey, time: float, extra_trial_count: int) -> ViolationReport:
+        """Return the experiments that can act on the channel at `time`, if their leases say so too."""
+        topology, (loop_id, channel_index) = self._plans.fleets.topology, key
+        if (loop := topology.loops.get(loop_id)) is None:
+            return ViolationReport(loop_id, time, ())
+        since = time - compute_effect_delay(loop, topology.settings, extra_trial_count)
+        resources = set(list_guarded_resources(loop, channel_index))
+        suspects: dict[str, SuspectPush] = {}
+        for name, sender, amplitude, start, end in self._iterate_pushes(loop_id, resources, since):
+            if name not in suspects and not resources.isdisjoint(sender.resources):
+                values = compute_push_values(sender, amplitude)
+                suspects[name] = SuspectPush(name, sender.id, amplitude, values, start, end)
+        return ViolationReport(loop_id, since, tuple(x for x in suspects.values() if x.start <= time))
 
-    async def _reduce_amplitude(self, index: RoundIndex, key: ChannelKey, experiment: Experiment) -> None:
-        record = await self._repository.read_record(experiment.id)
-        if record and record.lease.void_reason in (None, VoidReason.GUARDRAIL):
-            sender = index.topology.loops[experiment.sender]
-            await self._amplitudes.record_violation(sender, experiment.amplitude, key[0])
-            round_id, senders = self._attributions.get(key, (0, []))
-            self._attributions[key] = (
-                index.plan.id,
-                [*(senders if round_id == index.plan.id else ()), sender.id],
-            )
+    def _iterate_pushes(
+        self, loop_id: str, resources: set[str], since: float
+    ) -> Iterator[tuple[str, Loop, float, float, float]]:
+        """Yield the id, sender, amplitude, start and end of each push that may last until `since`."""
+        for index in (*self._finished_rounds.values(), *self._plans.list_rounds()):
+            loops = index.topology.loops
+            overrun_seconds = QUARANTINE_DELAY_LEASES * index.topology.settings.lease_seconds
+            for x in index.list_reaching_experiments(loop_id) if loop_id in loops else ():
+                if since <= (end := x.end + loops[x.sender].compute_ramp_seconds()) + overrun_seconds:
+                    yield x.id, loops[x.sender], x.amplitude, x.start, end
+        for lease in self._quarantines.list_incidents(sorted(resources)):
+            sender = self._plans.fleets.topology.loops.get(lease.sender)
+            record = self._quarantines.mirror.values.get(lease.experiment_id)
+            if (
+                sender
+                and record
+                and since <= (end := lease.closed_at or since)
+                and not is_restore_lease(lease)
+            ):
+                yield lease.experiment_id, sender, record.amplitude, lease.granted_at, end
 
-    async def _check_outside_cause(
-        self, index: RoundIndex, key: ChannelKey, senders: list[str], time: float
-    ) -> None:
-        """Mark the violations of `senders` if no push explains that the channel is in violation at `time`."""
-        loop = index.topology.loops[key[0]]
-        max_delay = _compute_effect_delay(index, loop, DELAYED_EFFECT_TRIALS + RECOVERY_TRIALS)
-        groups = _group_preceding_experiments(index, key, time, max_delay)
-        for record in await self._repository.read_records([x.id for group in groups for x in group]):
-            lease = record.lease
-            if lease.state is not LeaseState.CANCELLED and time <= (lease.closed_at or time) + max_delay:
-                return
-        for sender in tuple(senders):
-            await self._amplitudes.record_outside_cause(sender, loop.id)
-        senders.clear()
+    async def _reduce_amplitudes(self, key: ChannelKey, report: ViolationReport) -> None:
+        for cause in await self._suspects.reduce_amplitudes(report):
+            round_id = parse_round_id(cause.experiment_id)
+            if self._attributions.get(key, (0, []))[0] != round_id:
+                self._attributions[key] = (round_id, [])
+            self._attributions[key][1].append(cause.sender)
 
-    def _start_task(self, operation: Callable[[], Awaitable[None]]) -> None:
-        self._tasks.start_task(retry_store_errors(operation, self._timing.retry_seconds))
+    async def _check_outside_cause(self, report: ViolationReport, senders: list[str]) -> None:
+        """Mark the violations of `senders` if no push explains the present one."""
+        if not await self._suspects.read_possible_causes(report):
+            for sender in tuple(senders):
+                await self._amplitudes.record_outside_cause(sender, report.reporter)
+            senders.clear()

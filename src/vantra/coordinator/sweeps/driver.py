@@ -23,6 +23,7 @@ from vantra.coordinator.sweeps.context import (
     SweepContext,
     run_until_first_returns,
 )
+from vantra.coordinator.sweeps.exoneration import reopen_exonerated_pairs
 from vantra.coordinator.sweeps.fleet_change import FleetChange
 from vantra.coordinator.sweeps.operations import (
     build_started_control,
@@ -207,8 +208,8 @@ class SweepDriver:
             senders = await self._cluster.run_blocking(expand_scope, topology, control.pending_scope)
             await self._receivers.reopen_pairs(topology, sweep, senders)
         else:
-            revision = await self._cluster.amplitudes.restore_amplitudes(topology, context.compares)
-            await self._rounds.amplitudes.wait_for_revision(revision)
+            revisions = await self._cluster.amplitudes.restore_amplitudes(topology, context.compares)
+            await self._rounds.amplitudes.wait_for_revision(max(revisions.values(), default=0))
             await self._receivers.open_all_pairs(topology, sweep)
         control = replace(control, is_opened=True, pending_scope=None)
         require_commit(await self._cluster.sweeps.repository.save_control(control, context.compares))
@@ -258,6 +259,15 @@ class SweepDriver:
         await run_until_first_returns(
             self._run_components(context, publisher, active_rounds), publisher.run()
         )
+        if await reopen_exonerated_pairs(
+            self._cluster,
+            context,
+            sweep,
+            self._receivers,
+            self._rounds,
+            publisher.compute_remaining_seconds(),
+        ):
+            return
         if sweep.state is SweepState.CANCELLING:
             await publisher.count_unmeasured_pairs()
             await work.abandon_all_pairs(context.fleet.topology, UndecidedReason.SWEEP_CANCELLED)
