@@ -24,7 +24,6 @@ async def activate_fleet(cluster, fleet):
     await asyncio.sleep(1)
 
 
-@pytest.mark.xfail(strict=True, reason="push_limit_ignores_quarantine")
 @pytest.mark.parametrize(
     ("old_limit", "old_index", "new_limit", "watch_delay", "expected_count"),
     [(None, None, 1, 0, 0), (None, None, 1, 1000, 0), (None, None, 2, 0, 1), (3, 2, 2, 0, 1)],
@@ -48,7 +47,6 @@ async def test_new_limit_counts_a_quarantined_push(
     assert sum(isinstance(reply, LeaseGranted) for reply in replies) == expected_count
 
 
-@pytest.mark.xfail(strict=True, reason="quarantine_blocks_other_resources")
 def test_retest_and_diagnosis_use_the_share_that_a_quarantine_leaves():
     loops = [build_loop("a"), build_loop("b"), build_loop("c", "east"), build_loop("d", "east")]
     harness = SweepHarness(loops, max_concurrent_pushes=2)

@@ -15,6 +15,8 @@ Invariants:
 """
 
 import math
+from collections.abc import Collection, Container, Iterator
+from itertools import islice
 
 from msgspec.structs import replace
 
@@ -27,6 +29,8 @@ from vantra.protocol.rounds import Experiment
 # In units of the fleet-wide `trial_seconds`.
 EARLY_GRANT_TRIALS = 2.0
 GUARD_TRIALS = 0.5
+# A lease that is not renewed expires within one `lease_seconds`, and a scan finds it within another.
+QUARANTINE_DELAY_LEASES = 2
 MAX_LATE_WRITE_COUNT = 10_000  # Bounds what a faulty agent can add to the ledger.
 
 
@@ -46,11 +50,35 @@ def compute_grant_window(experiment: Experiment, settings: Settings) -> tuple[fl
     )
 
 
+def format_concurrency_lock(index: int) -> str:
+    return f"concurrency:{index}"
+
+
+def iterate_free_indexes(settings: Settings, blocked_locks: Container[str]) -> Iterator[int]:
+    """Yield the concurrency indexes that an experiment may have; none without `max_concurrent_pushes`."""
+    indexes = range(settings.max_concurrent_pushes or 0)
+    return (index for index in indexes if format_concurrency_lock(index) not in blocked_locks)
+
+
+def list_blocked_concurrency_locks(settings: Settings, quarantined_leases: Collection[Lease]) -> set[str]:
+    """Each quarantined lease counts as a push. One without a lock below the limit takes the highest free one.
+
+    That is a lease of a restore, or one that was granted under another limit. The highest lock stays blocked
+    while other quarantines start and end, so no active lease has it.
+    """
+    limit = settings.max_concurrent_pushes or 0
+    prefix = format_concurrency_lock(0).removesuffix("0")
+    locks = (x for lease in quarantined_leases for x in lease.locks if x.startswith(prefix))
+    owned_locks = {lock for lock in locks if int(lock.removeprefix(prefix)) < limit}
+    free_locks = (x for x in map(format_concurrency_lock, reversed(range(limit))) if x not in owned_locks)
+    return owned_locks.union(islice(free_locks, len(quarantined_leases) - len(owned_locks)))
+
+
 def grant_lease(experiment: Experiment, topology: Topology, incarnation: str, now: float) -> Lease:
     """Return a new lease. The transaction that takes its locks determines its token."""
     locks = topology.list_locks(experiment.sender)
     if experiment.concurrency_index is not None:
-        locks.append(f"concurrency:{experiment.concurrency_index}")
+        locks.append(format_concurrency_lock(experiment.concurrency_index))
     return Lease(
         experiment.id,
         experiment.sender,
@@ -132,6 +160,11 @@ def _has_valid_values(request: ReleaseLease) -> bool:
         and len(request.applied_values) in (0, len(request.pulses))
         and all(math.isfinite(value) for values in request.applied_values for value in values.values())
     )
+
+
+def has_restore_proof(lease: Lease, process_id: int | None) -> bool:
+    """Return whether that process, or with None any process, has proven neutral since the restore."""
+    return bool(lease.proven_process_ids) if process_id is None else process_id in lease.proven_process_ids
 
 
 def lacks_sender_hold(lease: Lease) -> bool:

@@ -3,6 +3,7 @@
 import math
 from collections import defaultdict
 from collections.abc import Mapping, Sequence
+from itertools import islice
 
 import numpy as np
 from msgspec.structs import replace
@@ -10,6 +11,7 @@ from msgspec.structs import replace
 from vantra.diagnosis.assessment import PushRequest
 from vantra.diagnosis.directions import compute_values
 from vantra.fleet.topology import Topology
+from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.diagnoses.groups import JobGroup, group_jobs, list_recorded_resources
 from vantra.planning.diagnoses.jobs import Job, compute_cap_cells, size_job
 from vantra.planning.rounds.demand import RoundDemand
@@ -32,8 +34,11 @@ ScheduledJob = tuple[int, int | None, Job]  # With the start and the concurrency
 class _Schedule:
     """Times are cells from the start of the round. A set of cells is a bit mask."""
 
-    def __init__(self, topology: Topology, fleet: FleetArrays, demand: RoundDemand) -> None:
+    def __init__(
+        self, topology: Topology, fleet: FleetArrays, demand: RoundDemand, blocked_locks: frozenset[str]
+    ) -> None:
         self._topology = topology
+        self._blocked_locks = blocked_locks
         self._held_limit = fleet.held_limit
         self._caps = dict(zip(fleet.loop_ids, demand.cap_cells.tolist(), strict=True))
         self._length = int(max(min(demand.window_cells, ROUND_LENGTH_CAPS * demand.cap_cells.max()), 0))
@@ -47,7 +52,7 @@ class _Schedule:
     def add_group(self, group: JobGroup) -> None:
         """Leave `group` for a later round if it would hold more here than on its own."""
         topology, length = self._topology, max(group.hold_lengths.values())
-        indexes = range(min(topology.settings.max_concurrent_pushes or 0, len(self.jobs) + 1))
+        indexes = islice(iterate_free_indexes(topology.settings, self._blocked_locks), len(self.jobs) + 1)
         index = min(indexes, key=self._pushed_cells.__getitem__, default=None)
         concurrency_claims: list[str | int] = [] if index is None else [index]
         busy_cells, mask = 0, (1 << length) - 1
@@ -152,7 +157,7 @@ class DiagnosisPlanner:
                 ):
                     jobs.append(job)
                     break
-        schedule = _Schedule(self._topology, fleet, demand)
+        schedule = _Schedule(self._topology, fleet, demand, request.blocked_resources)
         min_fraction = MIN_SUSTAINED_FRACTION if request.void_fraction <= MAX_PLAIN_VOID_FRACTION else 0.5
         for is_sustained in (False, True):
             selected_jobs = [job for job in jobs if job.is_sustained == is_sustained]

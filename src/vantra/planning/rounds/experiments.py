@@ -1,11 +1,13 @@
 """Turn scheduled jobs into timed experiments, and draw their trains."""
 
 from collections.abc import Mapping
+from itertools import islice
 
 import numpy as np
 from msgspec.structs import replace
 
 from vantra.experiment.trains import draw_pulses
+from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.rounds.arrays import IntArray
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.jobs import Jobs
@@ -52,7 +54,8 @@ def build_experiments(
 ) -> tuple[Experiment, ...]:
     """Return the experiments by start time. `starts` are the jobs' cells, counted from `origin`."""
     cell_seconds, selected = fleet.cell_seconds, np.array(list(experiment_ids))
-    free_cells = [0] * min(fleet.settings.max_concurrent_pushes or 0, len(selected))
+    free_indexes = iterate_free_indexes(fleet.settings, request.blocked_resources)
+    free_cells = dict.fromkeys(islice(free_indexes, len(selected)), 0)  # By concurrency index.
     experiments = []
     blocks: dict[int, list[list[int]]] = {job: [] for job in experiment_ids}
     table = np.column_stack([jobs.block_jobs, jobs.blocks.lengths, *jobs.blocks])
@@ -62,7 +65,7 @@ def build_experiments(
         blocks[job].append(block)
     shapes = (x[selected] for x in (starts, jobs.senders, jobs.lead_cells, jobs.lengths, jobs.part_counts))
     for job, cell, sender, lead, length, part_count in np.column_stack([selected, *shapes]).tolist():
-        concurrency_index = free_cells.index(min(free_cells)) if free_cells else None
+        concurrency_index = min(free_cells, key=free_cells.__getitem__, default=None)
         if concurrency_index is not None:
             free_cells[concurrency_index] = cell + length
         loop_id = fleet.loop_ids[sender]
