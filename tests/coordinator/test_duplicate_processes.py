@@ -5,7 +5,7 @@ import asyncio
 import pytest
 
 from tests.coordinator.scripted_cluster import run_on_cluster
-from tests.coordinator.test_leases import restore_backup
+from tests.coordinator.test_leases import confirm_restore, restore_backup
 from tests.coordinator.test_observations import build_observation, read_outcome, start_receiver
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.protocol.messages import (
@@ -112,6 +112,7 @@ async def test_restore_keeps_a_quarantine_that_a_replacement_cannot_prove(cluste
     for agent in agents.values():
         agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch))
     (experiment,) = await cluster.save_round("b")
+    assert await confirm_restore(cluster, include_restarted=True) == ["a", "d"]
     assert isinstance(await agents["b"].acquire_lease(experiment), LeaseDenied)
     if prover == "operator":
         await cluster.nodes[2].quarantines.release_quarantine("a", "operator", "the process has exited")
@@ -120,19 +121,14 @@ async def test_restore_keeps_a_quarantine_that_a_replacement_cannot_prove(cluste
         revocation = holder.list_messages(RevokeLease)[0]
         assert revocation.token >= token
         await holder.release_lease(paused_experiment, revocation.token)
-        holder.send_message(NeutralProven(holder.list_messages(ProveNeutral)[0].epoch, token))
     await asyncio.sleep(1)
     assert isinstance(await agents["b"].acquire_lease(experiment), LeaseGranted)
 
 
 @pytest.mark.parametrize("restore_count", [1, 2])
-@pytest.mark.parametrize(
-    ("marker", "is_quarantined"), [("empty", True), ("older", True), ("continued", False), ("later", False)]
-)
+@pytest.mark.parametrize("marker", ["empty", "older", "continued", "later"])
 @run_on_cluster
-async def test_restore_needs_proof_from_an_agent_that_can_know_the_later_leases(
-    cluster, restore_count, marker, is_quarantined
-):
+async def test_restore_keeps_a_restarted_loop_until_the_operator_includes_it(cluster, restore_count, marker):
     await cluster.start_fleet()
     sender = await cluster.connect_agent(0, "a")
     await asyncio.sleep(1)
@@ -148,7 +144,8 @@ async def test_restore_needs_proof_from_an_agent_that_can_know_the_later_leases(
     incarnations = ("first", "second") if marker == "continued" else ("second",)
     agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, highest_token, incarnations))
     await asyncio.sleep(1)
-    assert bool(cluster.nodes[2].quarantines.list_sender_leases("a")) == is_quarantined
+    assert "a" in await confirm_restore(cluster)
+    assert "a" not in await confirm_restore(cluster, include_restarted=True)
 
 
 @pytest.mark.parametrize(
@@ -163,7 +160,8 @@ async def test_backup_with_two_connected_processes_needs_proof_for_both(
     await cluster.connect_agent(1, "a", "second")
     await asyncio.sleep(1)
     await restore_backup(cluster, (await cluster.store.get_range("")).entries)
-    agent = await cluster.connect_agent(1, "a", "second")
-    agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, 0, incarnations))
-    await asyncio.sleep(1)
-    assert bool(cluster.nodes[2].quarantines.list_sender_leases("a")) == is_quarantined
+    for incarnation in incarnations:
+        agent = await cluster.connect_agent(1, "a", incarnation)
+        agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch))
+        await asyncio.sleep(1)
+    assert ("a" in await confirm_restore(cluster)) == is_quarantined

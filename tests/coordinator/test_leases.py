@@ -245,10 +245,19 @@ async def restore_backup(cluster, entries):
     await cluster.start_nodes()
 
 
+async def confirm_restore(cluster, **options):
+    """Return the loops that stay quarantined."""
+    node = cluster.nodes[2]
+    quarantines = await node.restores.confirm_restore(node.fleets.version, "operator", "checked", **options)
+    await asyncio.sleep(0.1)
+    return sorted({quarantine.loop for quarantine in quarantines})
+
+
 async def prove_neutral(cluster, loop_id, highest_token):
     agent = await cluster.connect_agent(0, loop_id)
     agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, highest_token))
     await asyncio.sleep(0.2)
+    await confirm_restore(cluster, include_restarted=True)
     return agent
 
 

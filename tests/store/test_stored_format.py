@@ -131,6 +131,8 @@ def test_saved_map_opens_whole_and_a_saved_sweep_resumes(release, is_backup):
         # After a restore, agents on new machines cannot prove that their predecessors are at neutral.
         for alert in harness.nodes[0].coordinator.quarantines.list_alerts():
             await harness.call_service("quarantines.release_quarantine", alert.loop, "test", "new machine")
+        if is_backup:
+            await harness.call_service("restores.confirm_restore", 1, "test", "the fleet is unchanged")
         sweep = await harness.finish_sweep(await harness.call_service("sweeps.resume_sweep"))
         await harness.assert_complete_map()
         assert {verdict.sweep_id for verdict in (await harness.read_verdicts()).values()} == {sweep.id} == {2}

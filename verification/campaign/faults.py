@@ -154,6 +154,7 @@ async def restore_backup(injector: Injector, node: int) -> None:
     restore = partial(deployment.restore_backup, node, path)
     async with injector.record_fault(restore, deployment.nodes, backup_start=backup_start):
         deployment.start_nodes(deployment.nodes)
+    await injector.confirm_restore()
 
 
 async def stop_and_restart(injector: Injector, node: int, *, has_quorum: bool = True) -> None:

@@ -68,6 +68,9 @@ class Injector:
     async def wait_for_pushes(self, loops: Sequence[str] = ()) -> None:
         """Wait until the plant logs a new push, by one of `loops` if any are given, if the timing allows."""
 
+    async def confirm_restore(self) -> None:
+        """Act as the operator after a restore, if this is the recorder's machine."""
+
     async def _complete_injection(self, injection: Injection) -> None:
         """Correct the times of a repaired fault before it is saved."""
 
@@ -108,6 +111,19 @@ class RecordingInjector(Injector):
         elif loops:
             with suppress(TimeoutError):
                 await asyncio.wait_for(self._follow_actuations(loops), MAX_SCHEDULED_WAIT_SECONDS)
+
+    async def confirm_restore(self) -> None:
+        """The campaign applies one fleet version, and no fault of a tuner overlaps a restore."""
+        arguments = {"fleet_version": 1, "reason": "each loop has one process", "include_restarted": True}
+        async with asyncio.timeout(WAIT_TIMEOUT_SECONDS):
+            while True:
+                await self.wait_for_agents()
+                request = await self.client.record_request(
+                    0, "POST /v1/quarantines/confirm-restore", **arguments
+                )
+                if request.is_successful and not any(row["restore_proof"] for row in request.result):
+                    return
+                await asyncio.sleep(POLL_SECONDS)
 
     async def _follow_actuations(self, loops: Sequence[str]) -> None:
         patterns = [f'"loop":"{loop}","mode":"push"' for loop in loops] or ['"mode":"push"']

@@ -86,6 +86,7 @@ class _Upgrade:
         deployment.start_nodes(deployment.nodes)
         await injector.wait_for_nodes()
         self.defects += find_differences(self._backup_verdicts, await self._fetch_verdicts(), "the backup")
+        await injector.confirm_restore()
         await wait_for_sweep(injector)
         await self.compare_final_state("after the restore")
 

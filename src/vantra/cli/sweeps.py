@@ -56,6 +56,10 @@ def _print_status(status: dict[str, Any]) -> None:
             "\nerror: the store is full, so no experiment starts and no result is saved."
             "\nRaise etcd's quota or free disk space. `vantra sweep cancel` also frees some space."
         )
+    if status.get("is_restore_unconfirmed"):
+        print(
+            "\nNo experiment starts until you confirm the restore with `vantra quarantine confirm-restore`."
+        )
     if sweep:
         _print_obstacles(sweep)
     if faults := status.get("misbehaving_loops"):

@@ -129,6 +129,8 @@ class Maintenance:
         for name, record in self._quarantines.mirror.values.items():
             if record and record.lease.closed_at is not None and record.lease.closed_at < horizon:
                 if is_restore_lease(record.lease):
+                    if self._quarantines.is_restore_unconfirmed:  # Its loop would be quarantined again.
+                        continue
                     deletes.append(Delete(LEASE_PREFIX + name))
                 deletes.append(Delete(INCIDENT_PREFIX + name))
         return deletes

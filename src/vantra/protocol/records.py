@@ -67,6 +67,7 @@ class Lease(msgspec.Struct, frozen=True, omit_defaults=True):
     # In the quarantine of a restore, what the backup knows: the loop's last processes, and the last token.
     backup_process_ids: tuple[int, ...] = ()
     backup_token: int = 0
+    proven_process_ids: tuple[int, ...] = ()  # Those that have proven neutral since the restore.
 
 
 class Observation(msgspec.Struct, frozen=True):

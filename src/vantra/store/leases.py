@@ -5,6 +5,7 @@ lock/resource/<lock>       the experiment id, while its lease is open
 lock/sender/<loop id>      the same, so that a loop's open lease can be found
 incident/<experiment id>   a copy of each quarantined or voided record, mirrored by every node
 incident/version           rewritten with each incident, so that a mirror can prove that it is current
+incident/restore           empty; present from a restore until an operator confirms it
 """
 
 import re
@@ -26,6 +27,8 @@ RESOURCE_LOCK_PREFIX = LOCK_PREFIX + "resource/"
 SENDER_LOCK_PREFIX = LOCK_PREFIX + "sender/"
 INCIDENT_PREFIX = "incident/"
 INCIDENT_VERSION_KEY = INCIDENT_PREFIX + "version"
+UNCONFIRMED_RESTORE_KEY = INCIDENT_PREFIX + "restore"
+MAX_INCIDENT_BATCH_SIZE = (MAX_TRANSACTION_OPERATIONS - 1) // 2
 # A restore gives each sender a quarantined lease in this round. These leases own no lock keys.
 RESTORE_ROUND_ID = 0
 
@@ -145,6 +148,16 @@ class LeaseRepository:
             operations += (Put(INCIDENT_PREFIX + lease.experiment_id, value), Put(INCIDENT_VERSION_KEY, b""))
         revision = await self._store.commit([Compare(key, record.revision)], operations)
         return None if revision is None else _attach_revision(new_record, revision)
+
+    async def save_restore_records(self, records: Sequence[LeaseRecord]) -> bool:
+        """Save up to `MAX_INCIDENT_BATCH_SIZE` records. Return False if a `revision` is outdated."""
+        compares = [Compare(LEASE_PREFIX + x.lease.experiment_id, x.revision) for x in records]
+        puts = [
+            Put(prefix + record.lease.experiment_id, RECORD_CODEC.encode(replace(record, revision=0)))
+            for record in records
+            for prefix in (LEASE_PREFIX, INCIDENT_PREFIX)
+        ]
+        return not puts or bool(await self._store.commit(compares, [*puts, Put(INCIDENT_VERSION_KEY, b"")]))
 
 
 def _list_lock_keys(lease: Lease) -> list[str]:

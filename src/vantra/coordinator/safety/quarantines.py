@@ -2,10 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable
+from enum import StrEnum
 from functools import partial
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.errors import InvalidMessageError
@@ -13,6 +15,7 @@ from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.coordinator.membership.presence import compute_process_id
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import Observable, retry_store_errors
+from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
 from vantra.leasing import rules
 from vantra.leasing.tokens import raise_token_offset
@@ -23,6 +26,7 @@ from vantra.store.leases import (
     INCIDENT_PREFIX,
     INCIDENT_VERSION_KEY,
     RECORD_CODEC,
+    UNCONFIRMED_RESTORE_KEY,
     LeaseRecord,
     LeaseRepository,
     format_restore_id,
@@ -31,6 +35,24 @@ from vantra.store.leases import (
 from vantra.store.mirror import RETRY_SECONDS, Mirror
 
 logger = logging.getLogger(__name__)
+
+MAX_PROVEN_PROCESS_COUNT = 16  # Twice the connections that a worker accepts for one loop.
+_UNCONFIRMED_RESTORE_NAME = UNCONFIRMED_RESTORE_KEY.removeprefix(INCIDENT_PREFIX)
+
+
+class RestoreProof(StrEnum):
+    """Which processes of a loop have proven neutral since a restore."""
+
+    MISSING = "missing"
+    SAME_PROCESS = "same_process"  # Exactly those that were connected at the backup.
+    OTHER_PROCESS = "other_process"
+
+
+def classify_restore_proof(lease: Lease) -> RestoreProof:
+    if not lease.proven_process_ids:
+        return RestoreProof.MISSING
+    is_same = set(lease.proven_process_ids) == set(lease.backup_process_ids)
+    return RestoreProof.SAME_PROCESS if is_same else RestoreProof.OTHER_PROCESS
 
 
 class Quarantine(msgspec.Struct, frozen=True):
@@ -43,6 +65,17 @@ class Quarantine(msgspec.Struct, frozen=True):
     reason: VoidReason
     since: float
     age_seconds: float
+    restore_proof: RestoreProof | None  # Only in the quarantine of a restore.
+
+
+def validate_reason(reason: str) -> None:
+    if not reason.strip():
+        raise ValueError(f"reason must say how neutral was verified, got {reason!r}")
+
+
+def _add_exclusion_groups(locks: set[str], settings: Settings) -> set[str]:
+    """A group may be newer than a quarantine, which then lacks the group's own lock."""
+    return locks.union(*(group for group in settings.exclusion_groups if locks.intersection(group)))
 
 
 class Quarantines(Observable[[str]]):
@@ -62,8 +95,6 @@ class Quarantines(Observable[[str]]):
             lambda value: RECORD_CODEC.decode(value) if value else None,
             self._apply_change,
         )
-        self.restore_count = 0  # Senders that have not proven neutral since a restore.
-        self._unprovable_loops: set[str] = set()  # Those with a logged warning.
         self._store = store
         self._repository = LeaseRepository(store)
         self._get_topology = get_topology
@@ -72,6 +103,17 @@ class Quarantines(Observable[[str]]):
         # The inner dictionaries are indexed by experiment id.
         self._incidents_by_lock: dict[str, dict[str, Lease]] = {}
         self._quarantined_by_sender: dict[str, dict[str, LeaseRecord]] = {}
+
+    @property
+    def is_restore_unconfirmed(self) -> bool:
+        """While it is, a loop that the backup lacks may be pushing on any resource."""
+        return _UNCONFIRMED_RESTORE_NAME in self.mirror.revisions
+
+    @property
+    def fence(self) -> Compare:
+        """True while the store has no incident that this node has not seen."""
+        name = INCIDENT_VERSION_KEY.removeprefix(INCIDENT_PREFIX)
+        return Compare(INCIDENT_VERSION_KEY, self.mirror.revisions.get(name, 0))
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
@@ -97,17 +139,29 @@ class Quarantines(Observable[[str]]):
             leases.update(self._incidents_by_lock.get(lock, {}))
         return list(leases.values())
 
-    def is_blocked(self, locks: Iterable[str]) -> bool:
-        if self.mirror.corrupt_names:  # It may be a quarantine of any lock.
+    def is_blocked(self, locks: Collection[str], settings: Settings) -> bool:
+        # A corrupt record may be a quarantine of any lock.
+        if self.mirror.corrupt_names or self.is_restore_unconfirmed:
             return True
-        return any(lease.state is LeaseState.QUARANTINED for lease in self.list_incidents(locks))
+        if not self._quarantined_by_sender:
+            return False
+        if settings.max_concurrent_pushes:
+            blocked_locks = rules.list_blocked_concurrency_locks(settings, self.list_leases())
+            if not blocked_locks.isdisjoint(locks):
+                return True
+        incidents = self.list_incidents(_add_exclusion_groups(set(locks), settings))
+        return any(lease.state is LeaseState.QUARANTINED for lease in incidents)
 
     def list_blocked_resources(self) -> frozenset[str]:
-        """Return the locks of quarantined leases, and the resources in an exclusion group with one."""
-        locks = {lock for record in self._list_records() for lock in record.lease.locks}
-        topology = self._get_topology()
-        groups = topology.settings.exclusion_groups if topology else ()
-        return frozenset(locks.union(*(group for group in groups if locks.intersection(group))))
+        """Return the resources and the other locks on which no lease can be granted."""
+        leases, topology = self.list_leases(), self._get_topology()
+        locks = {lock for lease in leases for lock in lease.locks}
+        if topology is None:
+            return frozenset(locks)
+        concurrency_locks = rules.list_blocked_concurrency_locks(topology.settings, leases)
+        if self.is_restore_unconfirmed or len(concurrency_locks) == topology.settings.max_concurrent_pushes:
+            locks.update(topology.senders_by_resource)
+        return frozenset(_add_exclusion_groups(locks, topology.settings) | concurrency_locks)
 
     def list_alerts(self) -> list[Quarantine]:
         """Return the quarantines that this node knows, oldest first; this needs no quorum."""
@@ -121,8 +175,7 @@ class Quarantines(Observable[[str]]):
 
     async def release_quarantine(self, loop: str, actor: str, reason: str) -> None:
         """Free a loop's resources if an operator asserts that it is neutral and its process has exited."""
-        if not reason.strip():
-            raise ValueError(f"reason must say how neutral was verified, got {reason!r}")
+        validate_reason(reason)
         records = await self._read_quarantined_records(loop)
         if not records:
             raise LookupError(f"loop={loop!r} is not quarantined")
@@ -135,11 +188,12 @@ class Quarantines(Observable[[str]]):
             records = await self._read_quarantined_records(loop)
 
     async def accept_restore_proof(
-        self, loop: str, epoch_id: int, highest_token: int, incarnations: Iterable[str] = ()
+        self, loop: str, epoch_id: int, highest_token: int, incarnation: str
     ) -> None:
-        """End the quarantine that a restore put on a loop; later tokens exceed `highest_token`.
+        """Record that a process is neutral after a restore; later tokens exceed `highest_token`.
 
-        `incarnations` are the processes that have held the lock of the proving agent's marker.
+        A paused process with another marker may hold a lease that the backup lacks (lease invariant 7).
+        So the proof ends the quarantine only behind a fence. Otherwise an operator confirms it.
         """
         record = await self._repository.read_record(format_restore_id(loop))
         if record is None or not rules.is_open(record.lease) or record.lease.token != epoch_id:
@@ -155,28 +209,14 @@ class Quarantines(Observable[[str]]):
             put = Put(EPOCH_KEY, EPOCH_CODEC.encode(raised_epoch))
             if raised_epoch == epoch or await self._store.commit([Compare(EPOCH_KEY, entry.revision)], [put]):
                 break
-        if self._is_proof_sufficient(record.lease, highest_token, incarnations):
+        topology, process_id = self._get_topology(), compute_process_id(incarnation)
+        if topology and loop in topology.loops and topology.loops[loop].fenced_actuator:
             await self._close_lease(record)
-        elif loop not in self._unprovable_loops:
-            self._unprovable_loops.add(loop)
-            logger.warning(
-                "The backup does not know the state directory of loop=%r; "
-                "release its quarantine once no older process of the loop is left",
-                loop,
+        elif process_id not in record.lease.proven_process_ids:
+            process_ids = (*record.lease.proven_process_ids, process_id)[-MAX_PROVEN_PROCESS_COUNT:]
+            await self._repository.replace_lease(
+                record, replace(record.lease, proven_process_ids=process_ids)
             )
-
-    def _is_proof_sufficient(self, lease: Lease, highest_token: int, incarnations: Iterable[str]) -> bool:
-        """A paused process with another marker may hold a lease that the backup lacks (lease invariant 7).
-
-        So the agent must continue the backup's processes, or have had a later lease, or have a fence.
-        """
-        topology = self._get_topology()
-        loop = topology.loops.get(lease.sender) if topology else None
-        return (
-            bool(loop and loop.fenced_actuator)
-            or highest_token > lease.backup_token
-            or set() < set(lease.backup_process_ids) <= set(map(compute_process_id, incarnations))
-        )
 
     async def _repair_incident(self, name: str) -> None:
         """Copy the lease record again. It exists as long as its lease is open or its round is unfinished."""
@@ -195,6 +235,8 @@ class Quarantines(Observable[[str]]):
             key: Put(key, RECORD_CODEC.encode(record)) if record else Delete(key),
             INCIDENT_VERSION_KEY: Put(INCIDENT_VERSION_KEY, b""),
         }
+        if key == UNCONFIRMED_RESTORE_KEY:
+            operations[key] = Put(key, b"")
         await self._store.commit([compare], list(operations.values()))
 
     async def _close_lease(self, record: LeaseRecord, *extra_puts: Put) -> None:
@@ -231,6 +273,7 @@ class Quarantines(Observable[[str]]):
             lease.void_reason or VoidReason.LEASE_EXPIRED,
             lease.expires_at,
             max(0.0, self._clock.get_time() - lease.expires_at),
+            classify_restore_proof(lease) if is_restore_lease(lease) else None,
         )
 
     def log_alert(self, record: LeaseRecord) -> None:
@@ -245,9 +288,6 @@ class Quarantines(Observable[[str]]):
         )
 
     def _apply_change(self, name: str, old_record: LeaseRecord | None, record: LeaseRecord | None) -> None:
-        for change, item in ((-1, old_record), (1, record)):
-            if item and item.lease.state is LeaseState.QUARANTINED and is_restore_lease(item.lease):
-                self.restore_count += change
         if old_record:
             for lock in old_record.lease.locks:
                 del self._incidents_by_lock[lock][name]
@@ -261,3 +301,6 @@ class Quarantines(Observable[[str]]):
                 self._quarantined_by_sender.setdefault(record.lease.sender, {})[name] = record
         if changed_record := record or old_record:
             self._notify_listeners(changed_record.lease.sender)
+        elif name == _UNCONFIRMED_RESTORE_NAME and (topology := self._get_topology()):
+            for loop_id in topology.loops:
+                self._notify_listeners(loop_id)

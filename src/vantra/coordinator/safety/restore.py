@@ -1,11 +1,12 @@
 """Prepares a store that was loaded from a backup."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
 from vantra.coordinator.membership import election
 from vantra.coordinator.safety.incarnations import load_process_ids
+from vantra.fleet.model import Fleet
 from vantra.fleet.topology import Topology
 from vantra.leasing.rules import expire_lease, is_open
 from vantra.leasing.tokens import Epoch, create_epoch
@@ -16,8 +17,10 @@ from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Stor
 from vantra.store.leases import (
     INCIDENT_PREFIX,
     LEASE_PREFIX,
+    MAX_INCIDENT_BATCH_SIZE,
     RECORD_CODEC,
     RESTORE_ROUND_ID,
+    UNCONFIRMED_RESTORE_KEY,
     LeaseRecord,
     LeaseRepository,
     format_restore_id,
@@ -27,10 +30,9 @@ from vantra.store.rounds import RoundRepository
 
 
 async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
-    """Start a token epoch in which every sender is quarantined until it proves that it is neutral.
+    """Start a token epoch with every sender quarantined. No lease is granted until an operator confirms it.
 
     A lease that was open in the backup also stays quarantined, because only its own holder can prove it.
-    The holder of a later lease is unknown, so `accept_restore_proof` decides whose proof counts.
     No coordinator may run until this returns. If it is interrupted, it must be called again.
     Raises `ValueError` if `unix_time` is earlier than the backup.
     """
@@ -49,25 +51,28 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     prefixes = (election.NODE_PREFIX, election.PRESENCE_PREFIX)
     await store.commit([], [*operations, *(Delete(prefix, is_prefix=True) for prefix in prefixes)])
     await _quarantine_open_leases(store, epoch)
+    await store.commit([], [Put(UNCONFIRMED_RESTORE_KEY, b"")])
 
     fleets = FleetRepository(store)
     head, _ = await fleets.load_head()
-    if head.version:
-        topology = Topology((await fleets.load_version(head.version)).fleet)
-        await _quarantine_senders(store, topology, epoch, unix_time, max(highest_token, 0))
-        await _exhaust_daily_pushes(store, topology, service_time)
+    topology = Topology((await fleets.load_version(head.version)).fleet if head.version else Fleet((), ()))
+    template = build_restore_lease(epoch.id, unix_time, max(highest_token, 0))
+    await quarantine_senders(store, topology, template, await load_process_ids(store))
+    await _exhaust_daily_pushes(store, topology, service_time)
     return epoch
 
 
 async def _exhaust_daily_pushes(store: Store, topology: Topology, service_time: float) -> None:
-    """The ledger lacks the pulses after the backup, and an agent may lose its own count at any time."""
+    """The ledger lacks the pulses after the backup, and an agent may lose its own count at any time.
+
+    The entry's time also binds the loops that get a daily limit, or a higher one, from a later fleet version.
+    """
     loops = {
         loop.id: LoopUsage(service_time, 0.0, loop.max_pushes_per_day)
         for loop in topology.loops.values()
         if loop.max_pushes_per_day
     }
-    if loops:
-        await RoundRepository(store).finish_round(RoundUsage(RESTORE_ROUND_ID, 0, service_time, loops=loops))
+    await RoundRepository(store).finish_round(RoundUsage(RESTORE_ROUND_ID, 0, service_time, loops=loops))
 
 
 async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
@@ -82,7 +87,9 @@ async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
         )
     for record in await repository.read_records(sorted(open_ids)):
         # A backup has no revisions, so a token may be unknown. A fence at `epoch.id` refuses each old one.
-        await repository.replace_lease(record, replace(expire_lease(record.lease), token=epoch.id))
+        await repository.replace_lease(
+            record, replace(expire_lease(record.lease), token=epoch.id, proven_process_ids=())
+        )
 
 
 async def _load_restore_quarantine_ids(store: Store) -> set[str]:
@@ -96,25 +103,46 @@ async def _commit_in_batches(store: Store, operations: Sequence[Put | Delete]) -
         await store.commit([], operations[start : start + MAX_TRANSACTION_OPERATIONS])
 
 
-async def _quarantine_senders(
-    store: Store, topology: Topology, epoch: Epoch, unix_time: float, backup_token: int
+async def quarantine_senders(
+    store: Store, topology: Topology, template: Lease | None, process_ids: Mapping[str, tuple[int, ...]]
 ) -> None:
-    """An open quarantine of an earlier restore keeps the proof that it needs."""
-    process_ids, puts = await load_process_ids(store), []
-    quarantined_ids = await _load_restore_quarantine_ids(store)
-    for loop in topology.loops.values():
-        if loop.parameters and format_restore_id(loop.id) not in quarantined_ids:
-            lease = Lease(
-                format_restore_id(loop.id),
-                loop.id,
-                LeaseState.QUARANTINED,
-                token=epoch.id,
-                locks=tuple(topology.list_locks(loop.id)),
-                expires_at=unix_time,
-                void_reason=VoidReason.RESTORED,
-                backup_process_ids=process_ids.get(loop.id, ()),
-                backup_token=backup_token,
-            )
-            value = RECORD_CODEC.encode(LeaseRecord(lease, tuple(range(loop.probe_count))))
-            puts += [Put(prefix + lease.experiment_id, value) for prefix in (LEASE_PREFIX, INCIDENT_PREFIX)]
-    await _commit_in_batches(store, puts)
+    """Extend the restore's open quarantines to their loops' locks in `topology`.
+
+    With `template`, each sender that has had none gets one.
+    """
+    repository = LeaseRepository(store)
+    senders = [loop for loop in topology.loops.values() if loop.parameters]
+    for start in range(0, len(senders), MAX_INCIDENT_BATCH_SIZE):
+        loops = {format_restore_id(x.id): x for x in senders[start : start + MAX_INCIDENT_BATCH_SIZE]}
+        while True:
+            records = {x.lease.experiment_id: x for x in await repository.read_records(list(loops))}
+            changes = []
+            for name, loop in loops.items():
+                locks, record = topology.list_locks(loop.id), records.get(name)
+                if record is None and template:
+                    lease = replace(
+                        template,
+                        experiment_id=name,
+                        sender=loop.id,
+                        locks=tuple(locks),
+                        backup_process_ids=process_ids.get(loop.id, ()),
+                    )
+                    changes.append(LeaseRecord(lease, tuple(range(loop.probe_count))))
+                elif record and is_open(record.lease) and not set(locks) <= set(record.lease.locks):
+                    lease = replace(record.lease, locks=tuple(sorted({*locks, *record.lease.locks})))
+                    changes.append(replace(record, lease=lease))
+            if await repository.save_restore_records(changes):
+                break
+
+
+def build_restore_lease(epoch_id: int, since: float, backup_token: int) -> Lease:
+    """Return the `template` of `quarantine_senders`."""
+    return Lease(
+        "",
+        "",
+        LeaseState.QUARANTINED,
+        token=epoch_id,
+        expires_at=since,
+        void_reason=VoidReason.RESTORED,
+        backup_token=backup_token,
+    )

@@ -224,11 +224,11 @@ class Session:
                 )
                 if any(math.isnan(time) for pulse in message.pulses for time in astuple(pulse)):
                     raise InvalidMessageError("the times of pulses must not be NaN")
-            case messages.NeutralProven(epoch, highest_token, incarnations):
+            case messages.NeutralProven(epoch, highest_token):
                 self._start_request(
                     (messages.NeutralProven, epoch),
                     lambda: services.quarantines.accept_restore_proof(
-                        loop_id, epoch, highest_token, (*incarnations, incarnation)
+                        loop_id, epoch, highest_token, incarnation
                     ),
                     None,
                 )

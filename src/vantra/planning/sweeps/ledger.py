@@ -1,5 +1,6 @@
 """What each loop has spent and how its rounds failed: a fold over the usage of finished rounds."""
 
+import math
 from array import array
 from collections import Counter
 from collections.abc import Collection, Mapping
@@ -153,6 +154,7 @@ class SweepLedger:
         self.accounts: dict[str, SweepAccount] = {}
         self.round_ids: set[int] = set()
         self.totals = SweepProgress()
+        self.restored_at = -math.inf  # The pulses before this time are unknown.
         self._unavailable_loops: set[str] = set()
         # By loop id, a flat sequence of (end, held seconds, pulse count).
         self._holds: dict[str, array[float]] = {}
@@ -162,6 +164,8 @@ class SweepLedger:
         if usage.round_id in self.round_ids:
             return
         self.round_ids.add(usage.round_id)
+        if not usage.round_id:  # Only a restore saves this id.
+            self.restored_at = usage.finished_at
         for loop_id, loop_usage in usage.loops.items():
             if loop_usage.held_seconds or loop_usage.pulse_count:
                 holds = self._holds.get(loop_id) or self._holds.setdefault(loop_id, array("d"))

@@ -216,6 +216,8 @@ class SweepRules:
             candidates.append((limit.max_pulse_count - account.pulse_count, condition))
         if loop.max_pushes_per_day is not None:
             used = int(sum(count for _, _, count in self._ledger.list_holds(loop.id, now - DAY_SECONDS)))
+            if now - DAY_SECONDS < self._ledger.restored_at:
+                used = max(used, loop.max_pushes_per_day)
             condition = BlockingCondition(
                 UndecidedReason.PUSH_LIMIT, affects_holds=False, has_timeout=not used
             )

@@ -203,6 +203,7 @@ class ScheduleInjector:
             raise
         self._restore_unix_time = max(self._restore_unix_time, unix_time)
         self._history.restore_indexes.add(len(self._history.map_reads))
+        self._event_loop.root.start_service(self.tuner_faults.confirm_restore())
 
     async def _run_emergency_stop(self, fault: Fault, node: NodeHost) -> None:
         """Stop the fleet, or one resource if `severity` is negative; follow the status; clear the stop."""

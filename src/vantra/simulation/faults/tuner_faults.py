@@ -5,6 +5,7 @@ import math
 import random
 
 from vantra.coordinator.node import Coordinator
+from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.faults.history import History
 from vantra.simulation.faults.schedule import Fault, Kind
 from vantra.simulation.run_record import FaultRow
@@ -14,6 +15,7 @@ from vantra.simulation.virtual.loop_host import LoopHost
 
 CONNECTION_SECONDS = 0.2  # A healthy agent connects within this time.
 TERMINATION_GRACE_SECONDS = 30.0
+CONFIRMATION_INTERVAL_SECONDS = 20.0
 MAX_WRITE_INTERVAL_SECONDS = 120.0
 MIN_WRITE_INTERVAL_SECONDS = 0.1
 
@@ -24,17 +26,39 @@ class TunerFaults:
         self._history = history
         self._rng = random.Random(f"{seed}/tuner faults")
         self._loops_with_lost_state: set[str] = set()
+        self._duplicate_count = 0
 
     async def run_fault(self, fault: Fault, loop_id: str) -> None:
         host = self._deployment.loops[loop_id]
         if fault.kind is Kind.DUPLICATE_PROCESS:
+            self._duplicate_count += 1
             await self._run_duplicate(fault, host)
+            self._duplicate_count -= 1
         elif fault.kind is Kind.STATE_LOSS:
             self._destroy_host(host)
             await asyncio.sleep(fault.duration_seconds)
             self._deployment.register_loop_host(self._start_replacement(host))
         else:
             await self._run_second_writer(fault, host)
+
+    async def confirm_restore(self) -> None:
+        """Act as the operator until the restore's quarantines end, whenever each loop has one process."""
+
+        async def confirm(node: Coordinator) -> bool:
+            if self._duplicate_count:
+                return False
+            try:
+                quarantines = await node.restores.confirm_restore(
+                    node.fleets.version, "simulation", "each loop has one process", include_restarted=True
+                )
+            except ConflictError:
+                return False
+            except LookupError:  # An earlier attempt has released the last loop.
+                return True
+            return not any(quarantine.restore_proof for quarantine in quarantines)
+
+        while not await self._deployment.retry_request(confirm):
+            await asyncio.sleep(CONFIRMATION_INTERVAL_SECONDS)
 
     async def release_quarantines(self, node: Coordinator) -> None:
         """Act as the operator for the leases that no process can release. Call it after the last fault."""

@@ -161,6 +161,11 @@ function createSweepCard(status) {
           "danger",
           "The store is full, so no experiment starts and no result is saved. Raise etcd's quota or free disk space.",
         ),
+      status.is_restore_unconfirmed &&
+        createNotice(
+          "danger",
+          "No experiment starts until an operator confirms the restore with “vantra quarantine confirm-restore”.",
+        ),
       sweep && createSweepNotices(status),
     ),
     waits.length > 0 && createNotice("info", `Open pairs are waiting: ${waits.join(", ")}.`),
