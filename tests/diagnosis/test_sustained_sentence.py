@@ -13,7 +13,6 @@ from tests.web.browser import CHROMIUM_PATH, open_browser_page, open_route, star
 from vantra.protocol.diagnoses import SustainedCheck
 
 
-@pytest.mark.xfail(strict=True, reason="U5")
 @pytest.mark.skipif(CHROMIUM_PATH is None, reason="no chromium on PATH")
 async def test_sentence_names_the_end_that_was_sustained(server):
     record, _ = await server.coordinator.diagnoses.repository.load_diagnosis("sender")

@@ -1,5 +1,7 @@
 """A page that stays open acts on what it shows, and says when that is out of date."""
 
+import re
+
 import pytest
 from playwright.async_api import expect
 
@@ -8,7 +10,6 @@ from tests.web.seeded_map import save_sweep
 from vantra.protocol.verdicts import UndecidedReason
 
 
-@pytest.mark.xfail(strict=True, reason="U1")
 async def test_retest_measures_the_pairs_that_the_page_shows(server, page):
     await start_session(page, server)
     await open_route(page, server, "undecided")
@@ -20,7 +21,6 @@ async def test_retest_measures_the_pairs_that_the_page_shows(server, page):
     assert (await server.coordinator.sweeps.get_sweep(3)).scope.pairs == (("fan", "chiller"),)
 
 
-@pytest.mark.xfail(strict=True, reason="U4")
 @pytest.mark.parametrize(
     ("route", "path"), [("harms", "harms"), ("limits", "harms"), ("undecided", "suspects")]
 )
@@ -29,17 +29,14 @@ async def test_page_announces_new_rows_without_a_sweep_boundary(server, page, ro
         body = await (await request.fetch()).json()
         await request.fulfill(json=body | {"total_count": 99, "unmeasured_counts": {"not_diagnosed": 99}})
 
-    await page.clock.install()
     await start_session(page, server)
     await open_route(page, server, route)
-    await expect(page.get_by_role("button", name="Filter")).to_be_visible()
-    await page.route(f"**/v1/{path}?*", change_response)
-    await page.clock.fast_forward(20_000)
+    await expect(page.get_by_role("heading", level=1)).not_to_have_text("Harmful couplings")
+    await page.route(re.compile(f"/v1/{path}"), change_response)
     await expect(page.get_by_role("main")).to_contain_text("The map has changed.")
     await page.unroute_all(behavior="ignoreErrors")
 
 
-@pytest.mark.xfail(strict=True, reason="U4")
 async def test_ages_advance(server, page):
     async def advance_time(request):
         status = await (await request.fetch()).json()

@@ -1,5 +1,6 @@
 // Verdicts and pair statuses in plain terms.
 
+import { createElement, patchChildren } from "./dom.js";
 import { formatChange, formatDuration, formatPercentChange, formatQuantity, formatTime } from "./format.js";
 import { liveStatus } from "./live_status.js";
 
@@ -118,6 +119,14 @@ export function describePair({ sender, receiver, status, verdict }, resource) {
 export function describeAge(serviceTime) {
   const now = liveStatus.status?.time;
   return now === undefined ? formatTime(serviceTime) : `${formatDuration(now - serviceTime)} ago`;
+}
+
+/** Return an age that `updateAges` keeps current. */
+export const createAge = (serviceTime) => createElement("span", { "data-time": serviceTime }, describeAge(serviceTime));
+
+export function updateAges() {
+  for (const element of document.querySelectorAll("[data-time]"))
+    patchChildren(element, describeAge(Number(element.dataset.time)));
 }
 
 export function listCaveats(verdict) {

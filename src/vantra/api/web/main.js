@@ -5,8 +5,9 @@ import { createNotice } from "./components/elements.js";
 import { createOutageNotice, renderErrorPage } from "./components/errors.js";
 import { mountHeader, updateHeader } from "./components/header.js";
 import { loadArchiveNotice } from "./components/sweep_selector.js";
+import { updateAges } from "./descriptions.js";
 import { createElement, setChildren } from "./dom.js";
-import { pollLiveStatus, refreshLiveStatus, watchRecovery } from "./live_status.js";
+import { pollLiveStatus, refreshLiveStatus, watchLiveStatus, watchRecovery } from "./live_status.js";
 import { renderChangesPage } from "./pages/changes.js";
 import { renderCouplingsPage } from "./pages/couplings.js";
 import { renderHarmsPage } from "./pages/harms.js";
@@ -121,6 +122,7 @@ async function startSession() {
   setChildren(main, createElement("p.muted", {}, "Loading…"));
   await refreshLiveStatus();
   pollLiveStatus();
+  watchLiveStatus(updateAges);
   await renderCurrentPage();
 }
 

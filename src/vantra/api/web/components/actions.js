@@ -96,14 +96,19 @@ export function createSweepButton(actionName, sweepId) {
   );
 }
 
-/** `loadScope` gives the pairs of a retest, or nothing for a full sweep. */
-const createMeasurementButton = (label, description, path, loadScope) =>
-  createActionButton({
+/** `loadScope` gives the pairs of a retest, or nothing for a full sweep. A dialog starts what it has priced. */
+function createMeasurementButton(label, description, path, loadScope) {
+  let scope;
+  return createActionButton({
     label,
     description,
-    createFields: () => createSweepFields(loadScope),
-    sendRequest: async (values) => postJson(path, { ...(await loadScope()), ...parseSweepFields(values) }),
+    createFields() {
+      scope = loadScope();
+      return createSweepFields(() => scope);
+    },
+    sendRequest: async (values) => postJson(path, { ...(await scope), ...parseSweepFields(values) }),
   });
+}
 
 export const createStartButton = () =>
   createMeasurementButton(
@@ -116,7 +121,8 @@ export const createStartButton = () =>
 export const createRetestButton = (label, loadScope) =>
   createMeasurementButton(
     label,
-    "The senders will push, and the loops that share their resources will hold, until each pair is measured again.",
+    "The senders will push, and the loops that share their resources will hold, until each pair is measured again. " +
+      "The evidence that these pairs have collected so far is discarded.",
     "sweeps/retest",
     loadScope,
   );

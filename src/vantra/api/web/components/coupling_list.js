@@ -3,7 +3,7 @@
 import {
   classifyCoupling,
   classifyEffect,
-  describeAge,
+  createAge,
   describeEffect,
   formatEffectSize,
   listCaveats,
@@ -83,7 +83,7 @@ function createCouplingItem(verdict, rank) {
       "owned by ",
       joinNodes(owners.map((owner) => createLink("couplings", { owner }, owner))),
     ],
-    `measured ${describeAge(verdict.decided_at)}`,
+    ["measured ", createAge(verdict.decided_at)],
   ];
   return createElement(
     "li.coupling",

@@ -3,12 +3,38 @@
 import { getJson } from "../api.js";
 import { createElement, patchChildren, setChildren } from "../dom.js";
 import { formatCount, formatPlural } from "../format.js";
-import { liveStatus, watchMapChanges } from "../live_status.js";
+import { liveStatus, watchLiveStatus, watchMapChanges } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 import { createButton, createLink, createNotice, joinNodes } from "./elements.js";
 
 // A page waits this long for the count. On a large fleet, the notice appears later.
 const COUNT_WAIT_MILLISECONDS = 500;
+const CHANGE_CHECK_MILLISECONDS = 10_000;
+// These fields change although the result is the same.
+const VOLATILE_FIELDS = new Set(["revision", "next_cursor", "updated_at"]);
+
+const offerReload = (container) =>
+  patchChildren(container, createNotice("info", "The map has changed. ", createButton("Refresh list", reloadPage)));
+
+/** Return a notice that appears once a response of `paths` changes. Await it before the page's own requests. */
+export async function loadChangeNotice(paths, parameters, signal) {
+  const container = createElement("div.stack.map-notices");
+  const encodeResponses = () =>
+    Promise.all(paths.map((path) => getJson(path, parameters))).then(
+      (responses) => JSON.stringify(responses, (name, value) => (VOLATILE_FIELDS.has(name) ? undefined : value)),
+      () => null, // The page or the header reports the error.
+    );
+  const initialText = await encodeResponses();
+  let checkTime = performance.now() + CHANGE_CHECK_MILLISECONDS;
+  watchLiveStatus(async () => {
+    if (performance.now() < checkTime) return;
+    checkTime = Infinity;
+    const text = await encodeResponses();
+    if (text === null || text === initialText) checkTime = performance.now() + CHANGE_CHECK_MILLISECONDS;
+    else offerReload(container);
+  }, signal);
+  return container;
+}
 
 function createCoverageNotice(coverage, { loop, resource }) {
   const cancelledCount = coverage.undecided_reasons.sweep_cancelled ?? 0;
@@ -51,12 +77,7 @@ export async function loadMapNotices(selection, signal) {
     {},
     createNotice("neutral", "Counting the pairs without a verdict…"),
   );
-  const offerReload = () =>
-    patchChildren(
-      updateNotice,
-      createNotice("info", "The map has changed. ", createButton("Refresh list", reloadPage)),
-    );
-  if (!selection.sweep) watchMapChanges(offerReload, signal);
+  if (!selection.sweep) watchMapChanges(() => offerReload(updateNotice), signal);
   const counting = getJson("coverage", selection)
     .then(
       (coverage) => createCoverageNotice(coverage, selection),

@@ -1,7 +1,7 @@
 // A pair's diagnosis, and the button that starts one.
 
 import { getJson, postJson } from "../api.js";
-import { describeAge } from "../descriptions.js";
+import { createAge } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
 import { formatChange, formatNumber, formatPlural, formatQuantity, formatValues } from "../format.js";
 import { watchLiveStatus } from "../live_status.js";
@@ -9,7 +9,7 @@ import { reloadPage } from "../routes.js";
 import { createActionButton } from "./actions.js";
 import { createCard, createErrorMessage, createLink, createNotice, createTable, joinNodes } from "./elements.js";
 import { createHarmTable, describeChannel, formatShare } from "./harms.js";
-import { createIncompleteNotices, describeLimit, describeSustainedPush, formatPushLength } from "./limits.js";
+import { createIncompleteNotices, describeLimit, describeSustainedPushes, formatPushLength } from "./limits.js";
 import { INTERVAL_STANDARD_ERRORS, createResponsePlot } from "./response_plot.js";
 
 const SHAPE_DESCRIPTIONS = {
@@ -164,8 +164,9 @@ export async function loadDiagnosisCard(sender, receiver, signal) {
     createElement(
       "p.muted",
       {},
-      `Measured ${describeAge(diagnosis.decided_at)}, in sweep ${diagnosis.sweep_id}. `,
-      `${describeSustainedPush(view.sustained_seconds)} Limits are never applied automatically.`,
+      ["Measured ", createAge(diagnosis.decided_at), `, in sweep ${diagnosis.sweep_id}. `],
+      [...new Set(diagnosis.limits.map((limit) => `${describeSustainedPushes(limit, diagnosis.channels)} `))],
+      "Limits are never applied automatically.",
     ),
     diagnosis.limits.length > 0 && createLimitTable(diagnosis.limits),
     channels.map((channel) => [

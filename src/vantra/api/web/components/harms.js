@@ -1,6 +1,6 @@
 // The harm in ordinary operation, and the harmful couplings for which it is unknown.
 
-import { describeAge, describePath } from "../descriptions.js";
+import { createAge, describePath } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { formatCount, formatPlural, formatQuantity } from "../format.js";
 import { updateParameters } from "../routes.js";
@@ -70,7 +70,7 @@ function createHarmRow(harm) {
     (isPartial ? "at least " : "") + formatQuantity(harm.mean_harm, harm.unit),
     formatQuantity(harm.tolerance, harm.unit),
     joinNodes([lowerShare + formatShare(harm.harmful_share), ...badges], " "),
-    describeAge(harm.updated_at),
+    createAge(harm.updated_at),
   ];
 }
 

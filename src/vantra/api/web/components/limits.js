@@ -1,7 +1,7 @@
 // A recommended limit in words, and why it may not protect every receiver.
 
 import { createElement } from "../dom.js";
-import { formatCount, formatDuration } from "../format.js";
+import { formatCount, formatDuration, formatValues } from "../format.js";
 import { session } from "../session.js";
 import { createLink, createLoopLink, createNotice, createPairLink, joinNodes } from "./elements.js";
 
@@ -16,10 +16,17 @@ const INCOMPLETE_CAUSES = {
 
 export const formatPushLength = (seconds) => (seconds < 10 ? `${formatCount(seconds)} s` : formatDuration(seconds));
 
-export const describeSustainedPush = (seconds) =>
-  seconds
-    ? `A push at the limits was sustained for ${formatPushLength(seconds)}.`
-    : "No push at the limits was sustained.";
+/** Name the last sustained push on each side of `limit`, or say that there was none. */
+export function describeSustainedPushes({ parameter, neutral, low, high }, channels) {
+  const checks = channels.flatMap((channel) => channel.sustained_checks);
+  const describeEnd = (end) => {
+    const check = checks.findLast(({ values }) => (values[parameter] - neutral) * (end - neutral) > 0);
+    return check
+      ? `A push to ${formatValues(check.values)} was sustained for ${formatPushLength(check.seconds)}.`
+      : `No push of ${parameter} toward ${end} was sustained.`;
+  };
+  return [low, high].filter((end) => end !== neutral).map(describeEnd).join(" ");
+}
 
 /** Return the sentence that says what to change, or null if the range is not narrowed. */
 export function describeLimit(limit) {

@@ -74,8 +74,8 @@ function createPaginator(list, extendList, renderItems, parameterName) {
   );
 }
 
-export async function loadPaginatedList(path, parameters, renderItems, parameterName = "page") {
-  const list = {};
+/** `list` receives the displayed snapshot, which `loadItems` can extend. */
+export async function loadPaginatedList(path, parameters, renderItems, parameterName = "page", list = {}) {
   const extendList = (itemCount) => loadItems(path, parameters, itemCount, list);
   await extendList(Math.min(getPageNumber(parameterName), MAX_LINKED_PAGE_NUMBER) * PAGE_SIZE);
   return createPaginator(list, extendList, renderItems, parameterName);

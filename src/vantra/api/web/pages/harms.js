@@ -1,6 +1,7 @@
 // The harmful couplings, ranked by their harm in ordinary operation, and those for which it is unknown.
 
 import { getJson } from "../api.js";
+import { loadChangeNotice } from "../components/coverage.js";
 import { createDiagnosisButton } from "../components/diagnosis.js";
 import {
   createCard,
@@ -50,6 +51,7 @@ export async function renderHarmsPage(parameters, signal) {
       createLoopFilter(parameters),
       createDiagnosisButton("Diagnose harmful couplings", { is_incremental: true }),
     ),
+    await loadChangeNotice(["harms"], { loop }, signal),
     await (show === "unmeasured" ? loadUnmeasuredPairs(loop) : loadRanking(loop)).catch(handleFilterError),
   ];
 }

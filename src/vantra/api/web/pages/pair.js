@@ -16,7 +16,7 @@ import { createEdgesPlot, createTrainPlots } from "../components/evidence_plot.j
 import { createStatusBadge } from "../components/pair_table.js";
 import { createEstimateNotice } from "../components/suspects.js";
 import { createBoundsTable, createEffectsCard, createScopeCard } from "../components/verdict_tables.js";
-import { describeAge, describePair, describePush } from "../descriptions.js";
+import { createAge, describePair, describePush } from "../descriptions.js";
 import { createElement } from "../dom.js";
 import { capitalizeText, formatChange, formatNumber, formatQuantity, formatTime } from "../format.js";
 import { liveStatus, watchMapChanges, watchSweepBoundaries } from "../live_status.js";
@@ -88,7 +88,7 @@ function createMeasurements(verdict) {
     verdict.p_value !== null && ["p-value of the randomization test", formatNumber(verdict.p_value)],
     [
       "Measured",
-      `${describeAge(verdict.decided_at)}, in sweep ${verdict.sweep_id} (${formatTime(verdict.decided_at)})`,
+      [createAge(verdict.decided_at), `, in sweep ${verdict.sweep_id} (${formatTime(verdict.decided_at)})`],
     ],
     ["Fencing tokens", verdict.tokens.join(", ")],
     ["Verdict version", verdict.version],

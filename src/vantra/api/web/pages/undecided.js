@@ -2,6 +2,7 @@
 
 import { getJson } from "../api.js";
 import { createRetestButton } from "../components/actions.js";
+import { loadChangeNotice } from "../components/coverage.js";
 import {
   createCard,
   createEmptyMessage,
@@ -44,19 +45,21 @@ function createFilters(parameters) {
   );
 }
 
-function createSelectionRetestButton(query, pairCount) {
+/** The retest continues the displayed `snapshot`, so it has no pair that became undecided later. */
+function createSelectionRetestButton(query, snapshot, pairCount) {
   const label = `Retest ${pairCount > MAX_RETEST_PAIRS ? "the first " : ""}${formatPlural(Math.min(pairCount, MAX_RETEST_PAIRS), "pair")}`;
   return createRetestButton(label, async () => {
-    const { items } = await loadItems("pairs", query, Math.min(pairCount, MAX_RETEST_PAIRS));
-    return { pairs: items.map(({ sender, receiver }) => [sender, receiver]) };
+    const { items } = await loadItems("pairs", query, MAX_RETEST_PAIRS, { ...snapshot });
+    return { pairs: items.slice(0, MAX_RETEST_PAIRS).map(({ sender, receiver }) => [sender, receiver]) };
   });
 }
 
 async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
   const query = { status: "undecided", sweep, loop, resource, reason };
+  const snapshot = {};
   const [coverage, list, suspects] = await Promise.all([
     getJson("coverage", { sweep, loop, resource }),
-    loadPaginatedList("pairs", query, createPairTable),
+    loadPaginatedList("pairs", query, createPairTable, "page", snapshot),
     !sweep && loadSuspects({ loop, resource }),
   ]);
   const pairCount = reason ? (coverage.undecided_reasons[reason] ?? 0) : coverage.undecided_count;
@@ -85,7 +88,7 @@ async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
           `Undecided: ${formatCount(pairCount)} of ${formatPlural(coverage.pair_count, "pair")}.`,
           pendingText,
         ),
-        !sweep && createSelectionRetestButton(query, pairCount),
+        !sweep && createSelectionRetestButton(query, snapshot, snapshot.total_count ?? pairCount),
       ),
       createTable(["Reason", "Pairs", "What would help"], rows),
     ),
@@ -94,13 +97,15 @@ async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
 }
 
 export async function renderUndecidedPage(parameters, signal) {
-  if (!parameters.sweep) watchSweepBoundaries(reloadPage, signal);
+  const { sweep, loop, resource } = parameters;
+  if (!sweep) watchSweepBoundaries(reloadPage, signal);
   return [
     createPageHeading(
       "Undecided pairs",
       "These pairs may or may not be coupled. Remove the cause, then retest them.",
       createFilters(parameters),
     ),
+    !sweep && (await loadChangeNotice(["coverage", "suspects"], { loop, resource }, signal)),
     await loadUndecidedPairs(parameters).catch(handleFilterError),
   ];
 }
