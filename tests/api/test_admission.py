@@ -87,6 +87,43 @@ async def test_read_limit_falls_while_grants_are_slow_and_recovers():
         task.cancel()
 
 
+@pytest.mark.xfail(strict=True, reason="K14")
+@use_virtual_time
+async def test_read_limit_is_restored_when_a_burst_has_ended():
+    control, limits = ReadAdmission(), []
+    task = asyncio.create_task(control.run())
+    reads = asyncio.gather(
+        *(control.share_read(Priority.READ, str(x), lambda: asyncio.sleep(0.1)) for x in range(30))
+    )
+    for _ in range(200):
+        control.record_latency(LEASE_GRANT, 0.2)
+        limits.append(await asyncio.sleep(0.01, control.read_limit))
+    await reads
+    task.cancel()
+    assert (min(limits), limits[-1]) == (admission.MIN_READ_COUNT, admission.INITIAL_READ_COUNT)
+
+
+@pytest.mark.xfail(strict=True, reason="shared_read_is_refused_early")
+@use_virtual_time
+async def test_read_that_joins_another_waits_its_own_time(monkeypatch):
+    monkeypatch.setattr(admission, "LONG_QUEUE_LENGTH", 0)
+    control, get_time = ReadAdmission(), asyncio.get_running_loop().time
+    control.read_limit = 1
+
+    async def read_later(delay_seconds):
+        await asyncio.sleep(delay_seconds)
+        start_time = get_time()
+        try:
+            return await control.share_read(Priority.READ, "url", lambda: asyncio.sleep(0, b"map"))
+        except ApiError as error:
+            return error.status, round(get_time() - start_time, 3)
+
+    async with control.admit_request(Priority.READ):
+        reads = asyncio.gather(*map(read_later, (0, 0.03, 0.39)))
+        await asyncio.sleep(0.45)
+    assert await reads == [(429, 0.4), (429, 0.4), b"map"]
+
+
 @use_virtual_time
 async def test_operator_is_admitted_before_waiting_readers():
     control, admitted = ReadAdmission(), []

@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 import struct
 import sys
-from socket import SOL_SOCKET
+from socket import SOL_SOCKET, create_server
 
 import aiohttp
 import pytest
@@ -205,3 +205,15 @@ async def test_node_resets_only_the_connection_on_which_it_receives_nothing(serv
         await healthy.ping(b"payload")
         while (frame := await healthy.receive(10)).data != b"payload":
             assert frame.type is aiohttp.WSMsgType.PONG
+
+
+@pytest.mark.xfail(strict=True, reason="client_hangs_on_upload")
+async def test_upload_to_a_paused_node_has_an_unknown_outcome():
+    with create_server(("127.0.0.1", 0)) as listener:  # Only the kernel accepts the connection.
+        async with (
+            asyncio.timeout(30),
+            ApiClient(format_url(listener), "credential", timeout_seconds=0.5) as client,
+        ):
+            with pytest.raises(ApiError) as failure:
+                await client.put("/v1/fleet", bytes(64 * 1024**2))
+    assert failure.value.code == "unknown_outcome"

@@ -1,13 +1,15 @@
 """Nodes exchange evidence through their API ports."""
 
 import random
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
 
-from tests.api.harness import create_headers, serve_api
+from tests.api.harness import create_headers, serve_api, wait_until
 from tests.api.sample_map import FLEET
 from vantra.api.credentials import Role
+from vantra.api.errors import ApiError
 from vantra.api.peer_client import PEER_PATH
 from vantra.api.server import ITEM_STORE_FILE
 from vantra.detection.receiver import open_pairs
@@ -41,3 +43,22 @@ async def test_invalid_peer_request_names_its_method(http, method, status):
     async with http.post(PEER_PATH, **options) as response:
         assert response.status == status
         assert method in (await response.json())["message"]
+
+
+@pytest.mark.xfail(strict=True, reason="ready_before_evidence_repair")
+async def test_node_with_an_empty_disk_is_ready_only_with_its_evidence(empty_server, store, tmp_path):
+    await empty_server.operator.put("/v1/fleet", FLEET)
+    topology, receivers = empty_server.coordinator.fleets.topology, empty_server.coordinator.receivers
+    for name in topology.loops:
+        await receivers.save_receiver(
+            await receivers.load_receiver(name), open_pairs(topology, name, None, 1), None
+        )
+
+    async def is_ready():
+        with suppress(ApiError):
+            return await server.operator.get("/readyz")
+
+    options = {"node_name": "node-1", "peer_names": ("node-0",), "peer_urls": (empty_server.url,)}
+    async with serve_api(tmp_path / "node-1", store, wait_for_ready=False, **options) as server:
+        await wait_until(is_ready)
+        assert len(ItemStore(tmp_path / "node-1" / ITEM_STORE_FILE).list_records()) == len(topology.loops)

@@ -7,7 +7,7 @@ from aiohttp.test_utils import RawTestServer
 from vantra.cluster.config import ClusterConfig, ExternalEtcd
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import check_member_versions
-from vantra.cluster.etcd.binary import EtcdNotFoundError, locate_etcd
+from vantra.cluster.etcd.binary import EtcdNotFoundError, is_supported_version, locate_etcd
 from vantra.cluster.initialization import initialize_cluster, parse_addresses
 
 
@@ -55,3 +55,8 @@ async def test_external_member_of_such_a_version_is_refused(tmp_path):
         cluster = ClusterConfig(id="a", nodes=parse_addresses(["localhost"], 7400), external_etcd=external)
         with pytest.raises(ClusterError, match=r"unsupported version 3\.5\.2"):
             await check_member_versions(initialize_cluster(tmp_path, cluster)[0])
+
+
+@pytest.mark.xfail(strict=True, reason="K17")
+def test_version_without_the_repair_of_a_torn_log_is_refused():
+    assert [is_supported_version((3, 5, patch)) for patch in (6, 7)] == [False, True]

@@ -100,6 +100,19 @@ def test_damaged_copy_is_not_used(harness):
         assert {x.receiver: x.state for x in stored} == states
 
 
+@pytest.mark.xfail(strict=True, reason="damaged_evidence_is_never_repaired")
+def test_damaged_copy_is_repaired_although_nobody_reads_it(harness):
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        states, node = await load_states(harness), harness.nodes[0]
+        with node.item_store._open_transaction("BEGIN") as connection:
+            connection.execute("UPDATE items SET data = x'80'")
+        await asyncio.sleep(HOUR)
+        harness.nodes[1].erase_disk()
+        assert await load_states(harness) == states
+
+
 def test_saves_wait_one_heartbeat_in_all_for_a_paused_node_and_have_two_copies(harness):
     async def save_states(node):
         for stored in stored_receivers:

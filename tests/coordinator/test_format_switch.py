@@ -1,6 +1,7 @@
 """The store keeps format 1 while a node of an earlier release may run."""
 
 import asyncio
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -52,3 +53,15 @@ async def test_round_that_began_beside_an_old_node_keeps_its_trial_logs_in_etcd(
     await asyncio.sleep(5)
     assert len((await cluster.store.get_range(TRIAL_LOG_PREFIX)).entries) == 1
     assert count_log_copies(cluster) == 0
+
+
+@pytest.mark.xfail(strict=True, reason="ops_stale_upgrade_marker")
+@run_on_cluster
+async def test_format_stays_after_a_node_without_workers_was_rolled_back(cluster):
+    with suppress(TimeoutError):
+        await asyncio.wait_for(announce_upgrade(cluster.store, "node-2"), 10)
+    cluster.start_node(0)
+    cluster.start_node(1)
+    await asyncio.sleep(60)
+    assert cluster.list_leaders()
+    assert not await has_current_format(cluster.store)

@@ -10,8 +10,11 @@ from msgspec.structs import replace
 
 from tests.agent.harness import get_time, use_virtual_time
 from tests.coordinator.sweep_records import build_state, build_verdict
+from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.maps.undo_recorder import UNPINNED_INTERVAL_COUNT, UndoRecorder
+from vantra.coordinator.membership.election import EPOCH_CODEC, EPOCH_KEY
 from vantra.coordinator.tasks import run_inline
+from vantra.leasing.tokens import Epoch
 from vantra.store.batching import BatchingStore
 from vantra.store.chunks import CHUNK_BYTES
 from vantra.store.fleets import FLEET_HEAD_KEY
@@ -48,10 +51,10 @@ class RecordedMap:
 
 
 @asynccontextmanager
-async def open_recorded_map(stored_format=FORMAT_VALUE):
+async def open_recorded_map(stored_format=FORMAT_VALUE, run_blocking=run_inline):
     recorded = RecordedMap()
     await recorded.store.commit([], [Put(FORMAT_KEY, stored_format)])
-    services = recorded.batching_store, UndoRecorder(recorded.store, recorded.log, run_inline)
+    services = recorded.batching_store, UndoRecorder(recorded.store, recorded.log, run_blocking)
     async with asyncio.TaskGroup() as group:
         tasks = [group.create_task(service.run()) for service in services]
         await asyncio.sleep(0.1)
@@ -164,3 +167,47 @@ async def test_log_is_limited_by_size_and_age_and_ignores_an_earlier_start(tmp_p
     await asyncio.sleep(CURSOR_SECONDS - 15)
     log.delete_versions()
     assert list(log.read_versions(keys, 1)) == ["e"]
+
+
+@pytest.mark.xfail(strict=True, reason="K9")
+@use_virtual_time
+async def test_versions_from_before_a_restore_are_not_read():
+    maps = []
+    for epoch_id in (1, 2):  # Two histories with equal revisions.
+        async with open_recorded_map() as recorded:
+            await recorded.store.commit([], [Put(EPOCH_KEY, EPOCH_CODEC.encode(Epoch(epoch_id, 0)))])
+            await recorded.save_row("a", sweep_id=epoch_id)
+            revision = recorded.store.revision
+            await CursorPin().renew(recorded.store)
+            await recorded.save_row("a")
+            await recorded.compact_after_recording()
+            maps.append(recorded)
+    own, foreign = (MapSnapshots(maps[1].store, None, run_inline, x.log)._receivers for x in maps[::-1])
+    assert (await own.load_map_states(["a"], revision=revision))[0].verdicts[0].sweep_id == 2
+    with pytest.raises(CompactedError):
+        await foreign.load_map_states(["a"], revision=revision)
+
+
+@pytest.mark.xfail(strict=True, reason="K9")
+def test_damaged_version_is_not_read(tmp_path):
+    path = tmp_path / "log.sqlite"
+    log = UndoLog(path)
+    log.write_versions([Version("a", 1, 2, [Entry("a", b"value", 1)])])
+    log.close()
+    path.write_bytes(path.read_bytes().replace(b"value", b"valve"))
+    assert not log.read_versions(["a"], 1)
+
+
+@use_virtual_time
+async def test_save_is_recorded_while_the_log_is_being_opened():
+    async def run_slowly(function, *arguments):
+        await asyncio.sleep(0.5)
+        return function(*arguments)
+
+    async with open_recorded_map(run_blocking=run_slowly) as recorded:
+        revision, expected = recorded.store.revision, await recorded.read_map()
+        await CursorPin().renew(recorded.store)
+        await recorded.save_row("a")
+        await asyncio.sleep(2)
+        await recorded.compact_after_recording()
+        assert await recorded.read_map(revision) == expected

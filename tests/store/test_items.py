@@ -1,3 +1,5 @@
+from contextlib import suppress
+
 import pytest
 from msgspec.structs import replace
 
@@ -73,3 +75,28 @@ def test_corrupt_file_is_replaced_for_every_worker(tmp_path):
     assert read_bundle(first, bundle) is None
     write_bundle(first, bundle, 0)
     assert read_bundle(second, bundle) == bundle
+
+
+@pytest.mark.xfail(strict=True, reason="damaged_evidence_index_ends_worker")
+def test_store_recovers_from_a_flipped_bit_anywhere(tmp_path):
+    """Each call fails only with a `StoreError`, and a repair restores every bundle."""
+    path, bundles = tmp_path / "items.sqlite", [build_bundle(key, [b"shared", key.encode()]) for key in "ab"]
+    writes = [BundleWrite(bundle, Compare("guard", 2**24)) for bundle in bundles]
+    original = ItemStore(path)
+    original.write_bundles(writes)
+    original.close()
+    data = path.read_bytes()
+    for offset in (offset for offset, byte in enumerate(data) if byte or offset < 100):
+        for file in tmp_path.iterdir():
+            file.unlink()
+        mask = 1 << offset % 8 if offset % 2 else 16  # Bit 4 turns a 4-byte integer into a blob.
+        path.write_bytes(data[:offset] + bytes([data[offset] ^ mask]) + data[offset + 1 :])
+        store = ItemStore(path)
+        for _ in range(3):
+            with suppress(StoreUnavailableError):
+                store.write_bundles(writes[:1])
+            with suppress(StoreUnavailableError):
+                store.read_bundles([BundleName(record.key) for record in store.list_records()])
+                store.write_bundles([x for x in writes if not read_bundle(store, x.bundle)])
+        assert [read_bundle(store, bundle) for bundle in bundles] == bundles, offset
+        store.close()
