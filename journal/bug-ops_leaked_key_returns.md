@@ -11,8 +11,7 @@ Earlier releases recorded no replacement, so an unknown key is accepted only fro
 key and still has that certificate, or with `--new-signing-key`. Workers check too, so none is ready with a rejected
 key.
 
-**Cost.** During a replacement, the nodes that still have the old key refuse requests once a majority has the new one.
-One case remains undetectable: a key that an earlier release replaced, copied back to a node with its certificate and
+**Cost.** One case remains undetectable: a key that an earlier release replaced, copied back to a node with its certificate and
 data unchanged, looks like a replacement.
 
 **Rejected.** Retiring the previous key at the first node that differs: one wrong file would retire the right key for

@@ -174,23 +174,22 @@ class AccessControl:
         return self._directory / hashlib.sha256(name.encode()).hexdigest()
 
     async def _monitor_signing_key(self) -> None:
-        """Refuse every credential once the store rejects this node's key."""
+        """Check the key until it is the cluster's. It then lasts until the restart that replaces it."""
         digest = compute_key_digest(self._signing_key)
         while True:
             try:
-                revision = (await self._store.get_range(CLUSTER_DIGEST_KEY)).revision
-                await self._check_signing_key(digest)
-                async for _ in self._store.watch(CLUSTER_DIGEST_KEY, revision):
-                    await self._check_signing_key(digest)
+                page = await self._store.get_range(CLUSTER_DIGEST_KEY)
+                self._key_defect = await find_key_defect(self._store, digest, self._can_replace_key)
+                self._is_key_accepted = self._key_defect is None
+                if self._key_defect:
+                    logger.error("This node's signing.key %s", self._key_defect)
+                    self.close_connections()
+                elif any(entry.value == digest.encode() for entry in page.entries):
+                    return
+                async for _ in self._store.watch(CLUSTER_DIGEST_KEY, page.revision):
+                    break
             except StoreError:
                 await asyncio.sleep(RETRY_SECONDS)
-
-    async def _check_signing_key(self, digest: str) -> None:
-        self._key_defect = await find_key_defect(self._store, digest, self._can_replace_key)
-        self._is_key_accepted = self._key_defect is None
-        if self._key_defect:
-            logger.error("This node's signing.key %s", self._key_defect)
-            self.close_connections()
 
     async def _save_revocations(self) -> None:
         saved: dict[str, Revocation] | None = None
