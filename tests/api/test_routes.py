@@ -3,6 +3,7 @@
 import asyncio
 import io
 import re
+from functools import partial
 from pathlib import Path
 
 import pytest
@@ -62,8 +63,11 @@ async def test_pages_are_one_snapshot_across_nodes_and_a_compaction(server, stor
         first = await server.operator.get(path, limit=1)
         await save_verdicts(server, {("b", "a"): 9.0})
         keys = [entry.key for entry in (await store.get_range("receiver/")).entries]
+        read_versions = partial(
+            log.read_versions, keys, first["revision"], other.coordinator.election.epoch.id
+        )
         async with asyncio.timeout(30):
-            while len(await asyncio.to_thread(log.read_versions, keys, first["revision"])) < len(keys):
+            while len(await asyncio.to_thread(read_versions)) < len(keys):
                 await asyncio.sleep(0.1)
         await store.compact((await store.get_range("none")).revision)
         rest = await other.operator.get(path, cursor=first["next_cursor"])

@@ -100,7 +100,6 @@ def test_damaged_copy_is_not_used(harness):
         assert {x.receiver: x.state for x in stored} == states
 
 
-@pytest.mark.xfail(strict=True, reason="damaged_evidence_is_never_repaired")
 def test_damaged_copy_is_repaired_although_nobody_reads_it(harness):
     @harness.run_script
     async def run_test():

@@ -155,7 +155,7 @@ async def test_nothing_is_recorded_while_a_node_of_format_1_can_save():
 
 
 @use_virtual_time
-async def test_log_is_limited_by_size_and_age_and_ignores_an_earlier_start(tmp_path):
+async def test_log_is_limited_by_size_and_age_and_ignores_another_epoch(tmp_path):
     log, keys = UndoLog(tmp_path / "log.sqlite", get_time, max_bytes=350_000), list("abcde")
     entry = Entry("", bytes(100_000), 1)
     for key in keys:
@@ -163,13 +163,12 @@ async def test_log_is_limited_by_size_and_age_and_ignores_an_earlier_start(tmp_p
         await asyncio.sleep(10)
     log.delete_versions()
     assert sorted(log.read_versions(keys, 1)) == list("cde")
-    assert not UndoLog(tmp_path / "log.sqlite", get_time).read_versions(keys, 1)
+    assert not log.read_versions(keys, 1, epoch_id=1)
     await asyncio.sleep(CURSOR_SECONDS - 15)
     log.delete_versions()
     assert list(log.read_versions(keys, 1)) == ["e"]
 
 
-@pytest.mark.xfail(strict=True, reason="K9")
 @use_virtual_time
 async def test_versions_from_before_a_restore_are_not_read():
     maps = []
@@ -188,7 +187,6 @@ async def test_versions_from_before_a_restore_are_not_read():
         await foreign.load_map_states(["a"], revision=revision)
 
 
-@pytest.mark.xfail(strict=True, reason="K9")
 def test_damaged_version_is_not_read(tmp_path):
     path = tmp_path / "log.sqlite"
     log = UndoLog(path)

@@ -77,7 +77,6 @@ def test_corrupt_file_is_replaced_for_every_worker(tmp_path):
     assert read_bundle(second, bundle) == bundle
 
 
-@pytest.mark.xfail(strict=True, reason="damaged_evidence_index_ends_worker")
 def test_store_recovers_from_a_flipped_bit_anywhere(tmp_path):
     """Each call fails only with a `StoreError`, and a repair restores every bundle."""
     path, bundles = tmp_path / "items.sqlite", [build_bundle(key, [b"shared", key.encode()]) for key in "ab"]

@@ -98,6 +98,8 @@ async def open_worker(
         reclaimer = MemoryReclaimer(services.metrics, services.coordinator, is_serving=is_serving)
         services.coordinator.statistics.add_listener(services.admission.record_latency)
         jobs = [services.admission.run, services.metrics.run, services.keepalives.run, reclaimer.run]
+        if is_serving:
+            jobs.append(services.coordinator.reconciler.restore_bundles)
         if settings.alertmanager:
             jobs.append(AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id).run)
         for job in jobs:

@@ -7,16 +7,20 @@ adds only what has changed. An item is deleted with the last bundle that contain
 
 import hashlib
 import json
+import logging
 import sqlite3
 from collections import defaultdict
 from collections.abc import Collection, Iterable, Sequence
+from contextlib import suppress
 from pathlib import Path
 from typing import Any, NamedTuple, Protocol
 
 import msgspec
 
-from vantra.store.interface import Compare
+from vantra.store.interface import Compare, StoreError
 from vantra.store.sqlite import Database
+
+logger = logging.getLogger(__name__)
 
 DIGEST_BYTES = 16
 
@@ -27,6 +31,7 @@ CREATE TABLE IF NOT EXISTS bundles (
 ) WITHOUT ROWID;
 CREATE TABLE IF NOT EXISTS items (key TEXT, digest BLOB, data BLOB, UNIQUE (key, digest));
 """
+_decode_records = msgspec.json.Decoder(list[tuple[str, str, int, str]]).decode
 
 
 def compute_digest(data: bytes) -> bytes:
@@ -115,17 +120,28 @@ class ItemStore(Database):
         return results
 
     def read_bundles(self, names: Sequence[BundleName]) -> list[Bundle | None]:
+        """A damaged bundle is deleted, so that reconciliation fetches it again."""
         with self._open_transaction("BEGIN") as connection:
             manifests = _read_manifests(connection, {name.key for name in names})
             items: dict[str, dict[bytes, bytes]] = defaultdict(dict)
-            for key, digest, data in _select_rows(connection, "items", manifests):
+            for key, digest, data in _select_rows(connection, "items", manifests, tuple[str, bytes, bytes]):
                 items[key][digest] = data
         bundles: list[Bundle | None] = []
+        damaged: list[BundleRecord] = []
         for key, root in names:
-            digests = next((x for record, x in manifests[key].items() if root in (None, record.root)), b"")
-            selected = {digest: items[key].get(digest) for digest in split_digests(digests)}
-            found = {digest: data for digest, data in selected.items() if data is not None}
-            bundles.append(Bundle(key, digests, found) if digests and len(found) == len(selected) else None)
+            intact = {digest: data for digest, data in items[key].items() if compute_digest(data) == digest}
+            bundle = None
+            for record, digests in manifests[key].items():
+                item_digests = split_digests(digests)
+                if compute_digest(digests) != record.root or not intact.keys() >= set(item_digests):
+                    damaged.append(record)
+                elif digests and not bundle and root in (None, record.root):
+                    bundle = Bundle(key, digests, {digest: intact[digest] for digest in item_digests})
+            bundles.append(bundle)
+        if damaged:
+            logger.warning("Deleting %d damaged bundles, the first with key=%r", len(damaged), damaged[0].key)
+            with suppress(StoreError):
+                self.delete_bundles(damaged)
         return bundles
 
     def list_records(self) -> list[BundleRecord]:
@@ -134,8 +150,8 @@ class ItemStore(Database):
             query = (
                 "SELECT json_group_array(json_array(key, hex(root), guard_revision, guard_key)) FROM bundles"
             )
-            (rows,) = connection.execute(query).fetchone()
-        return [BundleRecord(key, bytes.fromhex(root), *guard) for key, root, *guard in json.loads(rows)]
+            rows = _decode_records(connection.execute(query).fetchone()[0])
+        return [BundleRecord(key, bytes.fromhex(root), revision, name) for key, root, revision, name in rows]
 
     def delete_bundles(self, records: Sequence[BundleRecord]) -> None:
         with self._open_transaction("BEGIN IMMEDIATE") as connection:
@@ -161,18 +177,23 @@ class ItemStore(Database):
         ]
 
 
-def _select_rows(connection: sqlite3.Connection, table: str, keys: Collection[str]) -> Iterable[Any]:
+def _select_rows(
+    connection: sqlite3.Connection, table: str, keys: Collection[str], row_type: Any
+) -> list[Any]:
     """Return the rows of `table` with one of `keys`. `IN` builds a temporary table, which one key avoids."""
     if len(keys) <= 1:
-        return connection.execute(f"SELECT * FROM {table} WHERE key = ?", list(keys)) if keys else ()
-    query = f"SELECT * FROM {table} WHERE key IN (SELECT value FROM json_each(?))"
-    return connection.execute(query, [json.dumps(sorted(keys))])
+        rows = connection.execute(f"SELECT * FROM {table} WHERE key = ?", list(keys)) if keys else ()
+    else:
+        query = f"SELECT * FROM {table} WHERE key IN (SELECT value FROM json_each(?))"
+        rows = connection.execute(query, [json.dumps(sorted(keys))])
+    # SQLite returns whichever type a damaged record states.
+    return [msgspec.convert(row, row_type, builtin_types=(bytes,)) for row in rows]
 
 
 def _read_manifests(connection: sqlite3.Connection, keys: set[str]) -> dict[str, dict[BundleRecord, bytes]]:
     """Return the `digests` of each bundle, by key."""
     manifests: dict[str, dict[BundleRecord, bytes]] = defaultdict(dict)
-    for *record, digests in _select_rows(connection, "bundles", keys):
+    for *record, digests in _select_rows(connection, "bundles", keys, tuple[str, bytes, int, str, bytes]):
         manifests[record[0]][BundleRecord(*record)] = digests
     return manifests
 

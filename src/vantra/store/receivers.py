@@ -53,6 +53,8 @@ DEMAND_PREFIX = "demand/"
 COUPLING_PREFIX = "coupling/"
 # Written with every change below `COUPLING_PREFIX`. A mirror that has its revision is current.
 COUPLING_HEAD_KEY = f"{COUPLING_PREFIX}~head"
+# In format 1, a row as an upgraded node last wrote it. See `verdict_parts.restore_fields`.
+COUPLING_COPY_PREFIX = "coupling-copy/"
 
 DEMAND_CODEC = Codec(ReceiverDemand)
 
@@ -157,6 +159,8 @@ def prepare_write(
             value = _COUPLINGS_CODEC.encode(list(couplings.values()))
             records[COUPLING_PREFIX + receiver] = compress_value(value) if couplings else None
             records[COUPLING_HEAD_KEY] = b""
+            if not old.has_current_format:
+                records[COUPLING_COPY_PREFIX + receiver] = records[COUPLING_PREFIX + receiver]
             trace_records |= {_get_trace_key(receiver, s): None for s in old_couplings if s not in couplings}
     if (
         has_new_verdicts

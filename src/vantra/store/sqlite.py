@@ -1,12 +1,15 @@
 """A SQLite file that all workers of a node share, and whose content can be lost."""
 
 import logging
+import os
 import sqlite3
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 from typing import Literal
+
+import msgspec
 
 from vantra.store.interface import StoreUnavailableError
 
@@ -20,7 +23,16 @@ PRAGMA journal_mode = WAL;
 PRAGMA secure_delete = FAST;
 PRAGMA journal_size_limit = 16777216;
 """
-_CORRUPTION_CODES = (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
+# Damage also shows as a missing column, a violated constraint, a wrong type or invalid text.
+_CORRUPTION_CODES = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+    sqlite3.SQLITE_MISMATCH,
+    sqlite3.SQLITE_TOOBIG,
+)
+_DECODING_ERRORS = (UnicodeDecodeError, msgspec.DecodeError)
 
 
 class Database:
@@ -53,9 +65,9 @@ class Database:
                 with self._connect() as connection:
                     connection.execute(begin_statement)
                     yield connection
-            except (sqlite3.DatabaseError, OSError) as error:
+            except (sqlite3.DatabaseError, OSError, *_DECODING_ERRORS) as error:
                 logger.warning("The database %s failed: %r", self._path, error)
-                if self._path and getattr(error, "sqlite_errorcode", 0) & 0xFF in _CORRUPTION_CODES:
+                if self._path and _is_corruption(error, self._path):
                     self._disconnect()
                     for suffix in ("-wal", "-shm", ""):
                         with suppress(OSError):
@@ -86,3 +98,12 @@ class Database:
             return self._path.stat().st_ino if self._path else None
         except FileNotFoundError:
             return None
+
+
+def _is_corruption(error: Exception, path: Path) -> bool:
+    code = getattr(error, "sqlite_errorcode", None)
+    if code is None:  # The module raises `OperationalError` without a code for a column of invalid text.
+        return isinstance(error, (sqlite3.OperationalError, *_DECODING_ERRORS))
+    if code == sqlite3.SQLITE_READONLY:  # The header has an unknown write version.
+        return os.access(path, os.W_OK)
+    return code & 0xFF in _CORRUPTION_CODES

@@ -13,6 +13,7 @@ from typing import NamedTuple
 import msgspec
 
 from vantra.store.interface import CompactedError, Entry, FutureRevisionError, Store
+from vantra.store.items import DIGEST_BYTES, compute_digest
 from vantra.store.snapshot_reads import CURSOR_PIN_KEY, CURSOR_SECONDS
 from vantra.store.sqlite import Database
 
@@ -34,8 +35,9 @@ FROM pragma_page_count, pragma_freelist_count, pragma_page_size
 """
 _DELETE_OLDEST = "DELETE FROM versions WHERE written_at = (SELECT min(written_at) FROM versions)"
 _VERSIONS_QUERY = """
-SELECT key, entries FROM versions WHERE key IN (SELECT value FROM json_each(:keys))
-AND start_revision <= :revision AND :revision < end_revision AND written_at >= :created_at
+SELECT key, start_revision, end_revision, entries FROM versions
+WHERE key IN (SELECT value FROM json_each(:keys))
+AND start_revision <= :revision AND :revision < end_revision
 """
 _decode_entries = msgspec.msgpack.Decoder(list[Entry]).decode
 
@@ -47,6 +49,11 @@ class Version(NamedTuple):
     start_revision: int
     end_revision: int
     entries: list[Entry]
+    epoch_id: int = 0  # Revisions repeat after a restore, which starts a new epoch.
+
+
+def _compute_checksum(epoch_id: int, columns: Sequence[object], data: bytes) -> bytes:
+    return compute_digest(msgspec.msgpack.encode([epoch_id, *columns]) + data)
 
 
 class UndoLog(Database):
@@ -59,21 +66,28 @@ class UndoLog(Database):
         super().__init__(path, _SCHEMA, auto_vacuum="FULL")
         self._get_unix_time = get_unix_time
         self._max_bytes = max_bytes
-        # Earlier rows may precede a restore, after which revisions repeat.
-        self._created_at = get_unix_time()
 
     def write_versions(self, versions: Sequence[Version]) -> None:
         now = self._get_unix_time()
-        rows = [(*version[:3], now, msgspec.msgpack.encode(version.entries)) for version in versions]
+        rows = []
+        for version in versions:
+            data = msgspec.msgpack.encode(version.entries)
+            rows.append((*version[:3], now, _compute_checksum(version.epoch_id, version[:3], data) + data))
         with self._open_transaction("BEGIN IMMEDIATE") as connection:
             connection.executemany("REPLACE INTO versions VALUES (?, ?, ?, ?, ?)", rows)
 
-    def read_versions(self, keys: list[str], revision: int) -> dict[str, list[Entry]]:
-        """Return the entries at `revision` by the first key of their group, if the log has them."""
-        parameters = {"keys": json.dumps(keys), "revision": revision, "created_at": self._created_at}
+    def read_versions(self, keys: list[str], revision: int, epoch_id: int = 0) -> dict[str, list[Entry]]:
+        """Return the entries at `revision` by the first key of their group, if the log has them intact."""
         with self._open_transaction("BEGIN") as connection:
-            rows = connection.execute(_VERSIONS_QUERY, parameters).fetchall()
-        return {key: _decode_entries(entries) for key, entries in rows}
+            rows = connection.execute(
+                _VERSIONS_QUERY, {"keys": json.dumps(keys), "revision": revision}
+            ).fetchall()
+        return {
+            columns[0]: _decode_entries(value[DIGEST_BYTES:])
+            for *columns, value in rows
+            if isinstance(value, bytes)
+            and value[:DIGEST_BYTES] == _compute_checksum(epoch_id, columns, value[DIGEST_BYTES:])
+        }
 
     def delete_versions(self, min_age_seconds: float = CURSOR_SECONDS) -> None:
         """Also delete the oldest of the other versions, while the log exceeds `max_bytes`."""

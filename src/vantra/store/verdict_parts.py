@@ -1,10 +1,12 @@
 """A receiver's verdicts as values beside its record, so that a save rewrites only those that it changes.
 
 The parts fill in the order in which pairs get their first verdicts, and a pair stays in its part.
+In format 1 the record has the verdicts too, and the parts keep the fields that earlier releases drop.
 """
 
 import math
 import zlib
+from collections.abc import Iterable
 from operator import attrgetter
 from typing import TypeVar
 
@@ -26,6 +28,7 @@ _RECORD_VERSION = (
     b"\x02"  # A release of format 1 refuses it, and so cannot save a state without its verdicts.
 )
 _PART_CODEC = Codec(list[Verdict])
+_get_identity = attrgetter("sender", "receiver", "version", "decided_at")
 
 
 def encode_parts(state: ReceiverState, old_parts: VerdictParts) -> VerdictParts:
@@ -55,13 +58,21 @@ def encode_record(codec: Codec[State], state: State, parts: VerdictParts) -> byt
 def decode_record(codec: Codec[State], data: bytes, parts: VerdictParts) -> State:
     """`data` and `parts` must be of one revision."""
     if not data.startswith(_RECORD_VERSION):
-        return codec.decode(data)
+        state = codec.decode(data)
+        copies = [verdict for part in parts for verdict in _decode_part(part)]
+        return replace(state, verdicts=tuple(restore_fields(state.verdicts, copies))) if copies else state
     header = _build_header(parts)
     state = codec.decode(data[len(header) :])
     if not data.startswith(header):
         raise StoredFormatError(f"the verdicts of receiver {state.receiver!r} are absent or corrupt")
     verdicts = [verdict for part in parts for verdict in _decode_part(part)]
     return replace(state, verdicts=tuple(sorted(verdicts, key=attrgetter("sender"))))
+
+
+def restore_fields(verdicts: Iterable[Verdict], copies: Iterable[Verdict]) -> list[Verdict]:
+    """Replace each verdict with its copy of the same version, which no earlier release has encoded again."""
+    originals = {_get_identity(verdict): verdict for verdict in copies}
+    return [originals.get(_get_identity(x), x) for x in verdicts] if originals else list(verdicts)
 
 
 def _build_header(parts: VerdictParts) -> bytes:

@@ -39,7 +39,6 @@ from vantra.coordinator.maps.pairs import (
 )
 from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
 from vantra.coordinator.maps.suspects import find_suspects
-from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.coordinator.tasks import RunBlocking
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol import views
@@ -63,8 +62,6 @@ class MapReader:
         self, store: Store, fleets: FleetRegistry, snapshots: MapSnapshots, run_blocking: RunBlocking
     ) -> None:
         self.exporter = MapExporter(store)
-        self._store = store
-        self._epoch_id = 0
         self._snapshots = snapshots
         self._run_blocking = run_blocking
         self._directory = FleetDirectory(fleets.topology)
@@ -317,9 +314,7 @@ class MapReader:
         return directory.search_entries(query, limit)
 
     async def _parse_cursor(self, cursor: str | None, limit: int) -> Cursor:
-        # No worker outlives a restore, so the id is constant once the store has one.
-        self._epoch_id = self._epoch_id or await load_epoch_id(self._store)
-        return parse_cursor(cursor, limit, self._epoch_id)
+        return parse_cursor(cursor, limit, await self._snapshots.epochs.load_id())
 
     async def _open_directory(self, revision: int) -> tuple[FleetDirectory, int]:
         snapshot = await self._snapshots.open_couplings(None, revision)

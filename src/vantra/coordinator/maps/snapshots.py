@@ -9,6 +9,7 @@ from functools import partial
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.maps.heads import HeadReader
 from vantra.coordinator.maps.index import CouplingIndex, CouplingView
+from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
@@ -22,12 +23,19 @@ from vantra.store.history import (
     find_shard_index,
     list_shard_receivers,
 )
-from vantra.store.interface import Store, StoreError, StoreUnavailableError
-from vantra.store.mirror import RETRY_SECONDS, iterate_pages
+from vantra.store.interface import Entry, Store, StoreError, StoreUnavailableError
+from vantra.store.mirror import RETRY_SECONDS, iterate_pages, load_prefix
 from vantra.store.pair_codes import NOT_MEASURED_CODE
-from vantra.store.receivers import COUPLING_HEAD_KEY, COUPLING_PREFIX, ReceiverRepository, decode_couplings
+from vantra.store.receivers import (
+    COUPLING_COPY_PREFIX,
+    COUPLING_HEAD_KEY,
+    COUPLING_PREFIX,
+    ReceiverRepository,
+    decode_couplings,
+)
 from vantra.store.sweeps import SweepRepository
 from vantra.store.undo_log import SnapshotReader, UndoLog
+from vantra.store.verdict_parts import restore_fields
 
 MAX_CACHED_ARCHIVES = 2
 RECEIVERS_PER_READ = 128
@@ -94,9 +102,8 @@ class MapSnapshots:
         self._store = store
         self._fleets = fleets
         self._run_blocking = run_blocking
-        self._reader = SnapshotReader(
-            store, partial(run_blocking, undo_log.read_versions) if undo_log else None
-        )
+        self.epochs = EpochCache(store)
+        self._reader = SnapshotReader(store, partial(self._read_versions, undo_log) if undo_log else None)
         self._receivers = ReceiverRepository(store, reader=self._reader)
         self._history = HistoryRepository(store)
         self._index = CouplingIndex([], 0)
@@ -114,6 +121,8 @@ class MapSnapshots:
                         if change.key != COUPLING_HEAD_KEY:
                             couplings = decode_couplings(change.value) if change.value else []
                             receiver = change.key.removeprefix(COUPLING_PREFIX)
+                            previous = CouplingView(self._index, self._index.revision).get_row(receiver)
+                            couplings = restore_fields(couplings, previous.values())
                             self._index.replace_row(receiver, couplings, change.revision)
                     self._notify_readers()
             except StoreError:
@@ -194,6 +203,9 @@ class MapSnapshots:
             )
         return shards
 
+    async def _read_versions(self, log: UndoLog, keys: list[str], revision: int) -> dict[str, list[Entry]]:
+        return await self._run_blocking(log.read_versions, keys, revision, await self.epochs.load_id())
+
     async def _load_index(self) -> int:
         """Return the revision after which to watch."""
         couplings: list[Verdict] = []
@@ -205,6 +217,8 @@ class MapSnapshots:
                     head_revision = entry.revision
                 else:
                     couplings += decode_couplings(entry.value)
+        copies = (await load_prefix(self._store, COUPLING_COPY_PREFIX)).entries
+        couplings = restore_fields(couplings, [x for entry in copies for x in decode_couplings(entry.value)])
         self._index = await self._run_blocking(CouplingIndex, couplings, head_revision)
         self._notify_readers()
         return revision

@@ -8,6 +8,7 @@ from contextlib import suppress
 from itertools import groupby
 from operator import attrgetter
 
+from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.tasks import RunBlocking
 from vantra.store.chunks import inline_chunks
 from vantra.store.fleets import FLEET_HEAD_KEY
@@ -31,6 +32,7 @@ class UndoRecorder:
     def __init__(self, store: Store, log: UndoLog, run_blocking: RunBlocking) -> None:
         self._store = store
         self._log = log
+        self._epochs = EpochCache(store)
         self._run_blocking = run_blocking
         self._pin_revision = 0
         self._pin_deadline = 0.0
@@ -98,11 +100,11 @@ class UndoRecorder:
         for key, entry in entries.items():
             if key.startswith(RECEIVER_PREFIX):
                 entries[key] = await inline_chunks(self._store, entry, revision)
-        versions = []
+        versions, epoch_id = [], await self._epochs.load_id()
         for group, end_revision in groups:
             existing = [entries[key] for key in group if key in entries]
             versions.append(
-                Version(group[0], existing[0].revision if existing else 0, end_revision, existing)
+                Version(group[0], existing[0].revision if existing else 0, end_revision, existing, epoch_id)
             )
         return versions
 

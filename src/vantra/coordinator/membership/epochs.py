@@ -18,3 +18,15 @@ def decode_epoch_id(format_value: bytes | None, epoch_value: bytes | None) -> in
 
 async def load_epoch_id(store: Store) -> int:
     return decode_epoch_id(*(entry.value if entry else None for entry in await store.get_many(EPOCH_ID_KEYS)))
+
+
+class EpochCache:
+    """No worker outlives a restore, so the id is constant once the store has one."""
+
+    def __init__(self, store: Store) -> None:
+        self._store = store
+        self._epoch_id = 0
+
+    async def load_id(self) -> int:
+        self._epoch_id = self._epoch_id or await load_epoch_id(self._store)
+        return self._epoch_id

@@ -1,6 +1,7 @@
-"""Deletes a node's bundles that nothing refers to, and fetches those that it should have."""
+"""Deletes a node's unreferenced and damaged bundles, and fetches those that it should have."""
 
 import asyncio
+from bisect import bisect_right
 from contextlib import suppress
 
 from vantra.coordinator.fleet_registry import FleetRegistry
@@ -11,7 +12,7 @@ from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.interface import Compare, Entry, Store, StoreError
 from vantra.store.items import BundleName, BundleRecord, BundleWrite, ItemStore
-from vantra.store.mirror import load_prefix
+from vantra.store.mirror import RETRY_SECONDS, load_prefix
 from vantra.store.receiver_states import ROOT_PREFIX
 
 # A pass reads one key per loop, so its interval grows with the fleet.
@@ -21,6 +22,10 @@ LOOPS_PER_HEARTBEAT = 200
 DELETES_PER_TRANSACTION = 128
 PAGES_PER_TRANSACTION = 1024
 PAUSE_SECONDS = 0.05  # Event-loop time.
+# A pass verifies this many keys. At 40,000 loops on three nodes, a cycle takes 27 passes, or 45 minutes.
+VERIFIED_KEYS_PER_PASS = 1024
+KEYS_PER_VERIFICATION = 32
+MAX_START_ATTEMPTS = 3
 
 
 class Reconciler:
@@ -43,6 +48,8 @@ class Reconciler:
         self._timing = timing
         self._lost_names: set[BundleName] = set()
         self._previous_live_names: set[str] = set()
+        self._last_verified_key = ""
+        self.is_restored = asyncio.Event()
 
     async def run(self) -> None:
         while True:
@@ -51,12 +58,50 @@ class Reconciler:
             with suppress(StoreError):
                 await self.reconcile_bundles()
 
+    async def restore_bundles(self) -> None:
+        """Fetch this node's own bundles, then set `is_restored`. A failing disk only delays that."""
+        for _ in range(MAX_START_ATTEMPTS):
+            roots = await self._wait_for_roots()
+            with suppress(StoreError):
+                records = await self._run_blocking(self._items.list_records)
+                if await self._fetch_missing_bundles(records, roots, set(self._peers.node_names)):
+                    break
+            await asyncio.sleep(self._timing.heartbeat_seconds)
+        self.is_restored.set()
+
     async def reconcile_bundles(self) -> None:
+        await self._verify_bundles()
         # In this order, a record's guard was true no later than the read, so a false one is false for good.
         records = await self._run_blocking(self._items.list_records)
-        roots = {entry.key: entry for entry in (await load_prefix(self._store, ROOT_PREFIX)).entries}
+        roots = await self._load_roots()
         await self._delete_garbage(records, roots)
-        await self._fetch_missing_bundles(records, roots)
+        # Another node's bundles are taken over only if it had already failed at the previous pass.
+        live_names = self._peers.live_names
+        if live_names != self._previous_live_names:
+            self._lost_names.clear()
+        members, self._previous_live_names = live_names | self._previous_live_names, live_names
+        await self._fetch_missing_bundles(records, roots, members)
+
+    async def _load_roots(self) -> dict[str, Entry]:
+        return {entry.key: entry for entry in (await load_prefix(self._store, ROOT_PREFIX)).entries}
+
+    async def _wait_for_roots(self) -> dict[str, Entry]:
+        while True:
+            with suppress(StoreError):
+                return await self._load_roots()
+            await asyncio.sleep(RETRY_SECONDS)
+
+    async def _verify_bundles(self) -> None:
+        """Read the next keys in rotation, which deletes their damaged bundles."""
+        keys = sorted({record.key for record in await self._run_blocking(self._items.list_records)})
+        index = bisect_right(keys, self._last_verified_key)
+        keys = (keys[index:] + keys[:index])[:VERIFIED_KEYS_PER_PASS]
+        for start in range(0, len(keys), KEYS_PER_VERIFICATION):
+            if start:
+                await asyncio.sleep(PAUSE_SECONDS)
+            batch = keys[start : start + KEYS_PER_VERIFICATION]
+            self._last_verified_key = batch[-1]
+            await self._run_blocking(self._items.read_bundles, list(map(BundleName, batch)))
 
     async def _delete_garbage(self, records: list[BundleRecord], roots: dict[str, Entry]) -> None:
         other_keys = sorted({x.guard_key for x in records if not x.guard_key.startswith(ROOT_PREFIX)})
@@ -76,12 +121,11 @@ class Reconciler:
         while not garbage and await self._run_blocking(self._items.release_free_pages, PAGES_PER_TRANSACTION):
             await asyncio.sleep(PAUSE_SECONDS)
 
-    async def _fetch_missing_bundles(self, records: list[BundleRecord], roots: dict[str, Entry]) -> None:
-        """Another node's bundles are taken over only if it had already failed at the previous pass."""
+    async def _fetch_missing_bundles(
+        self, records: list[BundleRecord], roots: dict[str, Entry], members: set[str]
+    ) -> bool:
+        """Fetch this node's share among `members`. Return whether each bundle is fetched or lost."""
         peers, present = self._peers, {BundleName(record.key, record.root) for record in records}
-        if peers.live_names != self._previous_live_names:
-            self._lost_names.clear()
-        members, self._previous_live_names = peers.live_names | self._previous_live_names, peers.live_names
 
         def list_missing_roots() -> list[Entry]:
             return [
@@ -96,10 +140,13 @@ class Reconciler:
         missing = await self._run_blocking(list_missing_roots)
         self._lost_names &= {BundleName(entry.key, entry.value) for entry in missing}
         missing = [entry for entry in missing if BundleName(entry.key, entry.value) not in self._lost_names]
+        fetched_count, lost_count = 0, len(self._lost_names)
         for start in range(0, len(missing), BATCH_SIZE):
             writes = await asyncio.gather(*map(self._fetch_bundle, missing[start : start + BATCH_SIZE]))
             await self._run_blocking(self._items.write_bundles, [write for write in writes if write])
+            fetched_count += sum(map(bool, writes))
             await asyncio.sleep(PAUSE_SECONDS)
+        return fetched_count + len(self._lost_names) - lost_count == len(missing)
 
     async def _fetch_bundle(self, root: Entry) -> BundleWrite | None:
         name = BundleName(root.key, root.value)
