@@ -27,8 +27,8 @@ async def test_format_is_switched_only_when_every_configured_node_is_upgraded(cl
     if has_workers:
         cluster.start_node(2)
     else:
-        await announce_upgrade(cluster.store, "node-2")
-    await asyncio.sleep(5)
+        await asyncio.wait_for(announce_upgrade(cluster.store, "node-2"), 5)
+    await asyncio.sleep(5 * has_workers)
     assert await has_current_format(cluster.store)
 
 
@@ -55,7 +55,6 @@ async def test_round_that_began_beside_an_old_node_keeps_its_trial_logs_in_etcd(
     assert count_log_copies(cluster) == 0
 
 
-@pytest.mark.xfail(strict=True, reason="ops_stale_upgrade_marker")
 @run_on_cluster
 async def test_format_stays_after_a_node_without_workers_was_rolled_back(cluster):
     with suppress(TimeoutError):

@@ -13,7 +13,7 @@ from tests.coordinator.sweep_records import build_verdict
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.tasks import run_inline
 from vantra.detection.evidence import decode_evidence
-from vantra.detection.receiver import open_pairs
+from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.store.chunks import resolve_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import Put
@@ -40,7 +40,6 @@ async def save_on_earlier_node(store, receiver, *new_verdicts):
     await store.commit([], [Put(f"coupling/{receiver}", couplings), Put(COUPLING_HEAD_KEY, b"")])
 
 
-@pytest.mark.xfail(strict=True, reason="old_node_drops_provisional_flag")
 async def test_version_keeps_its_fields_when_an_earlier_node_saves_the_receiver():
     fields = {"is_provisional": True, "evidence_spans": ((1, 2),), "revised_at": 3.0}
     kept, replaced = build_verdict("a", "m", **fields), build_verdict("b", "m", **fields)
@@ -61,7 +60,6 @@ async def test_version_keeps_its_fields_when_an_earlier_node_saves_the_receiver(
                 task.cancel()
 
 
-@pytest.mark.xfail(strict=True, reason="ops_rolled_back_upgrade")
 async def test_budgets_of_format_1_have_the_layout_of_the_first_release():
     async with open_nodes() as nodes:
         state = open_pairs(nodes[0].fleets.topology, "b", None, 1)
@@ -73,3 +71,12 @@ async def test_budgets_of_format_1_have_the_layout_of_the_first_release():
         recovered = decode_evidence((await receivers.load_receiver("b")).state)  # Without its bundle.
         assert replace(recovered, channels=[]) == replace(evidence, channels=[])
         assert len(recovered.channels) == len(evidence.channels)
+
+
+@pytest.mark.xfail(strict=True, reason="ops_rolled_back_upgrade")
+async def test_first_release_can_plan_the_open_pairs_of_format_1():
+    async with open_nodes() as nodes:
+        topology = nodes[0].fleets.topology
+    demand = summarize_demand(topology, open_pairs(topology, "b", None, 1))
+    names = [*topology.list_senders("b"), "", *(channel.id for channel in topology.loops["b"].channels)]
+    assert msgspec.msgpack.decode(demand.payload)[0] == zlib.crc32("\n".join(names).encode())

@@ -94,7 +94,7 @@ def create_worker_process(
     settings = ServerSettings(
         node_name=config.name,
         worker_index=worker_index,
-        host=config.settings.listen_host,
+        host=config.bind_host,
         port=config.address.api_port,
         signing_key=config.read_signing_key(),
         state_directory=str(config.data_directory / "state"),

@@ -1,5 +1,6 @@
 """A node's configuration directory, as written by `vantra init`."""
 
+import ipaddress
 import ssl
 from pathlib import Path
 from typing import Annotated, Literal
@@ -111,6 +112,15 @@ class NodeConfig(msgspec.Struct, frozen=True):
     @property
     def address(self) -> NodeAddress:
         return next(node for node in self.cluster.nodes if node.name == self.name)
+
+    @property
+    def bind_host(self) -> str:
+        """`listen_host`, or "" for both families if the host is a name. etcd uses both for 0.0.0.0."""
+        try:
+            ipaddress.ip_address(self.address.host)
+        except ValueError:
+            return "" if self.settings.listen_host == "0.0.0.0" else self.settings.listen_host
+        return self.settings.listen_host
 
     @property
     def peers(self) -> list[NodeAddress]:

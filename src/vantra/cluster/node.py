@@ -28,7 +28,6 @@ from vantra.cluster.process import ManagedProcess
 from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
-from vantra.store.format import FIRST_FORMAT_VALUE
 from vantra.store.interface import Store, StoreError
 
 POLL_SECONDS = 0.2
@@ -108,7 +107,7 @@ async def _check_ports(config: NodeConfig, worker_count: int) -> None:
         port = getattr(config.address, name)
         try:
             server = await asyncio.get_running_loop().create_server(
-                asyncio.Protocol, config.settings.listen_host, port, start_serving=False
+                asyncio.Protocol, config.bind_host, port, start_serving=False
             )
         except OSError as error:
             raise ClusterError(f"{name} is {port}: {error.strerror}") from error
@@ -138,8 +137,6 @@ async def _prepare_store(
                 stored_format = await read_format(store)
                 if stored_format in READABLE_FORMATS:
                     await key.check_key(store)
-                    if stored_format == FIRST_FORMAT_VALUE and worker_count == 0:
-                        await announce_upgrade(store, config.name)
                     break
                 if stored_format and (exchange is None or is_initialized.is_set()):
                     marker_path.unlink(missing_ok=True)
@@ -160,7 +157,10 @@ async def _prepare_store(
         if not is_initialized.is_set():
             write_atomically(marker_path, b"")
             is_initialized.set()
-        await key.register_key(store)
+        async with asyncio.TaskGroup() as group:
+            group.create_task(key.register_key(store))
+            if worker_count == 0:
+                group.create_task(announce_upgrade(store, config.name))
     finally:
         await store.close()
 

@@ -1,8 +1,18 @@
 """The key that records the stored format's version, and whether a restore is incomplete."""
 
+import asyncio
+from contextlib import suppress
+
 from vantra.cluster.errors import ClusterError
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE, RESTORING, UPGRADED_NODE_PREFIX
-from vantra.store.interface import Compare, Put, Store
+from vantra.store.format import (
+    FIRST_FORMAT_VALUE,
+    FORMAT_KEY,
+    FORMAT_VALUE,
+    RESTORING,
+    UPGRADE_RENEWAL_SECONDS,
+    UPGRADED_NODE_PREFIX,
+)
+from vantra.store.interface import Compare, Put, Store, StoreError
 
 READABLE_FORMATS = (FIRST_FORMAT_VALUE, FORMAT_VALUE)
 
@@ -16,7 +26,15 @@ async def read_format(store: Store, revision: int = 0) -> bytes | None:
 
 
 async def announce_upgrade(store: Store, node_name: str) -> None:
-    await store.commit([], [Put(UPGRADED_NODE_PREFIX + node_name, b"")])
+    """Renew the node's marker until the format changes, so that a rollback leaves it stale."""
+    while True:
+        with suppress(StoreError):
+            entry = await store.get(FORMAT_KEY)
+            if entry and entry.value != FIRST_FORMAT_VALUE:
+                return
+            guard = Compare(FORMAT_KEY, entry.revision if entry else 0)
+            await store.commit([guard], [Put(UPGRADED_NODE_PREFIX + node_name, b"")])
+        await asyncio.sleep(UPGRADE_RENEWAL_SECONDS)
 
 
 async def initialize_format(store: Store) -> None:

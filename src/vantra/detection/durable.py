@@ -23,7 +23,7 @@ _decode_channels = msgspec.msgpack.Decoder(list[ChannelModel]).decode
 
 
 class DurableEvidence(NamedTuple):
-    budgets: bytes  # An `Evidence` without channels, which every release reads.
+    budgets: bytes  # An `Evidence` without channels.
     channels: bytes
 
 
@@ -60,6 +60,13 @@ def extract_durable_evidence(state: ReceiverState) -> DurableEvidence:
         if pair.sender not in measured:  # Its verdict will rest on none of these experiments.
             pair.tokens, pair.spans, pair.push_seconds = [], [], {}
     return DurableEvidence(msgspec.msgpack.encode(evidence), msgspec.msgpack.encode(channels))
+
+
+def encode_first_budgets(state: ReceiverState) -> bytes:
+    """Return the budgets in the first layout of `Evidence`, which every release reads."""
+    evidence = decode_evidence(replace(state, hold_evidence=()))
+    pairs = [(pair.sender, pair.false_alarm_budget, pair.amplitude) for pair in evidence.pairs]
+    return msgspec.msgpack.encode([[], pairs, b"", evidence.false_alarm_pool])
 
 
 def recover_evidence(state: ReceiverState, durable: DurableEvidence) -> ReceiverState:

@@ -11,8 +11,9 @@ FORMAT_VERSION = 2
 FORMAT_VALUE = b"%d" % FORMAT_VERSION
 FIRST_FORMAT_VALUE = b"1"
 RESTORING = b"restoring"  # The value of `FORMAT_KEY` until a restore is complete.
-# By node name: written in format 1 by an upgraded node that has no worker, and so no heartbeat.
+# By node name: renewed in format 1 by an upgraded node that has no worker, and so no heartbeat.
 UPGRADED_NODE_PREFIX = "cluster/upgraded/"
+UPGRADE_RENEWAL_SECONDS = 1.0  # Event-loop time.
 # Nodes of format 1 save readings below this prefix.
 FORMAT_1_EVIDENCE_PREFIX = "evidence/"
 

@@ -10,7 +10,12 @@ import zlib
 import msgspec
 from msgspec.structs import asdict, replace
 
-from vantra.detection.durable import DurableEvidence, extract_durable_evidence, recover_evidence
+from vantra.detection.durable import (
+    DurableEvidence,
+    encode_first_budgets,
+    extract_durable_evidence,
+    recover_evidence,
+)
 from vantra.protocol.verdicts import ReceiverState
 from vantra.store.chunks import compress_value
 from vantra.store.codec import Codec
@@ -24,6 +29,7 @@ ROOT_PREFIX = "evidence-root/"
 class _StateRecord(ReceiverState, frozen=True):
     evidence_root: bytes = b""  # If set, `evidence` is `DurableEvidence.budgets`.
     durable_channels: bytes = b""
+    durable_budgets: bytes = b""  # In format 1, where `evidence` has only `encode_first_budgets`.
 
 
 class EncodedState(msgspec.Struct, frozen=True, array_like=True):
@@ -45,14 +51,18 @@ def get_root_key(receiver_id: str) -> str:
 def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> EncodedState:
     """Encode `state` as the replacement of `old`."""
     fields, bundle = asdict(state), None
-    parts = encode_parts(state, old.verdict_parts) if old.has_current_format else EMPTY_PARTS
+    parts = encode_parts(state, old.verdict_parts)
     if state.evidence:
         bundle = build_bundle(get_root_key(state.receiver), [state.evidence, *state.hold_evidence])
         budgets, channels = extract_durable_evidence(state)
         fields.update(
             evidence=budgets, hold_evidence=(), evidence_root=bundle.root, durable_channels=channels
         )
-    record = compress_value(encode_record(_RECORD_CODEC, _StateRecord(**fields), parts))
+        if not old.has_current_format:
+            fields.update(evidence=encode_first_budgets(state), durable_budgets=budgets)
+    record = compress_value(
+        encode_record(_RECORD_CODEC, _StateRecord(**fields), parts if old.has_current_format else EMPTY_PARTS)
+    )
     return EncodedState(record, bundle, parts, old.has_current_format)
 
 
@@ -65,7 +75,9 @@ def decode_state(encoded: EncodedState) -> ReceiverState:
         evidence, *hold_evidence = bundle.list_items()
         return replace(state, evidence=evidence, hold_evidence=tuple(hold_evidence))
     if record.evidence_root:
-        return recover_evidence(state, DurableEvidence(record.evidence, record.durable_channels))
+        return recover_evidence(
+            state, DurableEvidence(record.durable_budgets or record.evidence, record.durable_channels)
+        )
     if record.hold_evidence:  # The digests of readings that a node of format 1 has saved in etcd.
         return recover_evidence(state, extract_durable_evidence(state))
     return state

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from contextlib import suppress
 
 from vantra.coordinator.membership.election import CoordinatorRole, Election, Leadership
@@ -13,6 +14,7 @@ from vantra.store.format import (
     FORMAT_KEY,
     FORMAT_VALUE,
     FORMAT_VERSION,
+    UPGRADE_RENEWAL_SECONDS,
     UPGRADED_NODE_PREFIX,
 )
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError
@@ -21,6 +23,7 @@ from vantra.store.mirror import Mirror
 logger = logging.getLogger(__name__)
 
 MEMBERS_KEY = "cluster/members"
+MARKER_WINDOW_FACTOR = 3  # So that a window contains a renewal and a later read.
 
 _NAMES_CODEC = Codec(list[str])
 
@@ -33,6 +36,8 @@ class Members:
         self._timing = timing
         self._names = Mirror(store, MEMBERS_KEY, _NAMES_CODEC.decode, self._apply_names)
         self._format = Mirror(store, FORMAT_KEY, bytes)
+        self._marker_revisions: dict[str, int] = {}
+        self._marker_deadline = -math.inf
 
     @property
     def format_revision(self) -> int | None:
@@ -67,7 +72,7 @@ class Members:
         """A configured node that is not known to be upgraded may return with its old release."""
         guard = Compare(FORMAT_KEY, self._format.revisions.get("", 0))
         keys = [UPGRADED_NODE_PREFIX + name for name in self._peers.node_names if name not in live_names]
-        if keys and not all(await self._store.get_many(keys)):
+        if keys and not await self._are_markers_renewed(keys):
             return
         writes: list[Put | Delete] = [
             Put(FORMAT_KEY, FORMAT_VALUE),
@@ -75,6 +80,17 @@ class Members:
         ]
         if await self._store.commit([fence, guard], writes):
             logger.info("Every node is upgraded, so the store now has format %d", FORMAT_VERSION)
+
+    async def _are_markers_renewed(self, keys: list[str]) -> bool:
+        """Return whether each marker has changed since a read of the last few renewal intervals."""
+        now = asyncio.get_running_loop().time()
+        revisions = {entry.key: entry.revision for entry in await self._store.get_many(keys) if entry}
+        if now > self._marker_deadline:
+            self._marker_revisions = revisions
+            self._marker_deadline = now + MARKER_WINDOW_FACTOR * max(
+                UPGRADE_RENEWAL_SECONDS, self._timing.heartbeat_seconds
+            )
+        return all(revisions.get(key, 0) > self._marker_revisions.get(key, 0) for key in keys)
 
     def _apply_names(self, _: str, _old_names: list[str] | None, names: list[str] | None) -> None:
         self._peers.set_live_names(self._peers.node_names if names is None else names)
