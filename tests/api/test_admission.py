@@ -87,7 +87,6 @@ async def test_read_limit_falls_while_grants_are_slow_and_recovers():
         task.cancel()
 
 
-@pytest.mark.xfail(strict=True, reason="K14")
 @use_virtual_time
 async def test_read_limit_is_restored_when_a_burst_has_ended():
     control, limits = ReadAdmission(), []
@@ -103,7 +102,6 @@ async def test_read_limit_is_restored_when_a_burst_has_ended():
     assert (min(limits), limits[-1]) == (admission.MIN_READ_COUNT, admission.INITIAL_READ_COUNT)
 
 
-@pytest.mark.xfail(strict=True, reason="shared_read_is_refused_early")
 @use_virtual_time
 async def test_read_that_joins_another_waits_its_own_time(monkeypatch):
     monkeypatch.setattr(admission, "LONG_QUEUE_LENGTH", 0)

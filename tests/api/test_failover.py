@@ -207,7 +207,6 @@ async def test_node_resets_only_the_connection_on_which_it_receives_nothing(serv
             assert frame.type is aiohttp.WSMsgType.PONG
 
 
-@pytest.mark.xfail(strict=True, reason="client_hangs_on_upload")
 async def test_upload_to_a_paused_node_has_an_unknown_outcome():
     with create_server(("127.0.0.1", 0)) as listener:  # Only the kernel accepts the connection.
         async with (

@@ -7,7 +7,8 @@ The signals of congestion are a late event loop and a slow grant.
 import asyncio
 from collections import deque
 from collections.abc import AsyncIterator, Awaitable, Callable
-from contextlib import AbstractAsyncContextManager, AsyncExitStack, asynccontextmanager, nullcontext, suppress
+from contextlib import AbstractAsyncContextManager, asynccontextmanager, nullcontext, suppress
+from dataclasses import dataclass
 from enum import Enum, auto
 
 from vantra.api.errors import ApiError
@@ -43,6 +44,17 @@ def _build_refusal(reason: str) -> ApiError:
     return ApiError(429, "too_many_requests", f"{reason}; repeat the request after Retry-After seconds")
 
 
+def _get_wait_seconds(is_long_queue: bool) -> float:
+    return MAX_WAIT_SECONDS if is_long_queue else SHORT_QUEUE_WAIT_SECONDS
+
+
+@dataclass
+class _SharedRead:
+    task: asyncio.Task[bytes]
+    is_admitted: asyncio.Event
+    caller_count: int = 0
+
+
 class ReadAdmission:
     def __init__(self) -> None:
         self.read_limit = INITIAL_READ_COUNT
@@ -51,7 +63,7 @@ class ReadAdmission:
         self._export_count = 0
         self._operator_waiters: deque[asyncio.Future[bool]] = deque()
         self._other_waiters: deque[asyncio.Future[bool]] = deque()
-        self._waiting_reads: dict[tuple[Priority, str], asyncio.Task[bytes]] = {}
+        self._waiting_reads: dict[tuple[Priority, str], _SharedRead] = {}
         self._has_slow_grant = False
         self._is_busy = asyncio.Event()
 
@@ -76,26 +88,38 @@ class ReadAdmission:
         if self._read_count < self.read_limit:
             async with self._admit_read(priority):
                 return await read_body()
-        key = priority, url
+        key, is_admitted = (priority, url), asyncio.Event()
 
         async def run_read() -> bytes:
-            async with AsyncExitStack() as slot:
-                try:
-                    await slot.enter_async_context(self._admit_read(priority))
-                finally:
-                    del self._waiting_reads[key]
+            async with self._admit_read(priority, has_timeout=False):
+                del self._waiting_reads[key]
+                is_admitted.set()
                 return await read_body()
 
+        is_long = self._waiter_count + (key not in self._waiting_reads) > LONG_QUEUE_LENGTH
         if key not in self._waiting_reads:
-            self._waiting_reads[key] = asyncio.create_task(run_read())
-        return await asyncio.shield(self._waiting_reads[key])
+            self._waiting_reads[key] = _SharedRead(asyncio.create_task(run_read()), is_admitted)
+        shared = self._waiting_reads[key]
+        shared.caller_count += 1
+        try:  # Each caller has its own timeout, and the read keeps its position while any of them waits.
+            with suppress(TimeoutError):
+                async with asyncio.timeout(_get_wait_seconds(is_long)):
+                    await shared.is_admitted.wait()
+        finally:
+            shared.caller_count -= 1
+            if not shared.caller_count and not shared.is_admitted.is_set():
+                del self._waiting_reads[key]
+                shared.task.cancel()
+        if not shared.is_admitted.is_set():
+            raise self._build_timeout_error(is_long)
+        return await asyncio.shield(shared.task)
 
     @asynccontextmanager
-    async def _admit_read(self, priority: Priority) -> AsyncIterator[None]:
+    async def _admit_read(self, priority: Priority, *, has_timeout: bool = True) -> AsyncIterator[None]:
         if self._read_count < self.read_limit:
             self._read_count += 1
         else:
-            await self._wait_for_slot(priority)
+            await self._wait_for_slot(priority, has_timeout)
         if self._read_count > INITIAL_READ_COUNT:
             self._is_busy.set()
         is_long = False
@@ -135,7 +159,9 @@ class ReadAdmission:
             self._has_slow_grant = False
             due_time = event_loop.time() + CONTROL_INTERVAL_SECONDS
             await asyncio.sleep(CONTROL_INTERVAL_SECONDS)
-            if self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
+            if self._read_count + self._waiter_count <= INITIAL_READ_COUNT:  # The overload has ended.
+                self.read_limit = max(self.read_limit, INITIAL_READ_COUNT)
+            elif self._has_slow_grant or event_loop.time() - due_time > MAX_LAG_SECONDS:
                 used_count = min(self.read_limit, max(self._read_count, INITIAL_READ_COUNT))
                 self.read_limit = max(int(DECREASE_FACTOR * used_count), MIN_READ_COUNT)
             elif self._waiter_count:
@@ -144,23 +170,20 @@ class ReadAdmission:
             if not self._waiter_count and self._read_count <= INITIAL_READ_COUNT:
                 self._is_busy.clear()
 
-    async def _wait_for_slot(self, priority: Priority) -> None:
+    async def _wait_for_slot(self, priority: Priority, has_timeout: bool) -> None:
         event_loop = asyncio.get_running_loop()
         waiter: asyncio.Future[bool] = event_loop.create_future()
         queue = self._operator_waiters if priority is Priority.OPERATOR_READ else self._other_waiters
         queue.append(waiter)
         self._is_busy.set()
         is_long = self._waiter_count > LONG_QUEUE_LENGTH
-        wait_seconds = MAX_WAIT_SECONDS if is_long else SHORT_QUEUE_WAIT_SECONDS
         timer = event_loop.call_later(
-            wait_seconds, lambda: None if waiter.done() else waiter.set_result(False)
+            _get_wait_seconds(is_long),
+            lambda: None if waiter.done() or not has_timeout else waiter.set_result(False),
         )
         try:
-            is_admitted = await waiter
-            if not is_admitted and is_long:
-                raise _build_refusal(f"this worker is serving its limit of {self.read_limit} reads")
-            if not is_admitted:  # A client then tries another node.
-                raise ApiError(503, "unavailable", f"no earlier read has finished within {wait_seconds:g} s")
+            if not await waiter:
+                raise self._build_timeout_error(is_long)
         except asyncio.CancelledError:
             if not waiter.cancelled() and waiter.result():
                 self._release_slot()
@@ -170,6 +193,14 @@ class ReadAdmission:
             if waiter.cancelled() or not waiter.result():
                 with suppress(ValueError):
                     queue.remove(waiter)
+
+    def _build_timeout_error(self, is_long_queue: bool) -> ApiError:
+        if is_long_queue:
+            return _build_refusal(f"this worker is serving its limit of {self.read_limit} reads")
+        # A client then tries another node.
+        return ApiError(
+            503, "unavailable", f"no earlier read has finished within {SHORT_QUEUE_WAIT_SECONDS:g} s"
+        )
 
     def _release_slot(self) -> None:
         self._read_count -= 1

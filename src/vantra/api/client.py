@@ -1,7 +1,6 @@
 """An HTTP client that fails over between nodes and never repeats a change of unknown outcome."""
 
 import asyncio
-import io
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
@@ -17,6 +16,7 @@ CONNECT_TIMEOUT_SECONDS = 3.0
 PROBE_TIMEOUT_SECONDS = 4.0
 PROBE_STAGGER_SECONDS = 0.15
 HEDGE_SECONDS = 0.5
+UPLOAD_CHUNK_BYTES = 64 * 1024
 
 Query = Mapping[str, object]
 Result = TypeVar("Result")
@@ -178,15 +178,29 @@ class ApiClient:
             for name, value in (query or {}).items()
             if value is not None
         }
-        response = await self._get_session().request(
-            method,
-            url + path,
-            params=parameters,
-            data=None if data is None else io.BytesIO(data),
-            headers=self._headers,
-            allow_redirects=False,
-            middlewares=() if method == "GET" else (_prevent_resend,),
-        )
+        headers = self._headers | ({} if data is None else {"Content-Length": str(len(data))})
+        is_waiting = True
+
+        async def iterate_chunks(body: bytes) -> AsyncIterator[bytes]:
+            """aiohttp's read timeout starts only after the body, so each chunk gets its own."""
+            for start in range(0, len(body), UPLOAD_CHUNK_BYTES):
+                if is_waiting and not timeout.expired():
+                    timeout.reschedule(asyncio.get_running_loop().time() + self._timeout_seconds)
+                yield body[start : start + UPLOAD_CHUNK_BYTES]
+
+        try:
+            async with asyncio.timeout(None) as timeout:
+                response = await self._get_session().request(
+                    method,
+                    url + path,
+                    params=parameters,
+                    data=iterate_chunks(data) if data else None,
+                    headers=headers,
+                    allow_redirects=False,
+                    middlewares=() if method == "GET" else (_prevent_resend,),
+                )
+        finally:
+            is_waiting = False  # A refusal can arrive before the end of the body.
         if response.status == 200 and API_VERSION_HEADER not in response.headers:
             response.close()
             raise aiohttp.ClientError(f"not a Vantra node: the response has no {API_VERSION_HEADER} header")
