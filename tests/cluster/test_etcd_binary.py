@@ -57,6 +57,5 @@ async def test_external_member_of_such_a_version_is_refused(tmp_path):
             await check_member_versions(initialize_cluster(tmp_path, cluster)[0])
 
 
-@pytest.mark.xfail(strict=True, reason="K17")
 def test_version_without_the_repair_of_a_torn_log_is_refused():
     assert [is_supported_version((3, 5, patch)) for patch in (6, 7)] == [False, True]

@@ -23,7 +23,6 @@ def port():
         yield reservation.getsockname()[1]
 
 
-@pytest.mark.xfail(strict=True, reason="ipv6_host_name_is_unreachable")
 async def test_node_with_a_host_name_listens_on_both_families(tmp_path, port):
     (address,) = parse_addresses(["node.test"], 7400)
     cluster = ClusterConfig(id="test", nodes=(replace(address, recovery_port=port),))

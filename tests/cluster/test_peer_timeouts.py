@@ -1,13 +1,17 @@
 """TCP timeouts and resets reach a child's peer sockets, and no others."""
 
+import asyncio
 import errno
 import os
 import socket
 import subprocess
 from contextlib import contextmanager
 
+import psutil
 import pytest
 
+from vantra.cluster.config import NodeAddress
+from vantra.cluster.etcd import peer_timeouts
 from vantra.cluster.etcd.peer_timeouts import TIMEOUT_MILLISECONDS, reset_peer_streams, set_peer_timeouts
 
 
@@ -56,3 +60,25 @@ def test_reset_closes_only_dialed_peer_connections():
         assert peer_listener.getsockopt(socket.SOL_SOCKET, socket.SO_ACCEPTCONN)
         with pytest.raises(BrokenPipeError):
             dialed.send(b"x")
+
+
+async def test_dialed_connection_gets_timeout_through_proxy_without_the_system_call(monkeypatch):
+    def refuse_system_call(name, *arguments):
+        raise OSError(errno.EPERM, name)
+
+    monkeypatch.setattr(peer_timeouts, "_run_system_call", refuse_system_call)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        address = listener.getsockname()
+        peers = [NodeAddress("peer", address[0], 1, 2, address[1], 4)]
+        assert await peer_timeouts.start_timeout_proxy(peers, (3, 4, 23)) is None
+        proxy = await peer_timeouts.start_timeout_proxy(peers, (3, 5, 16))
+        reader, writer = await asyncio.open_connection(*proxy.sockets[0].getsockname())
+        writer.write(b"CONNECT 127.0.0.1:%d HTTP/1.1\r\n\r\n" % address[1])
+        assert b" 200 " in await reader.readline()
+        (descriptor,) = [x.fd for x in psutil.Process().net_connections() if x.raddr == address]
+        with socket.socket(fileno=os.dup(descriptor)) as dialed:
+            assert dialed.getsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT) == TIMEOUT_MILLISECONDS
+        listener.accept()[0].close()
+        await reader.read()  # etcd's end is closed with the dialed one.
+        writer.close()
+        proxy.close()

@@ -5,6 +5,7 @@ connections above the rate wait in the kernel's queue, where they cost nothing.
 """
 
 import asyncio
+import errno
 import logging
 import socket
 import ssl
@@ -24,12 +25,18 @@ ERROR_DELAY_SECONDS = 1.0
 
 
 def open_listeners(host: str, port: int) -> list[socket.socket]:
-    """Return a listening socket for each address of `host`. The workers of a node share the port."""
-    addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
-    return [
-        socket.create_server(address, family=family, backlog=LISTEN_BACKLOG, reuse_port=True)
-        for family, *_, address in set(addresses)
-    ]
+    """Return a listening socket for each address of `host`, where "" is all. The workers share the port."""
+    addresses = socket.getaddrinfo(host or None, port, type=socket.SOCK_STREAM, flags=socket.AI_PASSIVE)
+    listeners = []
+    for family, *_, address in set(addresses):
+        try:
+            listeners.append(
+                socket.create_server(address, family=family, backlog=LISTEN_BACKLOG, reuse_port=True)
+            )
+        except OSError as error:
+            if host or error.errno not in (errno.EAFNOSUPPORT, errno.EADDRNOTAVAIL):
+                raise
+    return listeners
 
 
 async def _accept_connection(listener: socket.socket) -> socket.socket:

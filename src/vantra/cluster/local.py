@@ -17,7 +17,7 @@ from vantra.cluster.config import ClusterConfig, NodeAddress, NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.binary import locate_etcd
 from vantra.cluster.etcd.compaction import compact_periodically
-from vantra.cluster.etcd.peer_proxy import PROXIED_HOST, start_peer_proxy
+from vantra.cluster.etcd.peer_proxy import PROXIED_HOST, get_proxy_environment, start_peer_proxy
 from vantra.cluster.initialization import PORTS_PER_NODE, initialize_cluster
 from vantra.cluster.process import POLL_SECONDS, ManagedProcess, reserve_port
 from vantra.store.etcd import EtcdStore
@@ -168,14 +168,15 @@ class LocalCluster:
         peer_urls = environment = None
         if self._route_link:
             routes = {
-                peer.etcd_peer_port: self._route_port(
-                    f"{config.name}.etcd", f"{peer.name}.etcd", peer.etcd_peer_port
+                f"{PROXIED_HOST}:{peer.etcd_peer_port}": (
+                    "127.0.0.1",
+                    self._route_port(f"{config.name}.etcd", f"{peer.name}.etcd", peer.etcd_peer_port),
                 )
                 for peer in config.peers
             }
             proxy = await start_peer_proxy(routes)
             self._resources.callback(proxy.close)
-            environment = {"HTTPS_PROXY": f"http://127.0.0.1:{proxy.sockets[0].getsockname()[1]}"}
+            environment = get_proxy_environment(proxy)
             peer_urls = {
                 node.name: msgspec.structs.replace(node, host=PROXIED_HOST).etcd_peer_url
                 for node in config.cluster.nodes

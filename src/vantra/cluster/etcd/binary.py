@@ -14,7 +14,7 @@ from vantra.cluster.errors import ClusterError
 DOWNLOAD_TIMEOUT_SECONDS = 240
 
 _INSTALLATION_HINT = (
-    "Install etcd 3.4.23 or newer, except 3.5.0 to 3.5.5, and add it to PATH or set VANTRA_ETCD to it. "
+    "Install etcd 3.4.23 or newer, except 3.5.0 to 3.5.6, and add it to PATH or set VANTRA_ETCD to it. "
     "Debian and Ubuntu: apt-get install etcd-server. Fedora: dnf install etcd. macOS: brew install etcd. "
     "Other systems: https://github.com/etcd-io/etcd/releases"
 )
@@ -41,8 +41,11 @@ def locate_etcd() -> Path:
 
 
 def is_supported_version(version: tuple[int, ...]) -> bool:
-    """In 3.5.0 to 3.5.5, a crash can make the members' data diverge (etcd issues 13766 and 14685)."""
-    return version >= (3, 4, 23) and not (3, 5) <= version < (3, 5, 6)
+    """In 3.5.0 to 3.5.5, a crash can make the members' data diverge (etcd issues 13766 and 14685).
+
+    3.5.6 refuses reads above the quota, and does not repair a torn log (pull requests 14884 and 15069).
+    """
+    return version >= (3, 4, 23) and not (3, 5) <= version < (3, 5, 7)
 
 
 @functools.cache

@@ -14,12 +14,14 @@ from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
+from vantra.cluster.etcd.binary import read_etcd_version
 from vantra.cluster.etcd.history import History, read_history
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
 from vantra.cluster.etcd.membership import promote_learner, register_learner
-from vantra.cluster.etcd.peer_timeouts import maintain_peer_timeouts, reset_peer_streams
+from vantra.cluster.etcd.peer_proxy import get_proxy_environment
+from vantra.cluster.etcd.peer_timeouts import maintain_peer_timeouts, reset_peer_streams, start_timeout_proxy
 from vantra.cluster.etcd.raft_log import LogState, read_log_state
 from vantra.cluster.etcd.recovery_rules import MemberState, Repair, Start, Stop, decide_running, decide_start
 from vantra.cluster.etcd.reports import ReportExchange
@@ -55,6 +57,7 @@ class MemberSupervisor:
         self._disk = MemberDisk(config)
         self._gateway = EtcdGateway(config.create_etcd_context())
         self._client, *self._peers = (MemberClient(self._gateway, url) for url in config.etcd_endpoints)
+        self._proxy: asyncio.Server | None = None
         self._process: ManagedProcess | None = None
         self._is_disk_verified = False
         self._failure_count = 0
@@ -62,6 +65,7 @@ class MemberSupervisor:
 
     async def run(self) -> None:
         try:
+            self._proxy = await start_timeout_proxy(self._config.peers, read_etcd_version(self._executable))
             while True:
                 try:
                     if repair := await self._monitor_member(await self._start_member()):
@@ -74,6 +78,8 @@ class MemberSupervisor:
         finally:
             await self._gateway.close()
             await self._store.close()
+            if self._proxy:
+                self._proxy.close()
 
     async def _start_member(self) -> ManagedProcess:
         await self._wait_for_free_space()
@@ -146,6 +152,7 @@ class MemberSupervisor:
                 "initial-cluster-state": "existing" if existing_members else "new",
                 "initial-cluster-token": self._report.bootstrap_token,
             },
+            extra_environment=get_proxy_environment(self._proxy) if self._proxy else None,
         )
         self._process.start()
         return self._process

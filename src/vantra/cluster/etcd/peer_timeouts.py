@@ -3,6 +3,7 @@
 etcd 3.5 does not time out a silent Raft stream and has no option that makes it do so. After a partition,
 a stream stays dead until TCP's next retransmission, which can take as long as the partition did. Until
 then, the failure of another node loses the quorum. With the timeouts, etcd dials again instead.
+Where the node may not access etcd's sockets, etcd dials through a proxy whose sockets have the timeouts.
 """
 
 import asyncio
@@ -11,10 +12,15 @@ import errno
 import logging
 import os
 import socket
+import subprocess
 import sys
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
+
+from vantra.cluster.config import NodeAddress
+from vantra.cluster.etcd.peer_proxy import start_peer_proxy
 
 SCAN_INTERVAL_SECONDS = 1.0
 TIMEOUT_MILLISECONDS = 4000
@@ -23,6 +29,30 @@ TIMEOUT_MILLISECONDS = 4000
 _SYSTEM_CALL_NUMBERS = {"pidfd_open": 434, "pidfd_getfd": 438}
 
 logger = logging.getLogger(__name__)
+
+
+async def start_timeout_proxy(
+    peers: Iterable[NodeAddress], version: tuple[int, ...]
+) -> asyncio.Server | None:
+    """Return the proxy for etcd of `version`, or None if it needs none. etcd 3.4 has its own timeouts."""
+    if version < (3, 5) or sys.platform != "linux" or _can_access_child_sockets():
+        return None
+    routes = {urlsplit(peer.etcd_peer_url).netloc: (peer.host, peer.etcd_peer_port) for peer in peers}
+    return await start_peer_proxy(routes, _set_timeouts)
+
+
+def _can_access_child_sockets() -> bool:
+    with (
+        socket.socket() as probe,
+        subprocess.Popen(
+            ["/bin/sh", "-c", "read line"], stdin=subprocess.PIPE, pass_fds=[probe.fileno()]
+        ) as child,
+    ):
+        try:
+            set_peer_timeouts(child.pid, -1, set())
+        except OSError:
+            return False
+    return True
 
 
 async def maintain_peer_timeouts(pid: int, client_port: int) -> None:

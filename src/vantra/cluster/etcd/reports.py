@@ -41,7 +41,7 @@ class ReportExchange:
         context = create_mutual_context(config.tls, ssl.Purpose.CLIENT_AUTH)
         try:
             await self._runner.setup()
-            host, port = config.settings.listen_host, config.address.recovery_port
+            host, port = config.bind_host, config.address.recovery_port
             await web.TCPSite(self._runner, host, port, ssl_context=context).start()
         except BaseException:
             await self.__aexit__()
