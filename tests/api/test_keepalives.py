@@ -10,6 +10,7 @@ from aiohttp import WSMessage, WSMsgType
 from tests.agent.harness import get_time, use_virtual_time
 from vantra.agent.websocket import HEARTBEAT_SECONDS, EndpointQueue, WebSocketConnection
 from vantra.api import keepalives
+from vantra.api.listener import HANDSHAKES_PER_SECOND
 
 
 class LoopbackSocket:
@@ -36,12 +37,8 @@ async def wait_for_timeout(socket):
     return get_time()
 
 
-@pytest.mark.parametrize(("connection_count", "expected_seconds"), [(128, 2.8), (129, 4.4)])
-@use_virtual_time
-async def test_idle_agents_leave_a_worker_with_few_connections_sooner(
-    monkeypatch, connection_count, expected_seconds
-):
-    monkeypatch.setattr(keepalives, "MAX_FREQUENT_CONNECTION_COUNT", 128)
+async def measure_departures(monkeypatch, connection_count):
+    """Return how long after its worker's pause each idle agent leaves."""
     monkeypatch.setattr(keepalives, "reset_if_unacknowledged", lambda _: None)
     transport = Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 0)
     sender, sockets = keepalives.KeepaliveSender(), [LoopbackSocket() for _ in range(connection_count)]
@@ -53,5 +50,22 @@ async def test_idle_agents_leave_a_worker_with_few_connections_sooner(
         task.cancel()
     assert not any(socket.ping_count for socket in sockets)
     paused_at = get_time()
-    delays = [time - paused_at for time in await timeouts]
+    return [time - paused_at for time in await timeouts]
+
+
+@pytest.mark.parametrize(("connection_count", "expected_seconds"), [(128, 2.8), (129, 4.4)])
+@use_virtual_time
+async def test_idle_agents_leave_a_worker_with_few_connections_sooner(
+    monkeypatch, connection_count, expected_seconds
+):
+    monkeypatch.setattr(keepalives, "MAX_FREQUENT_CONNECTION_COUNT", 128)
+    delays = await measure_departures(monkeypatch, connection_count)
     assert min(delays) > 1.25 and max(delays) == pytest.approx(expected_seconds, abs=0.05)
+
+
+@pytest.mark.xfail(strict=True, reason="K2")
+@use_virtual_time
+async def test_idle_agents_leave_a_worker_with_many_connections_in_time(monkeypatch):
+    connection_count = 1200
+    delays = await measure_departures(monkeypatch, connection_count)
+    assert max(delays) + connection_count / (4 * HANDSHAKES_PER_SECOND) < 5  # With four other workers.

@@ -3,16 +3,19 @@
 import asyncio
 import json
 import secrets
+from contextlib import suppress
 
 import msgspec
 import pytest
 
-from tests.api.harness import SIGNING_KEY, create_credential, wait_until
+from tests.api.harness import SIGNING_KEY, PartitionableStore, create_credential, serve_api, wait_until
 from tests.api.sample_map import FLEET
 from vantra.api import credentials
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Principal, Role, verify_credential
 from vantra.api.errors import ApiError
+from vantra.api.signing_keys import CLUSTER_DIGEST_KEY
+from vantra.store.interface import Put
 
 
 def create_earlier_credential(role, subject):
@@ -100,3 +103,29 @@ async def test_malformed_header_is_logged_without_its_text(empty_server, caplog,
     assert b" 400 " in status_line
     assert "127.0.0.1" in caplog.text
     assert credential.rpartition(".")[2] not in caplog.text
+
+
+@pytest.mark.xfail(strict=True, reason="K15")
+async def test_revoked_credential_makes_no_stop_on_an_isolated_node_with_an_empty_disk(
+    server, store, tmp_path
+):
+    credential, partitioned = create_credential(Role.OPERATOR, "former"), PartitionableStore(store)
+    await server.operator.post(
+        "/v1/credentials/revoke", {"role": "operator", "subject": "former", "force": True}
+    )
+    partitioned.is_connected.clear()
+    outcome = None
+    async with (
+        serve_api(tmp_path / "empty", partitioned, wait_for_ready=False, node_name="empty") as node,
+        ApiClient(node.url, credential) as client,
+    ):
+        with suppress(ApiError):
+            outcome = await client.post("/v1/stops", {"reason": "revoked"})
+    assert outcome is None
+
+
+async def test_worker_refuses_every_credential_once_the_cluster_has_another_key(server, store):
+    await store.commit([], [Put(CLUSTER_DIGEST_KEY, b"another digest")])
+    await wait_until(lambda: not server.services.is_ready)
+    with pytest.raises(ApiError, match="is not the cluster's signing key"):
+        await server.operator.post("/v1/stops", {"reason": "test"})

@@ -190,3 +190,13 @@ async def test_intact_disks_form_quorum_beside_damaged_database(cluster):
     cluster.start_nodes(0, 1, 2)
     await cluster.wait_for_voters(0, 1, 2)
     await cluster.check_acknowledged_keys(0, 1, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="K10")
+async def test_quorum_survives_a_failure_during_another_rejoin(cluster):
+    await cluster.kill_nodes(2)
+    await wait_until(lambda: register_learner(cluster.configs[2], cluster.clients[0]))
+    await cluster.kill_nodes(1)
+    cluster.start_nodes(2)
+    await cluster.wait_for_message(2, "the etcd member ")
+    assert "node-1 may have the newest log" not in cluster.read_log(2)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import random
+import shutil
 from contextlib import AsyncExitStack, suppress
 
 import pytest
@@ -55,6 +56,29 @@ async def test_member_does_not_start_on_full_disk(tmp_path):
         cluster.start_nodes(0)
         await cluster.wait_for_message(0, f"min_free_bytes={2**60}")
         assert not cluster.has_member_process(0)
+
+
+@pytest.mark.xfail(strict=True, reason="K13")
+async def test_reads_work_after_members_exit_on_full_disks(tmp_path):
+    async with create_node_cluster(tmp_path, node_count=1) as cluster:
+        cluster.start_nodes(0)
+        await cluster.wait_for_voters(0)
+        await cluster.kill_nodes(0)
+        path = tmp_path / "node-0/node.json"
+        path.write_text(json.dumps(json.loads(path.read_text()) | {"min_free_bytes": 2**60}))
+        cluster.start_nodes(0)
+        await cluster.wait_for_message(0, "the etcd member ")
+        assert "is waiting" not in cluster.read_log(0)
+
+
+async def test_leftover_copy_is_deleted_to_free_space(cluster):
+    await cluster.kill_nodes(2)
+    leftover = shutil.copytree(cluster.get_current_copy(2), cluster.configs[2].data_directory / "etcd-9")
+    path = cluster.configs[2].directory / "node.json"
+    path.write_text(json.dumps(json.loads(path.read_text()) | {"min_free_bytes": 2**60}))
+    cluster.start_nodes(2)
+    await cluster.wait_for_message(2, "min_free_bytes=")
+    assert not leftover.exists() and cluster.get_current_copy(2).exists()
 
 
 class CompactingCluster:
