@@ -6,7 +6,7 @@ import pytest
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness
 from vantra.protocol.diagnoses import DiagnosisPolicy
-from vantra.protocol.sweeps import Blackout, DailyInterval, SweepPolicy, WeeklySchedule
+from vantra.protocol.sweeps import Blackout, DailyInterval, PairScope, SweepPolicy, WeeklySchedule
 from vantra.simulation.virtual.deployment import FIRST_UNIX_TIME
 
 SCHEDULE = WeeklySchedule("monday", "02:00")
@@ -76,3 +76,55 @@ def test_delayed_scheduled_start_survives(event):
         await sleep_until(harness, 7 * DAY + expected_hour * HOUR + 60)
         sweep = await harness.read_last_sweep()
         assert (sweep.started_by, sweep.started_at) == ("schedule", expected_start)
+
+
+@pytest.mark.xfail(strict=True, reason="second_retest_drops_scheduled_sweep")
+def test_scheduled_sweep_starts_after_consecutive_retests():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("sweeps.set_policy", SweepPolicy(SCHEDULE, excluded_loops=("c",)))
+        retest = await harness.call_service("sweeps.retest_pairs", PairScope(loops=("a",)))
+        await harness.wait_for_push("a")
+        await harness.call_service("sweeps.pause_sweep")
+        await sleep_until(harness, 12 * HOUR)
+        await harness.call_service("sweeps.set_policy", SweepPolicy(SCHEDULE))
+        await harness.call_service("sweeps.resume_sweep")
+        await harness.finish_sweep(retest)
+        await sleep_until(harness, 2 * DAY)
+        sweeps = await harness.call_service("sweeps.list_sweeps")
+        assert [x.started_by for x in sweeps] == ["schedule", "returned loops", ""]
+
+
+@pytest.mark.xfail(strict=True, reason="replaced_retest_is_not_archived")
+def test_replaced_retest_is_archived_as_cancelled():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("sweeps.set_policy", SweepPolicy(excluded_loops=("c",)))
+        await harness.finish_sweep()
+        await harness.call_service("sweeps.set_policy", SweepPolicy())
+        await harness.wait_for_push("c")
+        sweep = await harness.start_sweep()
+        assert (await harness.call_service("sweeps.get_sweep", 2)).outcome == "cancelled"
+        await harness.finish_sweep(sweep)
+        sweeps = await harness.call_service("sweeps.list_sweeps")
+        assert [(x.id, x.outcome) for x in sweeps] == [(3, "completed"), (2, "cancelled"), (1, "completed")]
+        assert (await harness.read_pairs(sweep_id=2))["ab"].status == "coupled"
+
+
+def test_lifted_blackout_does_not_move_the_start_into_the_past():
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.call_service("sweeps.set_policy", SweepPolicy(SCHEDULE))
+        await sleep_until(harness, 6 * DAY)
+        policy = SweepPolicy(SCHEDULE, blackouts=(Blackout("01:00", "23:00"),))
+        await harness.call_service("sweeps.set_policy", policy)
+        await sleep_until(harness, 7 * DAY + 21.5 * HOUR)
+        await harness.call_service("sweeps.set_policy", SweepPolicy(SCHEDULE))
+        await sleep_until(harness, 7 * DAY + 22.1 * HOUR)
+        assert (await harness.read_last_sweep()).id == 2
