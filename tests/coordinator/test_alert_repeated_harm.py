@@ -9,11 +9,7 @@ from tests.coordinator.test_alert_rules import apply_verdicts, create_harm, list
 @pytest.mark.parametrize(
     ("sizes_by_sweep", "expected"),
     [
-        pytest.param(
-            [[0.95], [1.2], [1.1]],
-            [("coupling", 1.1)],
-            marks=pytest.mark.xfail(strict=True, reason="small_harm_never_alerts"),
-        ),
+        ([[0.95], [1.2], [1.1]], [("coupling", 1.1)]),
         ([[0.95], [1.2, 1.1]], []),
         ([[0.95], [1.2], [0.9], [1.1]], []),
         ([[0.95], [1.2], [-2.0], [1.1]], []),

@@ -78,7 +78,6 @@ def test_delayed_scheduled_start_survives(event):
         assert (sweep.started_by, sweep.started_at) == ("schedule", expected_start)
 
 
-@pytest.mark.xfail(strict=True, reason="second_retest_drops_scheduled_sweep")
 def test_scheduled_sweep_starts_after_consecutive_retests():
     harness = SweepHarness()
 
@@ -97,7 +96,6 @@ def test_scheduled_sweep_starts_after_consecutive_retests():
         assert [x.started_by for x in sweeps] == ["schedule", "returned loops", ""]
 
 
-@pytest.mark.xfail(strict=True, reason="replaced_retest_is_not_archived")
 def test_replaced_retest_is_archived_as_cancelled():
     harness = SweepHarness()
 

@@ -11,7 +11,6 @@ def list_held_loops(harness):
     return [x for x in harness.loops if harness.plant.get_mode(x) != "optimize"]
 
 
-@pytest.mark.xfail(strict=True, reason="partitioned_holds_exceed_fraction")
 @pytest.mark.parametrize("action", ["pause", "cancel"])
 def test_partitioned_loops_count_toward_the_held_fraction(action):
     loops = [build_loop(x, "feed" if x in "abcd" else "spine") for x in "abcdefgh"]
@@ -37,7 +36,6 @@ def test_partitioned_loops_count_toward_the_held_fraction(action):
         assert len(held_loops) == 8
 
 
-@pytest.mark.xfail(strict=True, reason="restart_erases_hold_time")
 def test_hold_that_a_restart_interrupts_is_charged():
     harness = SweepHarness()
 

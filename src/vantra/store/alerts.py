@@ -48,6 +48,8 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_silent: bool = False
     # Checksums of the URLs of the Alertmanagers that have accepted the resolution.
     notified_destinations: tuple[int, ...] = ()
+    # If it is not firing: the sweep of the last final verdict, if that had a harm of at least `min_effect`.
+    harmful_sweep_id: int = 0
 
 
 _CODEC = Codec(tuple[Alert, ...])

@@ -75,6 +75,8 @@ class SweepControl(msgspec.Struct, frozen=True):
     scheduled_starts: tuple[float, ...] = ()  # When the last few scheduled sweeps could first measure.
     # The policy changed at this time while a start was pending, so that start is not varied to before it.
     earliest_scheduled_start: float = 0.0
+    busy_since: float | None = None  # The start of the first of the consecutive sweeps that end with `sweep`.
+    replaced_sweep: Sweep | None = None  # The retest that `sweep` has replaced, until it is archived.
 
     @property
     def active_sweep(self) -> Sweep | None:

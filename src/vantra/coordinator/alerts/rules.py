@@ -1,7 +1,8 @@
 """The transitions of one pair's alerts, as a pure function.
 
 - A coupling alert fires for a harm of at least `min_effect`. After the channel's first measurement, the harm
-  must exceed `min_effect` by a margin, so that repeated estimates near it do not start an alert by chance.
+  must exceed `min_effect` by a margin, so that repeated estimates near it do not start an alert by chance,
+  or else reach it in two consecutive sweeps.
 - It ends when a final verdict no longer has the harm or shows it below `min_effect`, when a limit has removed
   it, when the pair or the channel leaves the fleet, or when a new goal makes the effect harmless.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
@@ -64,6 +65,17 @@ def compute_alerts(
             identity = _build_identity(topology, AlertKind.COUPLING, verdict, effect.channel, effect.moment)
             if identity in known or not verdict.is_provisional:
                 successors.setdefault(identity, Alert(identity, "", 0.0, 0.0, 0.0, is_silent=True))
+    if verdict and not verdict.is_provisional:
+        receiver = find_receiver(topology, verdict)
+        harmful_keys = {
+            (x.channel, x.moment)
+            for x in verdict.list_effects()
+            if is_effect_harmful(receiver, x) and is_above_min_effect(receiver, x, 0.0)
+        }
+        for identity, alert in successors.items():
+            if identity.kind is AlertKind.COUPLING and alert.resolved_at is not None:
+                is_harmful = (identity.channel, identity.moment) in harmful_keys
+                successors[identity] = replace(alert, harmful_sweep_id=verdict.sweep_id * is_harmful)
     return tuple(sorted(successors.values(), key=lambda alert: astuple(alert.identity)))
 
 
@@ -87,6 +99,9 @@ def _iterate_coupling_alerts(
         if alert.reference and is_effect_harmful(receiver, effect := alert.reference.effects[0])
     }
     measured_channels = {x.identity.channel for x in alerts} | {x.channel for x in verdict.earlier_bounds}
+    repeated_keys = {
+        (x.identity.channel, x.identity.moment) for x in alerts if 0 < x.harmful_sweep_id < verdict.sweep_id
+    }
     for key in references | largest_harms:
         channel, harm, reference = find_channel(receiver, key[0]), largest_harms.get(key), references.get(key)
         change, alert = None, firing.get((AlertKind.COUPLING, *key))
@@ -96,7 +111,8 @@ def _iterate_coupling_alerts(
         if change == "resolved" or key in removed_harms or channel.id not in channel_ids:
             continue
         if not reference:
-            margin = MARGIN_STANDARD_ERRORS * (verdict.is_provisional or key[0] in measured_channels)
+            is_new = key[0] in measured_channels and key not in repeated_keys
+            margin = MARGIN_STANDARD_ERRORS * (verdict.is_provisional or is_new)
         else:
             margin = 0.0 if change in ("shrunk", "refined") else -MARGIN_STANDARD_ERRORS
         if harm and not is_above_min_effect(receiver, harm, margin):

@@ -126,8 +126,11 @@ class ObservationRouter:
         state = self._open_round(active_round)
         header, _ = packed = self._replace_invalid_observation(packed, active_round.index)
         held_seconds = header.end - header.start
-        if held_seconds and header.start < await self._read_sole_writer_time(loop_id, incarnation):
+        since = await self._read_sole_writer_time(loop_id, incarnation)
+        if held_seconds and header.start < since:
             header, _ = packed = _discard_readings(header, VoidReason.AGENT_RESTARTED)
+        if since > (planned_start := active_round.index.holds[loop_id].start):
+            held_seconds = max(held_seconds, header.end - planned_start)  # Another process may have held.
         report = HoldReport(held_seconds, header.abort_reason, {})
         reader, retry_seconds = state.reader, self._timing.retry_seconds
         await retry_store_errors(lambda: reader.publish_hold(header, self._writer), retry_seconds)

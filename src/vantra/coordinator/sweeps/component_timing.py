@@ -91,7 +91,18 @@ class ComponentTiming:
         hold_ends = map(self.ledger.get_last_hold_end, self.component.topology.loops)
         return max(filter(None, hold_ends), default=-math.inf)
 
+    def find_earliest_hold_start(self) -> float:
+        """Return when a round that is planned now could have reached its loops, and may hold them.
+
+        A loop that has missed a cancellation holds until its planned end, and counts toward
+        `max_held_fraction` until then.
+        """
+        now, hold_end = self.cluster.service_clock.get_time(), self.find_last_hold_end()
+        is_limited = hold_end > now and self.component.topology.settings.max_held_fraction < 1
+        start = now + self.compute_lead_seconds()
+        return max(start, hold_end + self.component.takeover_seconds) if is_limited else start
+
     def _find_earliest_start(self) -> float:
         """Return when all loops have rested, and a round that is planned now could have reached them."""
         rest_end = self.find_last_hold_end() + self.component.topology.settings.min_rest_seconds
-        return max(self.cluster.service_clock.get_time() + self.compute_lead_seconds(), rest_end)
+        return max(self.find_earliest_hold_start(), rest_end)

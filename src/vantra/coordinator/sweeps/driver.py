@@ -26,7 +26,9 @@ from vantra.coordinator.sweeps.context import (
 from vantra.coordinator.sweeps.exoneration import reopen_exonerated_pairs
 from vantra.coordinator.sweeps.fleet_change import FleetChange
 from vantra.coordinator.sweeps.operations import (
+    MAX_SCHEDULE_DELAY_SECONDS,
     build_started_control,
+    find_busy_since,
     find_scheduled_start,
     record_scheduled_start,
     skip_scheduled_starts,
@@ -45,11 +47,10 @@ from vantra.protocol.verdicts import DAY_SECONDS, UndecidedReason
 from vantra.store.history import HistoryRecord, build_history_put
 from vantra.store.interface import Compare, StoreError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
-from vantra.store.sweeps import CostRecord, require_commit
+from vantra.store.sweeps import CostRecord, SweepControl, require_commit
 
 logger = logging.getLogger(__name__)
 
-MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by more is skipped.
 FAILURE_RETRY_SECONDS = 5.0  # Event-loop time.
 CLOCK_CHECK_SECONDS = 60.0
 MAX_CALENDAR_ERROR_SECONDS = 2
@@ -127,6 +128,8 @@ class SweepDriver:
             await run_until_first_returns(
                 self._wait_for_change(control_guard), self._reconcile_fleet(context)
             )
+        elif control.replaced_sweep:
+            await self._archive_sweep(context, control.replaced_sweep, replace(control, replaced_sweep=None))
         elif (
             sweep
             and sweep.state is not SweepState.CANCELLING
@@ -223,9 +226,7 @@ class SweepDriver:
     async def _start_scheduled_sweep(self, context: SweepContext) -> None:
         await self._apply_retention()
         clock, control = self._cluster.service_clock, context.control
-        earliest, last = clock.get_time() - MAX_SCHEDULE_DELAY_SECONDS, control.sweep
-        if last and last.finished_at and last.finished_at > earliest:  # A retest only postpones a start.
-            earliest = min(earliest, last.started_at - MAX_SCHEDULE_DELAY_SECONDS)
+        earliest = find_busy_since(control, clock.get_time()) - MAX_SCHEDULE_DELAY_SECONDS
         start = find_scheduled_start(control, context.unix_offset, earliest)
         await (asyncio.Event().wait() if start is None else clock.sleep_until(start))
         control = replace(control, scheduled_after=clock.get_time())
@@ -349,8 +350,6 @@ class SweepDriver:
 
     async def _finish_sweep(self, context: SweepContext, sweep: Sweep, progress: SweepProgress) -> None:
         cluster = self._cluster
-        shards = await cluster.snapshots.encode_archive()
-        require_commit(await cluster.history.save_archive(sweep.id, shards, context.compares))
         now = cluster.service_clock.get_time()
         state = SweepState.CANCELLED if sweep.state is SweepState.CANCELLING else SweepState.COMPLETED
         sweep = replace(
@@ -378,9 +377,16 @@ class SweepDriver:
             cost = SweepCost(progress.active_seconds, self._rounds.ledger.list_loop_costs())
             record = CostRecord(sweep.id, sweep.fleet_version, cost)
             require_commit(await cluster.sweeps.repository.save_cost(record, context.compares))
+        await self._archive_sweep(context, sweep, control)
+
+    async def _archive_sweep(self, context: SweepContext, sweep: Sweep, control: SweepControl) -> None:
+        """Save the live map as that of the finished `sweep`, and publish it together with `control`."""
+        cluster, sweep = self._cluster, replace(sweep, fleet_version=context.fleet.version)
+        shards = await cluster.snapshots.encode_archive()
+        require_commit(await cluster.history.save_archive(sweep.id, shards, context.compares))
         put = build_history_put(HistoryRecord(sweep, sum(map(len, shards)), len(shards)))
         require_commit(await cluster.sweeps.repository.save_control(control, context.compares, None, [put]))
-        logger.info("Sweep %d is %s: %r", sweep.id, state, progress)
+        logger.info("Sweep %d is %s: %r", sweep.id, sweep.state, sweep.progress)
 
     def _notify_component(self, loop_id: str) -> None:
         if component := self._components_by_loop.get(loop_id):

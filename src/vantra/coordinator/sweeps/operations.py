@@ -54,6 +54,7 @@ from vantra.store.sweeps import (
 
 MAX_CONTROL_BYTES = 700_000
 MAX_DEADLINE_SECONDS = 366 * 24 * 3600
+MAX_SCHEDULE_DELAY_SECONDS = 6 * 3600.0  # A scheduled start that is missed by more is skipped.
 
 
 def build_started_control(
@@ -83,7 +84,18 @@ def build_started_control(
         deadline_seconds=_select_deadline(control.policy, deadline_seconds),
         measurement_hours=measurement_hours,
     )
-    return replace(control, sweep=sweep, is_opened=scope is not None, pending_scope=scope)
+    busy_since = find_busy_since(control, now)
+    return replace(
+        control, sweep=sweep, is_opened=scope is not None, pending_scope=scope, busy_since=busy_since
+    )
+
+
+def find_busy_since(control: SweepControl, now: float) -> float:
+    """Return the time since which retests and diagnoses have postponed any scheduled start, or else `now`."""
+    last = control.sweep
+    if last is None or (last.finished_at or now) <= now - MAX_SCHEDULE_DELAY_SECONDS:
+        return now
+    return control.busy_since or last.started_at
 
 
 def record_scheduled_start(control: SweepControl, now: float, unix_offset: float) -> SweepControl:
@@ -114,6 +126,22 @@ def skip_scheduled_starts(control: SweepControl, unix_offset: float, until: floa
 
 def _select_deadline(policy: SweepPolicy, deadline_seconds: float | None) -> float:
     return deadline_seconds or policy.deadline_seconds or DEFAULT_DEADLINE_SECONDS
+
+
+def _cancel_sweep(sweep: Sweep, progress: SweepProgress | None, now: float) -> Sweep:
+    """Return the final record of a sweep whose open pairs a full sweep takes over."""
+    progress = progress or sweep.progress
+    progress = replace(
+        progress,
+        open_count=0,
+        not_measured_count=progress.open_count,
+        waiting_for={},
+        counted_at=None,
+        expected_end_at=None,
+        deadline_at=None,
+        awaited_time=None,
+    )
+    return replace(sweep, state=SweepState.CANCELLED, outcome="cancelled", finished_at=now, progress=progress)
 
 
 def _require_no_sweep(active: Sweep | None) -> None:
@@ -171,6 +199,9 @@ class SweepService:
             limits = await self._run_blocking(convert_plan, fleet.topology, plan) if plan else None
             now = self._clock.get_time()
             await self._check_measurement_hours(control.policy, measurement_hours)
+            if active:
+                progress, _ = await self.repository.load_progress()
+                control = replace(control, replaced_sweep=_cancel_sweep(active, progress, now))
             control = build_started_control(
                 control, fleet, now, actor, None, bool(plan), deadline_seconds, measurement_hours
             )
@@ -316,14 +347,15 @@ class SweepService:
 
     async def get_sweep(self, sweep_id: int) -> Sweep:
         control = await self.repository.load_control_with_progress()
-        if control.sweep and control.sweep.id == sweep_id:
-            return control.sweep
+        for sweep in (control.sweep, control.replaced_sweep):
+            if sweep and sweep.id == sweep_id:
+                return sweep
         return (await self._history.load_record(sweep_id))[0].sweep
 
     async def list_sweeps(self) -> list[Sweep]:
         """Return the active sweep and the retained ones, newest first."""
-        active = (await self.repository.load_control_with_progress()).active_sweep
-        sweeps = {active.id: active} if active else {}
+        control = await self.repository.load_control_with_progress()
+        sweeps = {x.id: x for x in (control.active_sweep, control.replaced_sweep) if x}
         sweeps |= {record.sweep.id: record.sweep for record in await self._history.list_records()}
         return [sweeps[sweep_id] for sweep_id in sorted(sweeps, reverse=True)]
 
