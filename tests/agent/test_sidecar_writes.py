@@ -11,7 +11,9 @@ import pytest
 
 from tests.agent.harness import wait_until
 from tests.agent.sidecar_harness import write_configuration
+from vantra import DatedReading
 from vantra.agent.sidecar.server import Sidecar
+from vantra.agent.sidecar.sources import SourceReader
 from vantra.protocol.messages import Availability
 
 WRITER = """
@@ -59,3 +61,21 @@ async def test_hold_waits_until_the_failed_write_of_a_trial_is_resolved(live):
         live.service.assign_round(hold=(failed_at + 1, failed_at + 100))
         await wait_until((live.directory / "held").exists)
         assert time.monotonic() >= failed_at + 4
+
+
+@pytest.mark.xfail(strict=True, reason="sidecar_trial_returns_hold_sample")
+async def test_trial_returns_no_sample_from_before_its_start(live, monkeypatch):
+    async def read_values(_reader):
+        now = time.monotonic()
+        return {"old": DatedReading(1, old_time, now), "new": DatedReading(2, new_time, now), "undated": 3}
+
+    sidecar = Sidecar(write_configuration(live, read_parameters={}))
+    monkeypatch.setattr(SourceReader, "read_values", read_values)
+    async with sidecar.serve_api() as url, aiohttp.ClientSession(url) as session:
+        session.headers["Authorization"] = f"Bearer {sidecar.api_key_path.read_text()}"
+        old_time = time.monotonic()
+        trial = await (await session.post("/v1/trials", json={"parameters": {"concurrency": 5}})).json()
+        new_time = time.monotonic() + 1
+        await asyncio.sleep(1)
+        result = await (await session.post(f"/v1/trials/{trial['id']}/end")).json()
+    assert result["readings"] == {"old": None, "new": 2, "undated": 3}
