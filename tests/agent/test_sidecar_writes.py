@@ -63,7 +63,6 @@ async def test_hold_waits_until_the_failed_write_of_a_trial_is_resolved(live):
         assert time.monotonic() >= failed_at + 4
 
 
-@pytest.mark.xfail(strict=True, reason="sidecar_trial_returns_hold_sample")
 async def test_trial_returns_no_sample_from_before_its_start(live, monkeypatch):
     async def read_values(_reader):
         now = time.monotonic()

@@ -204,7 +204,7 @@ class AsyncAgent:
             machine.context.now = self._clock.get_time()
             if isinstance(self._storage, FileMarkerStorage):  # A simulated agent leaves signals alone.
                 register_agent(self._start_close)
-            machine.start(self._storage.load_marker())
+            machine.start(self._storage.load_marker(), self._storage.identify_lock())
             self._start_sessions()
             driver.advance_machine()
             # Without a marker, another process may hold the loop. The service voids that before a trial.

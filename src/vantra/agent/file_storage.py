@@ -15,6 +15,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from vantra.agent.lock_identity import LockIdentity, read_lock_identity
 from vantra.agent.marker import AgentRunningError, Marker
 from vantra.agent.write_queue import get_write_queue
 
@@ -107,6 +108,9 @@ class FileMarkerStorage:
 
     def is_locked(self) -> bool:
         return _is_locked(self._lock_path)
+
+    def identify_lock(self) -> LockIdentity | None:
+        return read_lock_identity(self._lock_path)
 
     def flag_marker(self, is_obsolete: bool) -> None:
         """The flag is an `flock` on the marker's file, so it does not pass to a marker that replaces it."""

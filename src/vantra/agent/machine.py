@@ -14,6 +14,7 @@ from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
 from vantra.agent.hold import HoldPhase, LocalHold
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
+from vantra.agent.lock_identity import LockIdentity, LockRelation, compare_locks
 from vantra.agent.marker import Marker
 from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.neighbors import NeighborPushes
@@ -70,6 +71,8 @@ class AgentMachine:
         self.has_changed = False  # An event other than a periodic read occurred since `advance`.
         self._sampler = Sampler(context)
         self._incarnations: tuple[str, ...] = (incarnation,)
+        self._last_known_tokens: dict[str, int] = {}  # As in `Marker`.
+        self._lock: LockIdentity | None = None
         self._known_rounds: dict[int, None] = {}
         self._epoch = 0
         self._welcome_version = -1
@@ -107,14 +110,25 @@ class AgentMachine:
         """Whether the process can exit without losing a write, a marker or a deliverable message."""
         return self.is_idle and self.marker_writer.is_current and not (self.is_connected and self.outbox)
 
-    def start(self, marker: Marker | None) -> None:
-        self.has_changed = True
+    def start(self, marker: Marker | None, lock: LockIdentity | None) -> None:
+        self.has_changed, self._lock = True, lock
         self.recovery.process_started_at = self.context.now
         if marker is None:
             self.controller.needs_resume = self.context.has_controller  # A marker may have been lost (P7).
             return
         self._configure_loop(marker.loop, marker.settings)
+        relation = compare_locks(marker.lock, lock)
+        if relation is LockRelation.OTHER:
+            self.context.warnings.append(
+                "state_directory is a copy, so its earlier processes may still be running"
+            )
+            marker = replace(marker, incarnations=(), highest_token=0, is_state_unknown=True)
         self._incarnations = (*marker.incarnations, self.incarnation)[-MAX_INCARNATION_COUNT:]
+        tokens = marker.last_known_tokens
+        if relation is LockRelation.UNVERIFIED:
+            last_token = max(marker.highest_token, marker.push.token if marker.push else 0)
+            tokens = dict.fromkeys(marker.incarnations, last_token) | tokens
+        self._last_known_tokens = {x: tokens[x] for x in self._incarnations if x in tokens}
         self._epoch, self.stop_ids = marker.epoch, marker.stop_ids
         self.sender.pulse_history = PulseHistory.from_marker(marker, self.context.now)
         self.sender.highest_token = marker.highest_token
@@ -124,7 +138,9 @@ class AgentMachine:
         self.marker_writer.adopt_marker(marker)
         if marker.resume_deadline is not None:
             self.controller.adopt_pause(marker.resume_deadline)
-        if push := marker.push:
+        if marker.push and relation is LockRelation.OTHER and not marker.loop.fenced_actuator:
+            self._unprovable_at, self._unprovable_epoch = self.context.now, marker.epoch
+        elif push := marker.push:
             self.sender.release_lease(
                 messages.ReleaseLease(
                     push.experiment_id, push.token, (), VoidReason.AGENT_RESTARTED, push.incarnation
@@ -342,7 +358,9 @@ class AgentMachine:
 
     def _handle_revocation(self, revocation: messages.RevokeLease) -> None:
         holder, key = revocation.incarnation, (revocation.token, revocation.reason)
-        if holder not in self._incarnations:
+        if holder not in self._incarnations or revocation.token > self._last_known_tokens.get(
+            holder, math.inf
+        ):
             if revocation.token < self.sender.highest_token:
                 return  # It was delayed: the later grant shows that the lease is closed.
             # A holder that is alive may push again, so the write is repeated when its lease has expired.
@@ -510,6 +528,8 @@ class AgentMachine:
             resume_deadline=self.controller.resume_deadline,
             epoch=self._epoch,
             stop_ids=self.stop_ids,
+            lock=self._lock,
+            last_known_tokens=self._last_known_tokens,
             foreign_lease_epoch=None if self._unprovable_at is None else self._unprovable_epoch,
         )
 

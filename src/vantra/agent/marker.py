@@ -5,6 +5,7 @@ from typing import Literal, Protocol
 
 import msgspec
 
+from vantra.agent.lock_identity import LockIdentity
 from vantra.fleet.model import Loop, Settings
 
 # A restore that is forced by a hold's cap is planned to end this long before it.
@@ -57,6 +58,9 @@ class Marker(msgspec.Struct, frozen=True):
     resume_deadline: float | None = None
     # Set while a process without this storage's lock may hold a lease: the epoch in which it was granted.
     foreign_lease_epoch: int | None = None
+    lock: LockIdentity | None = None  # Under which it was saved.
+    # For those of `incarnations` that may have held a copy of the lock: the last token that their marker had.
+    last_known_tokens: dict[str, int] = msgspec.field(default_factory=dict)
     format_version: Literal[1] = 1
 
     def list_watchdog_times(self) -> list[float]:
@@ -79,6 +83,8 @@ class MarkerStorage(Protocol):
 
     def is_locked(self) -> bool:
         """Return whether any agent holds the lock."""
+
+    def identify_lock(self) -> LockIdentity | None: ...
 
     def load_marker(self) -> Marker | None: ...
 
@@ -108,6 +114,9 @@ class MemoryMarkerStorage:
 
     def is_locked(self) -> bool:
         return self._is_locked
+
+    def identify_lock(self) -> LockIdentity | None:
+        return LockIdentity("", "memory", 0, 0)
 
     def load_marker(self) -> Marker | None:
         return self._marker

@@ -14,6 +14,7 @@ from vantra.agent.context import Context
 from vantra.agent.controller import Controller
 from vantra.agent.driver import Driver
 from vantra.agent.limits import LoopConfiguration, OwnerLimits, Values
+from vantra.agent.lock_identity import LockRelation, compare_locks
 from vantra.agent.marker import RESTORE_LEAD_TRIALS, Marker, MarkerStorage
 from vantra.agent.session import open_passive_session, send_request
 from vantra.agent.transport import Connector
@@ -41,6 +42,7 @@ class WatchdogMachine:
         self._has_adopted_pause = False
         self._marker: Marker | None = None
         self._is_locked = False
+        self._is_copy = False  # The marker was saved under another lock.
         self._target: Values | None = None
         self._restore_time = math.inf
         self._restore_seconds = 0.0
@@ -135,7 +137,7 @@ class WatchdogMachine:
             push
             and self._has_adopted_push
             and actuator.has_neutral_proof
-            and (marker.loop.fenced_actuator or not self._is_locked)
+            and (marker.loop.fenced_actuator or not (self._is_locked or self._is_copy))
         ):
             self.release = ReleaseLease(
                 push.experiment_id,
@@ -161,6 +163,10 @@ class _ObservingMachine(WatchdogMachine):
                 marker = None
             # The lock says nothing about a marker that was saved after it was tested, or replaced before.
             if is_locked or marker == self._storage.load_marker():
+                if marker and marker != self._marker:
+                    self._is_copy = (
+                        compare_locks(marker.lock, self._storage.identify_lock()) is LockRelation.OTHER
+                    )
                 self.observe_agent(marker, is_locked)
         except OSError as error:
             self.context.warnings.append(f"the watchdog cannot read the agent's state: {error}")

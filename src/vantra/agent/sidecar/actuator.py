@@ -5,9 +5,8 @@ import time
 from pathlib import Path
 
 from vantra.agent.actuation import Actuation
-from vantra.agent.reading import DatedReading
 from vantra.agent.sidecar.configuration import SidecarConfiguration
-from vantra.agent.sidecar.sources import SourceReader
+from vantra.agent.sidecar.sources import SourceReader, is_measured_before
 from vantra.agent.sidecar.targets import apply_actuation
 
 
@@ -33,6 +32,5 @@ class SidecarActuator:
         return {
             name: value
             for name, value in (await self._sources.read_values()).items()
-            if value is not None
-            and not (isinstance(value, DatedReading) and started_at - value.age_seconds < self._changed_at)
+            if value is not None and not is_measured_before(value, self._changed_at, started_at)
         }

@@ -3,10 +3,11 @@
 import asyncio
 import hmac
 import secrets
+import time
 from collections.abc import Awaitable, Callable
 from http import HTTPStatus
 from pathlib import Path
-from typing import Annotated
+from typing import Annotated, NamedTuple
 
 import msgspec
 from aiohttp import web
@@ -17,7 +18,7 @@ from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.limits import Values
 from vantra.agent.sidecar.configuration import Seconds
 from vantra.agent.sidecar.http_client import PlantError
-from vantra.agent.sidecar.sources import SourceReader
+from vantra.agent.sidecar.sources import SourceReader, is_measured_before
 from vantra.agent.trial import Trial
 from vantra.files import write_atomically
 
@@ -35,6 +36,12 @@ class _TrialRequest(msgspec.Struct, forbid_unknown_fields=True):
 
 class _Participation(msgspec.Struct, forbid_unknown_fields=True):
     can_participate: bool
+
+
+class _OpenTrial(NamedTuple):
+    trial: Trial
+    timer: asyncio.TimerHandle
+    started_at: float  # After its write, on `time.monotonic`.
 
 
 def _build_response(body: object, status: int = HTTPStatus.OK) -> web.Response:
@@ -56,7 +63,7 @@ class SidecarApi:
         self._limits = agent.owner_limits
         self._veto_path = veto_path
         self._authorization = f"Bearer {api_key}"
-        self._trials: dict[str, tuple[Trial, asyncio.TimerHandle]] = {}
+        self._trials: dict[str, _OpenTrial] = {}
 
     def create_application(self) -> web.Application:
         application = web.Application(middlewares=[self._handle_request])
@@ -115,7 +122,7 @@ class SidecarApi:
             raise
         trial_id = secrets.token_hex(8)
         timer = asyncio.get_running_loop().call_later(body.timeout_seconds, self._close_trial, trial_id)
-        self._trials[trial_id] = trial, timer
+        self._trials[trial_id] = _OpenTrial(trial, timer, time.monotonic())
         return _build_response({"id": trial_id}, HTTPStatus.CREATED)
 
     def _validate_write(self, parameters: Values) -> None:
@@ -144,18 +151,24 @@ class SidecarApi:
             self._agent.record_parameters(parameters)
 
     def _close_trial(self, trial_id: str) -> Trial:
-        trial, timer = self._trials.pop(trial_id)
+        trial, timer, _ = self._trials.pop(trial_id)
         timer.cancel()
         self._agent.end_trial(trial)
         return trial
 
     async def _end_trial(self, request: web.Request) -> web.Response:
-        trial_id = request.match_info["id"]
+        trial_id, read_started_at = request.match_info["id"], time.monotonic()
         readings = await self._channels.read_values() if trial_id in self._trials else {}
         if trial_id not in self._trials:
             raise web.HTTPNotFound(
                 text=f"trial {trial_id!r} is unknown, ended or expired; discard its result"
             )
+        # An earlier sample shows a hold, a neighbor's push or another trial.
+        started_at = self._trials[trial_id].started_at
+        readings = {
+            name: None if is_measured_before(x, started_at, read_started_at) else x
+            for name, x in readings.items()
+        }
         trial = self._close_trial(trial_id)
         return _build_response(
             {

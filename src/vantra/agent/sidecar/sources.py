@@ -7,6 +7,7 @@ from collections.abc import Awaitable, Callable, Mapping
 
 import msgspec
 
+from vantra.agent.reading import DatedReading
 from vantra.agent.sidecar.configuration import HttpSource, Source
 from vantra.agent.sidecar.http_client import PlantError, fetch_body
 from vantra.agent.sidecar.prometheus import PrometheusReader
@@ -30,6 +31,11 @@ def _create_reader(source: Source) -> Callable[[], Awaitable[float]]:
         return PrometheusReader(source.prometheus).read_value
     assert source.http is not None
     return functools.partial(_read_http, source.http)
+
+
+def is_measured_before(value: float | None, time: float, read_started_at: float) -> bool:
+    """Return whether `value` may be a sample from before `time`. Both times are `time.monotonic`'s."""
+    return isinstance(value, DatedReading) and read_started_at - value.age_seconds < time
 
 
 class SourceReader:
