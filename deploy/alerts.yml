@@ -47,6 +47,7 @@ groups:
           and min(min_over_time(vantra_sweep_state{state="running"}[12h])) == 1
           and max(vantra_sweep_age_seconds) > 12 * 3600
           and max(max_over_time(vantra_blackout[12h])) == 0
+          and max(max_over_time(vantra_sweep_awaits_time_of_day[12h])) == 0
         labels: {severity: warning}
         annotations:
           summary: The running sweep has finished no experiment in 12 hours.

@@ -1,7 +1,9 @@
 """What the sidecar sends to its plant."""
 
+import asyncio
 import base64
 
+import aiohttp
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import RawTestServer
@@ -18,6 +20,7 @@ async def plant():
 
     async def handle_request(request):
         server.requests.append(request)
+        await asyncio.sleep(float(request.query.get("delay", 0)))
         if request.path == "/error":
             return web.Response(status=500, text=f"denied: {request.headers['Authorization']}")
         return web.Response(text="1")
@@ -36,6 +39,12 @@ async def test_password_is_sent_as_utf8_and_never_reported(plant, tmp_path, enco
     assert [x.headers["Authorization"] for x in plant.requests] == [f"Basic {header}"] * 2
     with pytest.raises(PlantError, match=r"denied: Basic \*\*\*"):
         await fetch_body(HttpSource(url=f"{url}/error"))
+
+
+async def test_only_the_configured_timeout_applies(plant, monkeypatch):
+    monkeypatch.setattr(aiohttp.client, "DEFAULT_TIMEOUT", aiohttp.ClientTimeout(0.01))
+    source = HttpSource(url=f"http://127.0.0.1:{plant.port}/?delay=0.2", timeout_seconds=600)
+    assert await fetch_body(source) == b"1"
 
 
 @pytest.mark.parametrize("location", ["url", "body", "command"])

@@ -41,6 +41,7 @@ async def read_value(live, monkeypatch):
 
 async def test_gap_is_not_taken_for_the_scrape_interval(read_value):
     assert await read_value("scraped_each_minute") == 7
+    assert await read_value('max({__name__=~"scraped_.*"})') == 7
     assert await read_value("interrupted") is None
 
 

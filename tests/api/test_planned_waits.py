@@ -10,14 +10,12 @@ from tests.api.test_metrics import ROOT
 from vantra.api.routes.monitoring import _collect_status_metrics
 from vantra.protocol.sweeps import IdleReason, Sweep, SweepState
 
-MARK = pytest.mark.xfail(strict=True, reason="stalled_alert_outside_measurement_hours")
-
 
 @pytest.mark.parametrize(
     ("idle_reason", "is_excused"),
     [
-        pytest.param(IdleReason.MEASUREMENT_HOURS, True, marks=MARK),
-        pytest.param(IdleReason.TIME_OF_DAY, True, marks=MARK),
+        (IdleReason.MEASUREMENT_HOURS, True),
+        (IdleReason.TIME_OF_DAY, True),
         (IdleReason.BLOCKED, False),
     ],
 )

@@ -15,7 +15,7 @@ from vantra.api.routing import PUBLIC, READERS, RequestContext, RouteTable
 from vantra.api.schemas import ListPage, PageQuery
 from vantra.coordinator.node import Coordinator
 from vantra.protocol.records import VoidReason
-from vantra.protocol.sweeps import SweepState, SweepStatus
+from vantra.protocol.sweeps import IdleReason, SweepState, SweepStatus
 from vantra.protocol.views import HeldLoop
 from vantra.store.interface import StoreError
 
@@ -133,11 +133,14 @@ def _collect_status_metrics(status: Status) -> Iterator[Metric]:
     yield GaugeMetricFamily("vantra_loops", "Loops in the fleet.", status.loop_count)
     yield GaugeMetricFamily("vantra_online_loops", "Loops with a connected agent.", status.online_loop_count)
     yield GaugeMetricFamily("vantra_held_loops", "Loops that the rounds hold now.", status.held_loop_count)
-    yield GaugeMetricFamily("vantra_blackout", "1 during a blackout.", status.blackout_until is not None)
+    is_blackout = status.blackout_until is not None or status.idle_reason is IdleReason.MEASUREMENT_HOURS
+    yield GaugeMetricFamily("vantra_blackout", "1 in a blackout or outside measurement hours.", is_blackout)
     if (sweep := status.sweep) is None:
         return
     progress = sweep.progress
     yield GaugeMetricFamily("vantra_sweep_id", "The active or last sweep.", sweep.id)
+    is_waiting = status.idle_reason is IdleReason.TIME_OF_DAY
+    yield GaugeMetricFamily("vantra_sweep_awaits_time_of_day", "1 while its open pairs do.", is_waiting)
     yield GaugeMetricFamily(
         "vantra_sweep_age_seconds", "Time since its start.", status.time - sweep.started_at
     )
