@@ -11,7 +11,6 @@ from vantra.protocol.sweeps import Blackout, SweepPolicy, WeeklySchedule
 NOW = datetime(2030, 1, 1, tzinfo=UTC).timestamp()
 
 
-@pytest.mark.xfail(strict=True, reason="endless_blackout_breaks_status")
 @pytest.mark.parametrize("timezone", ["UTC", "Pacific/Kiritimati", "America/Los_Angeles"])
 def test_calendar_answers_during_an_endless_blackout(timezone):
     blackouts = (Blackout("01:00", "02:00"), Blackout("2029-12-01T00:00", "9999-12-31T23:59"))

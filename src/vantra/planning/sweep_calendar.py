@@ -5,7 +5,7 @@ import itertools
 import math
 import re
 from collections.abc import Collection, Iterator, Sequence
-from datetime import date, datetime, time, timedelta
+from datetime import UTC, date, datetime, time, timedelta
 from typing import get_args
 from zoneinfo import ZoneInfo, ZoneInfoNotFoundError, available_timezones
 
@@ -21,6 +21,8 @@ MAX_MEASUREMENT_INTERVALS = 12
 
 _WEEKDAYS: tuple[str, ...] = get_args(Weekday)
 _TIME_PATTERN = re.compile(r"([01]?[0-9]|2[0-3]):([0-5][0-9])")
+# A blackout ends by then, so that the search for the windows after it stays within the range of `date`.
+_MAX_UNIX_TIME = datetime(9000, 1, 1, tzinfo=UTC).timestamp()
 _SEARCH_DAYS = 15  # Covers every weekly window twice, and so also a change of the UTC offset.
 
 
@@ -124,7 +126,7 @@ class SweepCalendar:
             raise ValueError(
                 f"{field}.weekdays is {list(blackout.weekdays)}: must be empty if start has a date"
             )
-        self._single.append((start, end))
+        self._single.append((min(start, _MAX_UNIX_TIME), min(end, _MAX_UNIX_TIME)))
 
     def _list_weekly_intervals(self, around: float) -> list[tuple[float, float]]:
         intervals = (
