@@ -2,6 +2,7 @@
 
 import asyncio
 import ctypes
+import math
 import struct
 import sys
 from socket import SOL_SOCKET, create_server
@@ -216,3 +217,12 @@ async def test_upload_to_a_paused_node_has_an_unknown_outcome():
             with pytest.raises(ApiError) as failure:
                 await client.put("/v1/fleet", bytes(64 * 1024**2))
     assert failure.value.code == "unknown_outcome"
+
+
+@pytest.mark.xfail(strict=True, reason="client_sends_nan_as_null")
+@pytest.mark.parametrize("value", [math.nan, math.inf])
+async def test_number_that_is_not_finite_removes_no_limit(server, value):
+    fleet = await server.operator.get("/v1/fleet")
+    fleet["loops"][0]["max_hold_seconds"] = value
+    with pytest.raises(ApiError, match="max_hold_seconds"):
+        await server.operator.put("/v1/fleet", fleet)

@@ -3,6 +3,7 @@
 import asyncio
 import json
 import secrets
+import time
 from contextlib import suppress
 
 import msgspec
@@ -15,7 +16,10 @@ from vantra.api.client import ApiClient
 from vantra.api.credentials import Principal, Role, verify_credential
 from vantra.api.errors import ApiError
 from vantra.api.signing_keys import CLUSTER_DIGEST_KEY
+from vantra.cluster.backup import load_backup, write_backup
+from vantra.store.codec import StoredFormatError
 from vantra.store.interface import Put
+from vantra.store.memory import MemoryStore
 
 
 def create_earlier_credential(role, subject):
@@ -129,3 +133,43 @@ async def test_worker_refuses_every_credential_once_the_cluster_has_another_key(
     await wait_until(lambda: not server.services.is_ready)
     with pytest.raises(ApiError, match="is not the cluster's signing key"):
         await server.operator.post("/v1/stops", {"reason": "test"})
+
+
+@pytest.mark.xfail(strict=True, reason="revocation_misses_later_generation")
+async def test_revocation_after_a_restore_covers_the_generations_that_the_backup_lacks(
+    server, store, tmp_path
+):
+    body = {"role": "reader", "subject": "alice", "force": True}
+    await write_backup(store, tmp_path / "backup")
+    for _ in range(3):
+        await server.operator.post("/v1/credentials/revoke", body)
+    (issued,) = await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["alice"]})
+    restored = MemoryStore()
+    await load_backup(restored, tmp_path / "backup", time.time() + 1)
+    async with serve_api(tmp_path / "restored", restored) as node:
+        await node.operator.post("/v1/credentials/revoke", body)
+        with pytest.raises(ApiError, match="is revoked"):
+            await node.services.access.check_revocation(verify_credential(SIGNING_KEY, issued["credential"]))
+        (issued,) = await node.operator.post("/v1/credentials", {"role": "reader", "subjects": ["alice"]})
+        await node.services.access.check_revocation(verify_credential(SIGNING_KEY, issued["credential"]))
+
+
+@pytest.mark.xfail(strict=True, reason="bit_flip_lifts_revocation")
+@pytest.mark.parametrize("has_id", [False, True])
+async def test_no_flipped_bit_of_its_record_lifts_a_revocation(server, store, has_id):
+    (issued,) = await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["alice"]})
+    body = {
+        "role": "reader",
+        "subject": "alice",
+        "credential_id": issued["credential_id"] if has_id else None,
+    }
+    await server.operator.post("/v1/credentials/revoke", body)
+    entry, principal = (
+        await store.get("revocations/reader/alice"),
+        verify_credential(SIGNING_KEY, issued["credential"]),
+    )
+    for bit in range(8 * len(entry.value)):
+        value = (int.from_bytes(entry.value) ^ 1 << bit).to_bytes(len(entry.value))
+        await store.commit([], [Put(entry.key, value)])
+        with pytest.raises((ApiError, StoredFormatError)):
+            await server.services.access.check_revocation(principal)

@@ -81,6 +81,20 @@ async def test_leftover_copy_is_deleted_to_free_space(cluster):
     assert not leftover.exists() and cluster.get_current_copy(2).exists()
 
 
+@pytest.mark.xfail(strict=True, reason="restored_node_json_reverts_quota")
+async def test_node_with_an_outdated_quota_uses_that_of_its_peers(cluster):
+    await cluster.kill_nodes(2)
+    path = cluster.configs[2].directory / "node.json"
+    settings = json.loads(path.read_text())
+    settings["cluster"]["quota_bytes"] = 1024**2
+    path.write_text(json.dumps(settings))
+    for index in range(3):
+        await wait_until(lambda index=index: cluster.store.commit([], [Put(f"filler/{index}", bytes(10**6))]))
+    cluster.start_nodes(2)
+    await cluster.wait_for_voters(2)
+    assert await cluster.open_store(cluster.configs[2].etcd_endpoints[:1]).commit([], [Put("a", b"")])
+
+
 class CompactingCluster:
     """Three nodes' compactors, and a store with one write in every `SAMPLE_SECONDS`."""
 
