@@ -135,7 +135,6 @@ async def test_worker_refuses_every_credential_once_the_cluster_has_another_key(
         await server.operator.post("/v1/stops", {"reason": "test"})
 
 
-@pytest.mark.xfail(strict=True, reason="revocation_misses_later_generation")
 async def test_revocation_after_a_restore_covers_the_generations_that_the_backup_lacks(
     server, store, tmp_path
 ):
@@ -154,7 +153,6 @@ async def test_revocation_after_a_restore_covers_the_generations_that_the_backup
         await node.services.access.check_revocation(verify_credential(SIGNING_KEY, issued["credential"]))
 
 
-@pytest.mark.xfail(strict=True, reason="bit_flip_lifts_revocation")
 @pytest.mark.parametrize("has_id", [False, True])
 async def test_no_flipped_bit_of_its_record_lifts_a_revocation(server, store, has_id):
     (issued,) = await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["alice"]})

@@ -4,6 +4,7 @@ import asyncio
 import hashlib
 import logging
 import sys
+import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -22,6 +23,7 @@ from vantra.api.credentials import (
 )
 from vantra.api.errors import ApiError
 from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, compute_key_digest, find_key_defect
+from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.coordinator.retention import SUBJECT_PREFIX
 from vantra.files import write_atomically
 from vantra.store.codec import Codec, StoredFormatError
@@ -34,11 +36,19 @@ SAVE_RETRY_SECONDS = 5.0
 REVOCATION_PREFIX = "revocations/"
 
 
-class Revocation(msgspec.Struct, frozen=True):
+class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The invalid credentials of one role and subject."""
 
     min_generation: int = 0
     credential_ids: tuple[str, ...] = ()
+    checksum: int | None = None  # None in the records of release 0.3.0 and earlier.
+
+    def __post_init__(self) -> None:
+        if self.checksum not in (None, self.compute_checksum()):
+            raise ValueError(f"checksum={self.checksum} does not match the record")
+
+    def compute_checksum(self) -> int:
+        return zlib.crc32(msgspec.msgpack.encode([self.min_generation, self.credential_ids]))
 
     def is_revoked(self, principal: Principal) -> bool:
         return principal.generation < self.min_generation or principal.credential_id in self.credential_ids
@@ -147,9 +157,12 @@ class AccessControl:
             entry = await self._store.get(key)
             old = _decode_entry(entry)
             if credential_id is None:
-                new = Revocation(old.min_generation + 1, old.credential_ids)
+                # A restore takes the record back, but its epoch id exceeds every earlier generation.
+                min_generation = max(old.min_generation + 1, await load_epoch_id(self._store))
+                new = Revocation(min_generation, old.credential_ids)
             else:
                 new = Revocation(old.min_generation, tuple(sorted({*old.credential_ids, credential_id})))
+            new = msgspec.structs.replace(new, checksum=new.compute_checksum())
             compare = Compare(key, entry.revision if entry else 0)
             if await self._store.commit([compare], [Put(key, _CODEC.encode(new)), audit_record]):
                 return
