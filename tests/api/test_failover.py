@@ -219,7 +219,6 @@ async def test_upload_to_a_paused_node_has_an_unknown_outcome():
     assert failure.value.code == "unknown_outcome"
 
 
-@pytest.mark.xfail(strict=True, reason="client_sends_nan_as_null")
 @pytest.mark.parametrize("value", [math.nan, math.inf])
 async def test_number_that_is_not_finite_removes_no_limit(server, value):
     fleet = await server.operator.get("/v1/fleet")

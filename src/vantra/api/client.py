@@ -1,6 +1,7 @@
 """An HTTP client that fails over between nodes and never repeats a change of unknown outcome."""
 
 import asyncio
+import json
 import random
 from collections.abc import AsyncIterator, Awaitable, Callable, Mapping, Sequence
 from contextlib import AsyncExitStack, suppress
@@ -78,7 +79,7 @@ class ApiClient:
         endpoint: str | None = None,
     ) -> Any:
         """Send `body` (bytes, or a value to encode as JSON) to any node, or only to `endpoint`."""
-        data = body if body is None or isinstance(body, bytes) else msgspec.json.encode(body)
+        data = body if body is None or isinstance(body, bytes) else _encode_json(body)
 
         async def fetch_json(url: str) -> Any:
             async with await self._open_response(method, url, path, query, data) as response:
@@ -261,6 +262,12 @@ class ApiClient:
                 await reply.read()
                 return url if reply.status == 200 else None
         return None
+
+
+def _encode_json(body: object) -> bytes:
+    """Keep NaN and infinity, which a node refuses. msgspec writes them as null, which means no limit."""
+    values = msgspec.to_builtins(body, str_keys=True)
+    return json.dumps(values, ensure_ascii=False, separators=(",", ":")).encode()
 
 
 async def _prevent_resend(
