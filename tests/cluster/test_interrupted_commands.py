@@ -35,7 +35,6 @@ async def backup_path(tmp_path):
     return tmp_path / "backup"
 
 
-@pytest.mark.xfail(strict=True, reason="failed_replace_blocks_restore")
 async def test_restore_with_keep_does_not_retire_the_key_of_a_failed_replacement(
     node, backup_path, monkeypatch
 ):
@@ -53,7 +52,6 @@ async def test_restore_with_keep_does_not_retire_the_key_of_a_failed_replacement
     assert disaster_recovery.read_staged_key_digests(config) == []
 
 
-@pytest.mark.xfail(strict=True, reason="piped_restore_stages_empty_file")
 @pytest.mark.parametrize("cut_bytes", [0, 1])
 async def test_piped_backup_is_staged_whole_or_refused(node, backup_path, cut_bytes):
     config, data = node.configs[0], backup_path.read_bytes()
@@ -73,7 +71,6 @@ async def test_piped_backup_is_staged_whole_or_refused(node, backup_path, cut_by
             assert disaster_recovery.get_staged_backup_path(config).read_bytes() == data
 
 
-@pytest.mark.xfail(strict=True, reason="interrupted_restore_never_ends")
 @use_virtual_time
 async def test_repeated_load_frees_the_earlier_one_and_waits_for_space(tmp_path):
     class FillingStore(MemoryStore):
@@ -99,7 +96,6 @@ async def test_repeated_load_frees_the_earlier_one_and_waits_for_space(tmp_path)
     assert await store.get("test/a")
 
 
-@pytest.mark.xfail(strict=True, reason="backup_fails_in_short_outage")
 @use_virtual_time
 async def test_backup_that_starts_in_an_outage_waits_and_pins_its_revision(tmp_path):
     class StartingStore(MemoryStore):
@@ -114,7 +110,6 @@ async def test_backup_that_starts_in_an_outage_waits_and_pins_its_revision(tmp_p
     assert await write_backup(store, tmp_path / "backup") == verify_backup(tmp_path / "backup") == 1
 
 
-@pytest.mark.xfail(strict=True, reason="terminated_backup_leaves_file")
 async def test_terminated_backup_leaves_no_file(node, tmp_path):
     directory = tmp_path / "backups"
     directory.mkdir()
@@ -126,7 +121,6 @@ async def test_terminated_backup_leaves_no_file(node, tmp_path):
     assert process.exit_code != 0 and not os.listdir(directory)
 
 
-@pytest.mark.xfail(strict=True, reason="offline_backup_ignores_node_cache")
 async def test_offline_backup_uses_the_etcd_in_the_data_directory(node, tmp_path, monkeypatch):
     config = node.configs[0]
     (config.data_directory / "cache/vantra").mkdir(parents=True)
@@ -142,7 +136,6 @@ async def test_offline_backup_uses_the_etcd_in_the_data_directory(node, tmp_path
     assert exit_code == 0, output
 
 
-@pytest.mark.xfail(strict=True, reason="unit_ignores_cache_directory")
 async def test_node_uses_the_etcd_in_a_cache_whose_parent_is_read_only(node, tmp_path, monkeypatch):
     (tmp_path / "cache/vantra").mkdir(parents=True)
     shutil.copy(locate_etcd(), tmp_path / "cache/vantra/etcd")

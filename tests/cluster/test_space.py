@@ -81,7 +81,6 @@ async def test_leftover_copy_is_deleted_to_free_space(cluster):
     assert not leftover.exists() and cluster.get_current_copy(2).exists()
 
 
-@pytest.mark.xfail(strict=True, reason="restored_node_json_reverts_quota")
 async def test_node_with_an_outdated_quota_uses_that_of_its_peers(cluster):
     await cluster.kill_nodes(2)
     path = cluster.configs[2].directory / "node.json"

@@ -2,6 +2,7 @@
 
 import secrets
 import shlex
+import signal
 from collections.abc import Iterator
 from contextlib import contextmanager
 from enum import StrEnum
@@ -153,9 +154,20 @@ def run_backup(
     from vantra.cluster.config import load_node_config
     from vantra.cluster.disaster_recovery import back_up_cluster, back_up_stopped_member
 
-    with _convert_errors():
+    async def back_up_until_terminated() -> int:
+        """SIGTERM cancels the backup, which deletes its temporary files."""
         config = load_node_config(node_directory, data_directory)
-        key_count = asyncio.run((back_up_stopped_member if offline else back_up_cluster)(config, backup_file))
+        task = asyncio.create_task(
+            (back_up_stopped_member if offline else back_up_cluster)(config, backup_file)
+        )
+        asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)
+        await asyncio.wait([task])
+        if task.cancelled():
+            raise CommandError(f"terminated; {backup_file} was not written")
+        return task.result()
+
+    with _convert_errors():
+        key_count = asyncio.run(back_up_until_terminated())
     print(f"Saved {key_count} keys to {backup_file}.")
 
 

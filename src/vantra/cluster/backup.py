@@ -4,9 +4,11 @@ A backup is a gzip stream: a header line, then frames of a 4-byte length and a M
 (key, value) pairs. gzip's checksum and length detect a damaged or truncated file.
 """
 
+import asyncio
 import gzip
 import zlib
 from collections.abc import AsyncIterator, Iterable, Iterator
+from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
@@ -22,19 +24,23 @@ from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, RESTORING
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
+    CompactedError,
     Compare,
     Delete,
     Entry,
     Put,
     Store,
+    StoreFullError,
     StoreUnavailableError,
 )
+from vantra.store.mirror import RETRY_SECONDS
 from vantra.store.snapshot_reads import CURSOR_PIN_KEY, PIN_PREFIX, pin_revisions, retry_read
 
 _HEADERS = {value: b"vantra backup " + value + b"\n" for value in READABLE_FORMATS}
 _LENGTH_BYTES = 4
 _TARGET_PAGE_BYTES = 16 * 1024**2
 _MIN_PAGE_SIZE, _MAX_PAGE_SIZE = 16, 4096
+_FULL_STORE_TIMEOUT_SECONDS = 120.0  # For the defragmentation of each member in turn.
 
 
 class StoreNotEmptyError(ClusterError):
@@ -51,6 +57,7 @@ async def write_backup(store: Store, path: Path) -> int:
     key_count = 0
     # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
     with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
+        await retry_read(partial(store.get_range, FORMAT_KEY))  # The pin is not retried.
         async with pin_revisions(store):
             revision = (await retry_read(partial(store.get_range, FORMAT_KEY))).revision
             stored_format = await retry_read(partial(read_format, store, revision)) or FIRST_FORMAT_VALUE
@@ -65,9 +72,9 @@ async def write_backup(store: Store, path: Path) -> int:
     return key_count
 
 
-def verify_backup(path: Path) -> int:
-    """Read the whole file and return its number of keys."""
-    return sum(map(len, _iterate_batches(path)))
+def verify_backup(path: Path, name: Path | None = None) -> int:
+    """Read the whole file and return its number of keys. Errors name `name` if the file is its copy."""
+    return sum(map(len, _iterate_batches(path, name or path)))
 
 
 async def load_backup(
@@ -83,8 +90,11 @@ async def load_backup(
         deletes: list[Put | Delete] = [Delete(entry.key) for entry in entries if entry.key != FORMAT_KEY]
         for offset in range(0, len(deletes), MAX_TRANSACTION_OPERATIONS):
             await _commit_fenced(store, fence, deletes[offset : offset + MAX_TRANSACTION_OPERATIONS])
-    for batch in _iterate_batches(path):
-        await _commit_fenced(store, fence, batch)
+    if marker:  # The interrupted load's revisions count toward the quota.
+        with suppress(CompactedError):
+            await store.compact((await store.get_range(FORMAT_KEY)).revision)
+    for batch in _iterate_batches(path, path):
+        await _commit_when_space_is_free(store, fence, batch)
     for put in build_retirement_puts(retired_key_digests):
         await _commit_fenced(store, fence, [put])
     try:
@@ -105,6 +115,20 @@ async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | De
     if revision is None:
         raise ClusterError("another restore or a running node changed the store during the restore")
     return revision
+
+
+async def _commit_when_space_is_free(store: Store, fence: Compare, operations: list[Put | Delete]) -> None:
+    """Wait for the nodes to compact and defragment, because starting over needs more space again."""
+    event_loop = asyncio.get_running_loop()
+    deadline = event_loop.time() + _FULL_STORE_TIMEOUT_SECONDS
+    while True:
+        try:
+            await _commit_fenced(store, fence, operations)
+            return
+        except StoreFullError:
+            if event_loop.time() > deadline:
+                raise
+        await asyncio.sleep(RETRY_SECONDS)
 
 
 async def _iterate_snapshot(store: Store, revision: int = 0) -> AsyncIterator[list[Entry]]:
@@ -137,12 +161,12 @@ def _read_header(stream: gzip.GzipFile, path: Path) -> bytes:
     )
 
 
-def _iterate_batches(path: Path) -> Iterator[list[Put | Delete]]:
+def _iterate_batches(path: Path, name: Path) -> Iterator[list[Put | Delete]]:
     batch: list[Put | Delete] = []
     byte_count = 0
     try:
         with gzip.open(path) as stream:
-            _read_header(stream, path)
+            _read_header(stream, name)
             # Only the read at the end of the file verifies gzip's checksum, so no length may end the loop.
             while length_bytes := stream.read(_LENGTH_BYTES):
                 frame = stream.read(int.from_bytes(length_bytes))
@@ -156,5 +180,5 @@ def _iterate_batches(path: Path) -> Iterator[list[Put | Delete]]:
                     batch.append(Put(key, value))
                     byte_count += size
     except (gzip.BadGzipFile, EOFError, zlib.error, msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise ClusterError(f"backup file {path} is damaged: {error}") from error
+        raise ClusterError(f"backup file {name} is damaged: {error}") from error
     yield batch

@@ -1,10 +1,11 @@
 """Backup and restore for a node's configuration: online, from a stopped member, and staged."""
 
 import asyncio
+import os
 import shutil
 import tempfile
 import time
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, ExitStack
 from pathlib import Path
 
 from msgspec.structs import replace
@@ -62,7 +63,9 @@ async def back_up_stopped_member(config: NodeConfig, path: Path) -> int:
         # Without peer certificates, the copy cannot reach the members that its log still names.
         options = dict.fromkeys(["peer-cert-file", "peer-key-file", "peer-trusted-ca-file"], "")
         options |= {"force-new-cluster": "true", "peer-auto-tls": "true"}
-        process = create_member_process(isolated, locate_etcd(), copy, extra_options=options)
+        process = create_member_process(
+            isolated, locate_etcd(config.data_directory), copy, extra_options=options
+        )
         resources.callback(process.kill)
         process.start()
         gateway = EtcdGateway(isolated.create_etcd_context())
@@ -76,27 +79,44 @@ async def back_up_stopped_member(config: NodeConfig, path: Path) -> int:
 
 async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: bool) -> int:
     """Load the backup into an external etcd, or stage it for the node's next start. Return its key count."""
-    key_count = verify_backup(path)
-    retired_key_digests = [] if keep_credentials else [compute_key_digest(config)]
-    with lock_data_directory(config.data_directory):
-        if config.cluster.external_etcd:
-            store = config.open_store()
-            try:
-                await load_backup(store, path, time.time(), retired_key_digests)
-            finally:
-                await store.close()
-        elif MemberDisk(config).get_current_copy().exists():
+    with ExitStack() as resources:
+        resources.enter_context(lock_data_directory(config.data_directory))
+        if not config.cluster.external_etcd and MemberDisk(config).get_current_copy().exists():
             raise ClusterError(
                 f"data directory {config.data_directory} has etcd data; "
                 "stop every node and rename each node's data directory first"
             )
-        else:
-            retired_key_digests += read_staged_key_digests(config)
-            write_atomically(
-                config.data_directory / STAGED_DIGESTS_FILE, " ".join(retired_key_digests).encode()
-            )
-            with path.open("rb") as source, open_atomically(get_staged_backup_path(config)) as target:
-                shutil.copyfileobj(source, target)
+        source_path = path if path.is_file() else _copy_stream(path, config.data_directory, resources)
+        key_count = verify_backup(source_path, name=path)
+        digest = compute_key_digest(config)
+        # An earlier attempt's keys stay retired, except the current one if its replacement failed.
+        retired_key_digests = set(read_staged_key_digests(config)) - {digest}
         if not keep_credentials:
-            replace_signing_key(config)
+            retired_key_digests.add(digest)
+        if config.cluster.external_etcd:
+            if not keep_credentials and not os.access(config.directory, os.W_OK):
+                raise ClusterError(f"{config.directory} must be writable for the new signing key")
+            store = config.open_store()
+            try:
+                await load_backup(store, source_path, time.time(), retired_key_digests)
+            finally:
+                await store.close()
+            if not keep_credentials:
+                replace_signing_key(config)
+        else:
+            digests_path = config.data_directory / STAGED_DIGESTS_FILE
+            write_atomically(digests_path, " ".join(retired_key_digests).encode())
+            with source_path.open("rb") as source, open_atomically(get_staged_backup_path(config)) as target:
+                shutil.copyfileobj(source, target)
+                if not keep_credentials:  # If this fails, nothing is staged.
+                    replace_signing_key(config)
     return key_count
+
+
+def _copy_stream(path: Path, directory: Path, resources: ExitStack) -> Path:
+    """Return a temporary copy of a pipe, which can be read only once."""
+    copy = resources.enter_context(tempfile.NamedTemporaryFile(dir=directory))  # noqa: SIM115
+    with path.open("rb") as source:
+        shutil.copyfileobj(source, copy)
+    copy.flush()
+    return Path(copy.name)

@@ -64,15 +64,15 @@ async def run_node(
     try:
         async with AsyncExitStack() as resources, asyncio.TaskGroup() as group:
             resources.enter_context(lock_data_directory(config.data_directory))
-            configure_cache_directory(config.data_directory)
             await _check_ports(config, worker_count)
+            executable = None if config.cluster.external_etcd else locate_etcd(config.data_directory)
+            configure_cache_directory(config.data_directory)
             tasks = [
                 group.create_task(compact_periodically(config)),
                 group.create_task(_keep_reserve(config)),
             ]
             exchange = None
-            if config.cluster.external_etcd is None:
-                executable = locate_etcd()
+            if executable:
                 report = NodeReport(has_pending_restore=get_staged_backup_path(config).exists())
                 exchange = await resources.enter_async_context(ReportExchange(config, report))
                 tasks.append(

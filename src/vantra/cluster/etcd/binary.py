@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 from pathlib import Path
 
-from vantra.cluster.cache import get_cache_directory
+from vantra.cluster.cache import select_etcd_path
 from vantra.cluster.errors import ClusterError
 
 DOWNLOAD_TIMEOUT_SECONDS = 240
@@ -25,13 +25,13 @@ class EtcdNotFoundError(ClusterError):
         super().__init__(f"{reason}. {_INSTALLATION_HINT}")
 
 
-def locate_etcd() -> Path:
-    """Return `$VANTRA_ETCD`, else etcd on `PATH`, else the copy in the user's cache directory."""
+def locate_etcd(data_directory: Path | None = None) -> Path:
+    """Return `$VANTRA_ETCD`, else etcd on `PATH`, else the copy in the user's or the node's cache."""
     installed = os.environ.get("VANTRA_ETCD") or shutil.which("etcd")
     if installed:
         executable = Path(installed).absolute()
     else:
-        executable = get_cache_directory() / "vantra" / "etcd"
+        executable = select_etcd_path(data_directory)
         if not executable.exists():
             _unpack_package(executable)
     version = read_etcd_version(executable)

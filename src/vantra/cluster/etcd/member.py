@@ -9,6 +9,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
@@ -23,7 +24,15 @@ from vantra.cluster.etcd.membership import promote_learner, register_learner
 from vantra.cluster.etcd.peer_proxy import get_proxy_environment
 from vantra.cluster.etcd.peer_timeouts import maintain_peer_timeouts, reset_peer_streams, start_timeout_proxy
 from vantra.cluster.etcd.raft_log import LogState, read_log_state
-from vantra.cluster.etcd.recovery_rules import MemberState, Repair, Start, Stop, decide_running, decide_start
+from vantra.cluster.etcd.recovery_rules import (
+    MemberState,
+    NodeReport,
+    Repair,
+    Start,
+    Stop,
+    decide_running,
+    decide_start,
+)
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.process import ManagedProcess
 from vantra.coordinator.membership.epochs import load_epoch_id
@@ -53,6 +62,7 @@ class MemberSupervisor:
         self._report = exchange.local
         self._report.lost_names = tuple(lost_names)
         self._report.bootstrap_token = secrets.token_hex(16)
+        self._report.quota_bytes = config.cluster.quota_bytes
         self._store = config.open_store()
         self._disk = MemberDisk(config)
         self._gateway = EtcdGateway(config.create_etcd_context())
@@ -85,6 +95,7 @@ class MemberSupervisor:
         await self._wait_for_free_space()
         if self._disk.consume_shutdown_record(await self._read_log_state()):
             await self._read_history()
+            await self._collect_reports()
             self._is_disk_verified = True
             return self._start_voter("its log is unchanged since it stopped")
         is_history_read = False  # That reads the whole database, so a rejoin does not wait for it.
@@ -92,7 +103,7 @@ class MemberSupervisor:
             if peer := await find_quorum_member(self._peers):
                 # Each node announces before it reads, so two connected nodes never both proceed.
                 self._report.state = MemberState.REJOINING
-                reports = await self._exchange.collect_reports()
+                reports = await self._collect_reports()
                 if sum(report.state is MemberState.REJOINING for report in reports.values() if report) == 1:
                     return await self._rejoin_cluster(peer)
                 self._report.state = MemberState.WAITING if is_history_read else MemberState.STOPPED
@@ -102,7 +113,7 @@ class MemberSupervisor:
                     await self._read_history()
                     is_history_read = True
                 self._report.state = MemberState.WAITING
-                reports = await self._exchange.collect_reports()
+                reports = await self._collect_reports()
                 decision = decide_start(self._config.name, reports, self._report.lost_names)
                 if isinstance(decision, Start):
                     return self._apply_start(decision)
@@ -112,6 +123,18 @@ class MemberSupervisor:
                     self._report.state, self._failure_count = MemberState.STOPPED, MAX_FAILURE_COUNT - 1
                     raise ClusterError("too few disks are intact, so the damaged one is tried again")
             await asyncio.sleep(POLL_SECONDS * random.uniform(0.5, 1.5))
+
+    async def _collect_reports(self) -> dict[str, NodeReport | None]:
+        """Also adopt the highest quota, because one member with a lower one stops the writes of all."""
+        reports = await self._exchange.collect_reports()
+        quota_bytes = max(report.quota_bytes for report in reports.values() if report)
+        if quota_bytes > self._config.cluster.quota_bytes:
+            logger.warning(
+                "using another node's higher cluster.quota_bytes=%d; update node.json", quota_bytes
+            )
+            cluster = replace(self._config.cluster, quota_bytes=quota_bytes)
+            self._config = replace(self._config, settings=replace(self._config.settings, cluster=cluster))
+        return reports
 
     async def _wait_for_free_space(self) -> None:
         while not self._disk.has_free_space():

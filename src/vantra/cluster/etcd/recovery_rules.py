@@ -54,6 +54,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True):
     lost_names: tuple[str, ...] = ()  # The nodes of `--assume-lost`.
     has_pending_restore: bool = False
     has_free_space: bool = True
+    quota_bytes: int = 0  # As configured.
     database_bytes: int = 0
     needs_defragmentation: bool = False
 
