@@ -45,7 +45,6 @@ async def test_invalid_peer_request_names_its_method(http, method, status):
         assert method in (await response.json())["message"]
 
 
-@pytest.mark.xfail(strict=True, reason="ready_before_evidence_repair")
 async def test_node_with_an_empty_disk_is_ready_only_with_its_evidence(empty_server, store, tmp_path):
     await empty_server.operator.put("/v1/fleet", FLEET)
     topology, receivers = empty_server.coordinator.fleets.topology, empty_server.coordinator.receivers

@@ -84,7 +84,7 @@ async def check_liveness(context: RequestContext) -> Health:
 
 @routes.register_route("GET", "/readyz", PUBLIC, requires_ready=False)
 async def check_readiness(context: RequestContext) -> Health:
-    """Succeed if the worker completes a linearizable read, and the node's etcd member has caught up."""
+    """Succeed after a linearizable read, if the node's etcd member and evidence have caught up."""
     if not context.services.is_ready:
         raise ApiError(503, "not_ready", "the node is starting or has no quorum")
     await asyncio.wait_for(context.services.store.get("ready"), _STORE_TIMEOUT_SECONDS)
@@ -93,6 +93,11 @@ async def check_readiness(context: RequestContext) -> Health:
             await probe_member()
         except StoreError as error:
             raise ApiError(503, "not_ready", "the node's etcd member is down or catching up") from error
+    try:
+        async with asyncio.timeout(_STORE_TIMEOUT_SECONDS):
+            await context.coordinator.reconciler.is_restored.wait()
+    except TimeoutError:
+        raise ApiError(503, "not_ready", "the node is fetching its copies of the evidence") from None
     return await check_liveness(context)
 
 
