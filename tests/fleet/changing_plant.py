@@ -33,7 +33,7 @@ def build_channel(channel_id="heat"):
 
 
 class ChangingPlant:
-    """`sender` raises the `heat` of `first` and not that of `second`. Tests edit `fleet` and `effects`."""
+    """`sender` raises the first channel of `first`, and none of `second`. Tests edit the attributes."""
 
     def __init__(self):
         self.deployment = create_deployment(1)
@@ -53,9 +53,9 @@ class ChangingPlant:
     def get_channel(self, receiver):
         return self.loops[receiver]["channels"][0]
 
-    def add_slow_channel(self, receiver):
+    def add_slow_channel(self, receiver, min_effect=0.3):
         """No loop moves it, but clearing it takes several holds, during which the pair stays open."""
-        self.loops[receiver]["channels"].append(build_channel("slow") | {"min_effect_absolute": 0.3})
+        self.loops[receiver]["channels"].append(build_channel("slow") | {"min_effect_absolute": min_effect})
 
     def get_range(self, parameter="load"):
         return self.agents["sender"].narrow_range(parameter, *FULL_RANGE)
@@ -117,6 +117,26 @@ class ChangingPlant:
         await asyncio.sleep(HOUR)
         assert await self.list_alerts() == []
 
+    async def load_state(self, receiver):
+        return (await self.send_request(lambda node: node.receivers.load_receiver(receiver))).state
+
+    async def pause_with_evidence(self, receiver):
+        """Pause the active sweep once only the slow channel keeps the pair open."""
+        async with asyncio.timeout(24 * HOUR):
+            while not (
+                (state := await self.load_state(receiver))
+                and state.open_senders
+                and [x.channel for x in state.estimates.values()] == ["slow"]
+            ):
+                await asyncio.sleep(30)
+        sweep = await self.send_request(lambda node: node.sweeps.pause_sweep())
+        await asyncio.sleep(HOUR)
+        assert (await self.get_pair(receiver)).is_open
+        return sweep
+
+    async def resume_sweep(self):
+        return await self.finish_sweep(await self.send_request(lambda node: node.sweeps.resume_sweep()))
+
     async def get_pair(self, receiver, **options):
         return await self.send_request(lambda node: node.maps.get_pair("sender", receiver, **options))
 
@@ -141,8 +161,8 @@ class ChangingPlant:
 
     def _read_channels(self, loop_id):
         readings = {x["id"]: self._rng.gauss(100, 1) for x in self.loops[loop_id].get("channels", ())}
-        if "heat" in readings:
-            readings["heat"] = self.scales[loop_id] * (readings["heat"] + self.effects[loop_id](self.load))
+        for name in list(readings)[:1]:
+            readings[name] = self.scales[loop_id] * (readings[name] + self.effects[loop_id](self.load))
         return readings
 
     async def _run_tuner(self, loop_id, process):

@@ -1,26 +1,8 @@
 """Evidence from before a fleet change decides nothing after it."""
 
-import asyncio
-
 import pytest
 
-from tests.fleet.changing_plant import GAIN, HOUR, ChangingPlant
-
-
-async def pause_with_evidence(plant, receiver):
-    """Pause the active sweep once only the slow channel keeps the pair open."""
-
-    async def has_readings():
-        state = (await plant.send_request(lambda node: node.receivers.load_receiver(receiver))).state
-        return state and state.open_senders and [x.channel for x in state.estimates.values()] == ["slow"]
-
-    async with asyncio.timeout(24 * HOUR):
-        while not await has_readings():
-            await asyncio.sleep(30)
-    sweep = await plant.send_request(lambda node: node.sweeps.pause_sweep())
-    await asyncio.sleep(HOUR)
-    assert (await plant.get_pair(receiver)).is_open
-    return sweep
+from tests.fleet.changing_plant import GAIN, ChangingPlant
 
 
 def test_readings_in_the_old_unit_clear_no_coupling():
@@ -32,11 +14,10 @@ def test_readings_in_the_old_unit_clear_no_coupling():
     @plant.run_script
     async def run_test():
         await plant.deployment.start_sweep()
-        sweep = await pause_with_evidence(plant, "first")
+        await plant.pause_with_evidence("first")
         plant.effects["first"] = lambda load: 6 * load
         await plant.change_unit("first", "kW", 1.0)
-        await plant.send_request(lambda node: node.sweeps.resume_sweep())
-        await plant.finish_sweep(sweep)
+        await plant.resume_sweep()
         verdict = (await plant.get_pair("first")).verdict
         assert (verdict.coupled, abs(verdict.effect)) == (True, pytest.approx(6, abs=1.5))
         assert verdict.effects[0].min_effect == pytest.approx(2, rel=0.3)
@@ -66,12 +47,10 @@ def test_automatic_retest_measures_a_widened_range_afresh():
     async def run_test():
         await plant.run_sweep()
         plant.start_tuner("second")
-        sweep = await pause_with_evidence(plant, "first")
+        sweep = await plant.pause_with_evidence("first")
         assert sweep.is_for_returned_loops
         plant.loops["sender"]["parameters"]["load"] |= {"low": -3, "high": 3}
         await plant.apply_fleet()
-        state = (await plant.send_request(lambda node: node.receivers.load_receiver("first"))).state
-        assert state.estimates == {}
-        await plant.send_request(lambda node: node.sweeps.resume_sweep())
-        await plant.finish_sweep(sweep)
+        assert (await plant.load_state("first")).estimates == {}
+        await plant.resume_sweep()
         assert (await plant.get_pair("first")).status == "coupled"

@@ -225,3 +225,17 @@ def test_range_of_a_loop_that_returns_to_the_fleet_depends_on_its_neutral(plant,
         assert plant.get_range() == expected_range
         await plant.run_sweep()
         assert (await plant.get_limit()).is_outdated
+
+
+def test_range_for_a_renamed_channel_ends_with_the_clearance_of_the_new_one(plant):
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.run_diagnosis()
+        plant.get_channel("first")["id"] = "power"
+        await plant.apply_fleet()
+        for gain, expected_range in ((GAIN, (-1, SAFE_HIGH)), (0, FULL_RANGE)):
+            plant.effects["first"] = lambda load, gain=gain: gain * load
+            await plant.run_retest("first")
+            await asyncio.sleep(HOUR)
+            assert plant.get_range() == expected_range

@@ -5,6 +5,8 @@ Its limits protect a receiver until that coupling is resolved, even if the diagn
 
 from collections.abc import Mapping, Sequence
 
+from msgspec.structs import replace
+
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.change_rules import (
     EffectChange,
@@ -12,7 +14,7 @@ from vantra.coordinator.maps.change_rules import (
     list_effect_changes,
     list_harm_changes,
 )
-from vantra.coordinator.maps.effects import is_harmful
+from vantra.coordinator.maps.effects import is_harmful, list_shared_resources
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import DiagnosisRecord, ParameterLimit
 from vantra.protocol.verdicts import Verdict
@@ -80,14 +82,20 @@ def list_protected_verdicts(
         old
         for old in diagnosis.verdicts
         if is_candidate_pair(fleet.topology, old.sender, old.receiver)
-        and not (
-            (new := clearances.get(old.receiver))
-            and not fleet.record.is_verdict_outdated(new)
-            and is_resolved(
-                fleet.topology, old, new, fleet.topology.find_old_units(old.receiver, old.decided_at)
-            )
-        )
+        and not (old.receiver in clearances and _is_resolved(fleet, old, clearances[old.receiver]))
     ]
+
+
+def _is_resolved(fleet: FleetVersion, old: Verdict, clearance: Verdict) -> bool:
+    """An effect on a channel that has left the fleet, or that the sender cannot reach, needs no bound."""
+    topology = fleet.topology
+    sender, receiver = topology.loops[old.sender], topology.loops[old.receiver]
+    channels = {x.id for x in receiver.channels if list_shared_resources(sender, receiver, x.id)}
+    effects = tuple(effect for effect in old.list_effects() if effect.channel in channels)
+    converted = topology.find_old_units(old.receiver, old.decided_at)
+    return not fleet.record.is_verdict_outdated(clearance) and is_resolved(
+        topology, replace(old, coupled=bool(effects), effects=effects), clearance, converted
+    )
 
 
 def _has_new_goal(fleet: FleetVersion, diagnosis: DiagnosisRecord, receiver: str) -> bool:
