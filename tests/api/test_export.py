@@ -9,6 +9,7 @@ from http.client import HTTPConnection, IncompleteRead
 from itertools import permutations
 from xml.etree.ElementTree import ParseError
 
+import msgspec
 import networkx
 import pytest
 from aiohttp import web
@@ -17,17 +18,25 @@ from aiohttp.test_utils import RawTestServer
 from tests.api.harness import PartitionableStore
 from tests.api.sample_map import (
     EFFECTS,
+    FLEET,
     FORMULA_CHANNEL,
     MARKUP_OWNER,
     TOKEN,
     archive_map,
     build_loop,
+    build_verdict,
     save_verdicts,
 )
 from vantra.api.client import ApiClient
 from vantra.api.errors import ApiError
+from vantra.api.export_formats import CsvEncoder
 from vantra.api.routes.export import INCOMPLETE_MARKER, write_chunks
+from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.export import CONCURRENT_READS, STATES_PER_READ, MapExporter
+from vantra.coordinator.maps.views import describe_verdict
+from vantra.fleet.model import Fleet
+from vantra.protocol.views import VerdictView
+from vantra.store.fleets import FleetRecord
 from vantra.store.interface import StoreUnavailableError
 from vantra.store.snapshot_reads import PIN_PREFIX
 
@@ -202,3 +211,14 @@ async def test_failure_between_records_never_leaves_a_valid_file(server, export_
     for data in (error.value.partial, error.value.partial.removesuffix(INCOMPLETE_MARKER)):
         with pytest.raises((csv.Error, json.JSONDecodeError, ParseError)):
             PARSERS[export_format](data)
+
+
+@pytest.mark.parametrize("revised_at", [None, 1234.5678])
+def test_csv_row_of_a_coupling_is_invalid_without_its_last_bytes(revised_at):
+    fleet = FleetVersion(1, FleetRecord(msgspec.convert(FLEET, Fleet)))
+    verdict = msgspec.structs.replace(build_verdict("a", "b", "temperature", 2.0, 1), revised_at=revised_at)
+    encoder = CsvEncoder(VerdictView)
+    data = encoder.header + encoder.encode_rows([describe_verdict(fleet, verdict)])
+    assert PARSERS["csv"](data)[0]["revised_at"] == str(revised_at or "")
+    with pytest.raises(csv.Error):
+        PARSERS["csv"](data[:-4])

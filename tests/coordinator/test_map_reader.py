@@ -28,6 +28,7 @@ from vantra.protocol.sweeps import ConflictError, PairScope, SweepPolicy
 from vantra.protocol.verdicts import EvidenceTrace, UndecidedReason
 from vantra.protocol.views import CouplingFilter, PairStatus
 from vantra.store.chunks import CHUNK_BYTES
+from vantra.store.fleets import FleetRecord
 from vantra.store.history import (
     LOOPS_PER_SHARD,
     MAX_HISTORY_BYTES,
@@ -93,6 +94,7 @@ async def test_export_has_every_field_of_every_verdict(nodes):
     assert rows == [
         asdict(x)
         | {
+            "is_outdated": False,
             "token": x.token,
             "effects": list(map(asdict, x.list_effects())),
             "bounds": [],
@@ -241,7 +243,7 @@ async def test_child_processes_export_the_same_bytes_as_the_worker(nodes, export
 
 
 async def test_failed_export_process_leaves_the_encoding_to_the_worker():
-    pool, other_children = EncoderPool("jsonl"), multiprocessing.active_children()
+    pool, other_children = EncoderPool("jsonl", FleetRecord(FLEET)), multiprocessing.active_children()
     assert await pool.encode_states([]) == b""
     (child,) = set(multiprocessing.active_children()).difference(other_children)
     child.kill()

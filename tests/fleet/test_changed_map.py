@@ -10,7 +10,6 @@ from vantra.planning.sweeps.scope import compute_fleet_digest
 from vantra.simulation.virtual.deployment import export_verdicts
 
 
-@pytest.mark.xfail(strict=True, reason="readded_loop_resolved_without_bound")
 @pytest.mark.parametrize(("min_effect", "expected_kind"), [(200, "unconfirmed"), (2, "resolved")])
 def test_coupling_of_a_loop_that_has_returned_is_resolved_only_by_a_bound(min_effect, expected_kind):
     plant = ChangingPlant()
@@ -28,7 +27,6 @@ def test_coupling_of_a_loop_that_has_returned_is_resolved_only_by_a_bound(min_ef
         assert (await plant.get_pair("first", sweep_id=sweep.id)).verdict.ruled_out_effect > 0
 
 
-@pytest.mark.xfail(strict=True, reason="export_omits_outdated_mark")
 def test_every_list_of_verdicts_marks_the_outdated_ones():
     plant = ChangingPlant()
 
@@ -50,7 +48,6 @@ def test_every_list_of_verdicts_marks_the_outdated_ones():
             assert {x["receiver"]: x["is_outdated"] for x in rows} == {"first": False, "second": True}
 
 
-@pytest.mark.xfail(strict=True, reason="plan_refused_after_reordering")
 def test_order_of_resources_is_not_part_of_a_plan():
     plant, digests = ChangingPlant(), set()
     plant.fleet["resources"].append({"id": "s"})

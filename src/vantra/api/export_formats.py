@@ -9,12 +9,12 @@ from xml.sax.saxutils import escape, quoteattr
 import msgspec
 
 from vantra.protocol.verdicts import TimeSpan
-from vantra.protocol.views import BoundRow, EffectRow, LoopSummary, VerdictRow, VerdictView
+from vantra.protocol.views import BoundRow, EffectRow, LoopSummary, VerdictFields, VerdictRow, VerdictView
 
 _EMPTY_CELL = msgspec.Raw(b"")
 _FORMULA_PREFIXES = tuple("=+-@'\uff1d\uff0b\uff0d\uff20")
-# Columns keep their positions across releases, so new ones follow `tokens`. The last cell is always quoted,
-# so that a row without its last bytes is invalid.
+# Columns keep their positions across releases, so new ones follow `tokens`. The last cell is quoted unless
+# it is empty, so that a row without its last bytes is invalid.
 _LAST_COLUMNS = {
     name: index
     for index, name in enumerate(
@@ -40,13 +40,13 @@ _GRAPHML_EDGE_TYPES = {
 _encoder = msgspec.json.Encoder()
 
 
-async def encode_json_lines(batches: AsyncIterable[Sequence[VerdictRow]]) -> AsyncIterator[bytes]:
+async def encode_json_lines(batches: AsyncIterable[Sequence[VerdictFields]]) -> AsyncIterator[bytes]:
     async for batch in batches:
         yield _encoder.encode_lines(batch)
 
 
 async def encode_csv(
-    batches: AsyncIterable[Sequence[VerdictRow]], row_type: type[VerdictRow]
+    batches: AsyncIterable[Sequence[VerdictFields]], row_type: type[VerdictFields]
 ) -> AsyncIterator[bytes]:
     encoder = CsvEncoder(row_type)
     yield encoder.header
@@ -62,7 +62,9 @@ class CsvEncoder:
     """
 
     def __init__(self, row_type: type[msgspec.Struct]) -> None:
-        fields = sorted(msgspec.structs.fields(row_type), key=lambda field: _LAST_COLUMNS.get(field.name, 0))
+        # A `VerdictView` has had this column since the first release.
+        order = _LAST_COLUMNS | ({"is_outdated": len(_LAST_COLUMNS) + 1} if row_type is VerdictRow else {})
+        fields = sorted(msgspec.structs.fields(row_type), key=lambda field: order.get(field.name, 0))
         self.header = ",".join(field.name for field in fields).encode() + b"\r\n"
         self._reorder_columns = itemgetter(
             *(row_type.__struct_fields__.index(field.name) for field in fields)
@@ -70,6 +72,7 @@ class CsvEncoder:
         self._converters: list[Callable[[Any], Iterable[object]]] = [
             _CSV_CONVERTERS.get(field.type, partial(map, _format_any_cell)) for field in fields
         ]
+        self._converters[-1] = partial(map, _quote_last_cell)
 
     def encode_rows(self, rows: Sequence[msgspec.Struct]) -> bytes:
         if not rows:
@@ -91,6 +94,11 @@ def _quote_json_lists(column: Sequence[Sequence[object]]) -> Iterable[msgspec.Ra
     return map(msgspec.Raw, (b'"' + lines.replace(b"\n", b'"\n"')).split(b"\n")[:-1])
 
 
+def _quote_last_cell(value: object) -> msgspec.Raw:
+    text = value if isinstance(value, str) else _encoder.encode(value).decode()
+    return _EMPTY_CELL if value is None else _quote_text(text)
+
+
 def _format_any_cell(value: object) -> object:
     if value is None:
         return _EMPTY_CELL
@@ -109,7 +117,7 @@ _CSV_CONVERTERS: dict[object, Callable[[Any], Iterable[object]]] = {
         _quote_json_lists,
     ),
 }
-ROW_ENCODERS: dict[str, Callable[[Sequence[VerdictRow]], bytes]] = {
+ROW_ENCODERS: dict[str, Callable[[Sequence[VerdictFields]], bytes]] = {
     "csv": CsvEncoder(VerdictRow).encode_rows,
     "jsonl": _encoder.encode_lines,
 }

@@ -11,9 +11,12 @@ import os
 from concurrent.futures import BrokenExecutor, ProcessPoolExecutor
 from itertools import starmap
 
+from msgspec.structs import replace
+
 from vantra.api.export_formats import ROW_ENCODERS
 from vantra.coordinator.child_process import bind_to_parent
-from vantra.protocol.views import build_verdict_row
+from vantra.fleet.model import Fleet
+from vantra.store.fleets import FleetRecord
 from vantra.store.map_states import decode_inline_state
 from vantra.store.verdict_parts import VerdictParts
 
@@ -22,11 +25,14 @@ logger = logging.getLogger(__name__)
 NICENESS = 5
 POOL_SIZE = 4
 
+_record: FleetRecord  # Set in a child, so that it is sent only once.
+
 
 class EncoderPool:
     """The children start on demand."""
 
-    def __init__(self, export_format: str) -> None:
+    def __init__(self, export_format: str, record: FleetRecord) -> None:
+        self._record = replace(record, fleet=Fleet((), ()), unit_changes={})  # A row needs only its times.
         self._export_format = export_format
         self._executor: ProcessPoolExecutor | None = None
         self._has_failed = False
@@ -37,7 +43,7 @@ class EncoderPool:
             return None
         try:
             self._executor = self._executor or ProcessPoolExecutor(
-                POOL_SIZE, multiprocessing.get_context("spawn"), _initialize_child
+                POOL_SIZE, multiprocessing.get_context("spawn"), _initialize_child, (self._record,)
             )
             return await asyncio.wrap_future(
                 self._executor.submit(_encode_states, self._export_format, values)
@@ -52,7 +58,9 @@ class EncoderPool:
             self._executor.shutdown(wait=False, cancel_futures=True)
 
 
-def _initialize_child() -> None:
+def _initialize_child(record: FleetRecord) -> None:
+    global _record
+    _record = record
     bind_to_parent()
     gc.freeze()
     os.nice(NICENESS)
@@ -60,4 +68,4 @@ def _initialize_child() -> None:
 
 def _encode_states(export_format: str, values: list[tuple[bytes, VerdictParts]]) -> bytes:
     encode_rows, states = ROW_ENCODERS[export_format], starmap(decode_inline_state, values)
-    return b"".join([encode_rows(list(map(build_verdict_row, state.verdicts))) for state in states])
+    return b"".join([encode_rows(_record.build_rows(state.verdicts)) for state in states])

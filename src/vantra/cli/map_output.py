@@ -148,7 +148,10 @@ def print_loop(result: Document) -> None:
     for direction in ("incoming", "outgoing"):
         print(f"\n{direction.capitalize()} couplings")
         pairs = result[direction]
-        missing_count = sum(bool(x["is_open"] or x["reason"] or x["status"] == "not_measured") for x in pairs)
+        missing_count = sum(
+            bool(x["is_open"] or x["reason"] or x["status"] == "not_measured" or x.get("is_outdated"))
+            for x in pairs
+        )
         _print_coupling_table(result["couplings"][direction], "None known." if missing_count else "None.")
         if missing_count:
             print(f"{missing_count} of {len(pairs)} pairs have no current verdict.")
@@ -324,6 +327,8 @@ def _format_status(pair: Document) -> str:
     status: str = pair["status"]
     if pair.get("unheld_loops"):
         status += f" {_format_path(pair)}"
+    if pair.get("is_outdated"):
+        status += " (outdated)"
     return f"undecided (earlier: {status})" if pair["reason"] and status != "undecided" else status
 
 

@@ -61,8 +61,8 @@ class BoundRow(msgspec.Struct, frozen=True, gc=False):
     lag_seconds: float | None  # None if not recorded.
 
 
-class VerdictRow(msgspec.Struct, frozen=True, gc=False):
-    """A row of an export: a `Verdict` with named fields, and a superset of a `verdicts.jsonl` row."""
+class VerdictFields(msgspec.Struct, frozen=True, gc=False):
+    """A `Verdict` with named fields."""
 
     sender: str
     receiver: str
@@ -95,16 +95,23 @@ class VerdictRow(msgspec.Struct, frozen=True, gc=False):
     earlier_bounds: Sequence[BoundRow]
 
 
-# The leading fields that a `VerdictRow` copies from a `Verdict`.
-get_copied_fields = attrgetter(*VerdictRow.__struct_fields__[:-3])
+class VerdictRow(VerdictFields, frozen=True, gc=False):
+    """A row of an export, and a superset of a `verdicts.jsonl` row."""
+
+    is_outdated: bool = False  # The configuration of the sender or receiver changed after `decided_at`.
 
 
-def build_verdict_row(verdict: Verdict) -> VerdictRow:
+# The leading fields that a row copies from a `Verdict`.
+get_copied_fields = attrgetter(*VerdictFields.__struct_fields__[:-3])
+
+
+def build_verdict_row(verdict: Verdict, is_outdated: bool = False) -> VerdictRow:
     fields: tuple[Any, ...] = (
         *get_copied_fields(verdict),
         [EffectRow(*astuple(effect)) for effect in verdict.list_effects()] if verdict.coupled else [],
         [BoundRow(bound.channel, bound.ruled_out_effect, bound.lag_seconds) for bound in verdict.bounds],
         [BoundRow(*astuple(bound)) for bound in verdict.earlier_bounds],
+        is_outdated,
     )
     return VerdictRow(*fields)
 
@@ -127,7 +134,7 @@ class BoundView(BoundRow, frozen=True, gc=False):
     unit: str
 
 
-class VerdictView(VerdictRow, frozen=True, gc=False):
+class VerdictView(VerdictFields, frozen=True, gc=False):
     """A verdict in the terms of the fleet's configuration.
 
     `harmful` covers all `effects`. The other fields that an effect also has describe the confirmed one.
@@ -180,6 +187,7 @@ class PairSummary(msgspec.Struct, frozen=True, gc=False):
     is_open: bool = False
     reason: UndecidedReason | None = None
     unheld_loops: tuple[str, ...] = ()  # If coupled: the sender acts directly or through one of them.
+    is_outdated: bool = False  # Of the verdict. An archived map has it only for those that it keeps.
 
 
 class PairView(msgspec.Struct, frozen=True):

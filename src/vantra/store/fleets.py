@@ -1,7 +1,7 @@
 """Immutable fleet versions, and the head record that says which is in force."""
 
 import math
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from vantra.fleet.model import Fleet
 from vantra.fleet.topology import UnitChange
 from vantra.protocol.verdicts import Verdict
+from vantra.protocol.views import VerdictRow, build_verdict_row
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import CompactedError, Compare, Entry, Put, Store
@@ -46,6 +47,9 @@ class FleetRecord(msgspec.Struct, frozen=True):
     def is_verdict_outdated(self, verdict: Verdict) -> bool:
         """Return whether the verdict was measured under another configuration of one of its loops."""
         return verdict.decided_at <= self.get_change_time(verdict.sender, verdict.receiver)
+
+    def build_rows(self, verdicts: Iterable[Verdict]) -> list[VerdictRow]:
+        return [build_verdict_row(verdict, self.is_verdict_outdated(verdict)) for verdict in verdicts]
 
     def is_sender_outdated(self, verdict: Verdict) -> bool:
         """Return whether the verdict's probes may stand for other pushes than the sender's current ones."""

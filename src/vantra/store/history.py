@@ -38,6 +38,9 @@ class ArchivedMap(msgspec.Struct, frozen=True):
     clearances: list[Verdict] | None = None
     # For each clearance, the last sweep whose map has its pair as coupled. Empty if not recorded.
     coupled_sweep_ids: tuple[int, ...] = ()
+    # In the first shard: the sender, receiver and such a sweep of each formerly coupled pair that has no
+    # verdict, for example while a loop is out of the fleet. None if not recorded.
+    unmeasured_pairs: list[tuple[str, str, int]] | None = None
 
 
 class HistoryRecord(msgspec.Struct, frozen=True):
@@ -120,13 +123,17 @@ class HistoryRepository:
         for record in reversed(records):
             for shard_index in range(record.shard_count):
                 shard, own_ids = await self.load_shard(record.sweep.id, shard_index), repeat(record.sweep.id)
-                for verdict, sweep_id in (
-                    *zip(shard.couplings, own_ids, strict=False),
-                    *zip(shard.clearances or (), shard.coupled_sweep_ids or own_ids, strict=False),
-                ):
+                entries = [
+                    (verdict.sender, verdict.receiver, sweep_id)
+                    for verdict, sweep_id in (
+                        *zip(shard.couplings, own_ids, strict=False),
+                        *zip(shard.clearances or (), shard.coupled_sweep_ids or own_ids, strict=False),
+                    )
+                ]
+                for sender, receiver, sweep_id in (*entries, *(shard.unmeasured_pairs or ())):
                     if sweep_id >= records[0].sweep.id:
-                        pairs.setdefault((verdict.sender, verdict.receiver), sweep_id)
-            if shard.clearances is not None:  # They cover all earlier maps.
+                        pairs[sender, receiver] = max(sweep_id, pairs.get((sender, receiver), 0))
+            if shard.unmeasured_pairs is not None:  # The map covers all earlier ones.
                 break
         return pairs
 

@@ -17,7 +17,7 @@ from vantra.api.schemas import Input, SweepId
 from vantra.coordinator.maps.export import MapExporter, map_in_order
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
-from vantra.protocol.views import VerdictRow, VerdictView, build_verdict_row
+from vantra.protocol.views import VerdictRow, VerdictView
 from vantra.store.receivers import MapEntry
 
 logger = logging.getLogger(__name__)
@@ -71,7 +71,7 @@ async def encode_live_map(
 ) -> AsyncGenerator[bytes, None]:
     snapshot = await snapshots.open_map(None)
     uses_pool = len(snapshot.fleet.topology.loops) >= min_pool_loops and exporter.active_count < _MAX_POOLS
-    pool = EncoderPool(export_format)
+    pool = EncoderPool(export_format, snapshot.fleet.record)
 
     async def encode_entries(entries: list[MapEntry]) -> bytes:
         if uses_pool:
@@ -81,7 +81,7 @@ async def encode_live_map(
         parts = []
         for entry in entries:
             state = await snapshot.receivers.resolve_state(entry, snapshot.revision)
-            parts.append(ROW_ENCODERS[export_format](list(map(build_verdict_row, state.verdicts))))
+            parts.append(ROW_ENCODERS[export_format](snapshot.fleet.record.build_rows(state.verdicts)))
             if len(parts) % _STATES_PER_YIELD == 0:
                 await asyncio.sleep(0)
         return b"".join(parts)

@@ -83,9 +83,10 @@ async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: Ru
         if old and not new:
             # An archive of format 1 has no bounds, so its uncoupled status stands as it was published.
             is_cleared = after_statuses[pair] is PairStatus.UNCOUPLED
-            has_bound = clearance is None or is_resolved(
-                topology, old, clearance, _list_converted_channels(before.fleet, after.fleet, old, clearance)
-            )
+            has_bound = not after.has_bounds
+            if clearance:
+                converted = _list_converted_channels(before.fleet, after.fleet, old, clearance)
+                has_bound = is_resolved(topology, old, clearance, converted)
             kind = "resolved" if is_cleared and has_bound else "unconfirmed"
         change = Change(key, kind, before_statuses.get(pair, PairStatus.COUPLED), old, new, clearance)
         changes.setdefault(kind, []).append(change)

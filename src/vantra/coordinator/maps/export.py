@@ -9,7 +9,7 @@ from typing import Any, TypeVar
 
 from vantra.coordinator.maps.snapshots import MapSnapshot
 from vantra.protocol.verdicts import Verdict
-from vantra.protocol.views import VerdictRow, build_verdict_row
+from vantra.protocol.views import VerdictRow
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Store
 from vantra.store.receivers import MapEntry, ReceiverRepository
 from vantra.store.snapshot_reads import MAX_OUTAGE_SECONDS, pin_revisions, retry_read
@@ -66,7 +66,7 @@ class MapExporter:
         batch: list[VerdictRow] = []
         async with aclosing(self._iterate_verdicts(snapshot, coupled_only)) as rows:
             async for verdicts in rows:
-                batch += map(build_verdict_row, verdicts)
+                batch += snapshot.fleet.record.build_rows(verdicts)
                 if len(batch) >= ROWS_PER_BATCH:
                     yield batch
                     batch = []

@@ -1,9 +1,10 @@
 """Lists and counts candidate pairs by their status."""
 
 import asyncio
+import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import AsyncIterator, Hashable, Iterable, Mapping
+from collections.abc import AsyncIterator, Hashable, Mapping, Sequence
 from itertools import repeat
 
 from msgspec.structs import replace
@@ -38,7 +39,7 @@ def is_count_cheap(topology: Topology, selection: PairFilter) -> bool:
 async def find_pairs(
     snapshot: MapSnapshot, selection: PairFilter, after: Position | None, min_count: int
 ) -> list[PairSummary]:
-    """Return at least `min_count` matches after the position `after`, or all of them."""
+    """Return the first `min_count` matches after the position `after`, or all of them."""
     selected_codes, (_, first_receiver, after_sender) = _select_codes(selection), after or (0.0, "", "")
     pairs: list[PairSummary] = []
     async for receiver, codes in _iterate_codes(snapshot, selection, first_receiver):
@@ -51,16 +52,22 @@ async def find_pairs(
             )
         if len(pairs) >= min_count:
             break
-    return add_unheld_loops(snapshot, pairs)
+    return await add_verdict_fields(snapshot, pairs[:min_count])
 
 
-def add_unheld_loops(snapshot: MapSnapshot, pairs: Iterable[PairSummary]) -> list[PairSummary]:
+async def add_verdict_fields(snapshot: MapSnapshot, pairs: Sequence[PairSummary]) -> list[PairSummary]:
+    """Add `unheld_loops` and `is_outdated`. A clearance is read only if one of its loops has ever changed."""
+    record, keys = snapshot.fleet.record, [(pair.sender, pair.receiver) for pair in pairs]
+    clearances = await snapshot.load_clearances([x for x in keys if record.get_change_time(*x) > -math.inf])
     view = snapshot.view_couplings()
+    verdicts = (
+        view.get_row(receiver).get(sender) or clearances.get((sender, receiver)) for sender, receiver in keys
+    )
     return [
-        replace(pair, unheld_loops=view.get_row(pair.receiver)[pair.sender].unheld_loops)
-        if pair.status is PairStatus.COUPLED
+        replace(pair, unheld_loops=x.unheld_loops * x.coupled, is_outdated=record.is_verdict_outdated(x))
+        if x
         else pair
-        for pair in pairs
+        for pair, x in zip(pairs, verdicts, strict=True)
     ]
 
 

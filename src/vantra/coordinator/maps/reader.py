@@ -32,7 +32,7 @@ from vantra.coordinator.maps.index import Ranking
 from vantra.coordinator.maps.matrix import build_resource_matrix
 from vantra.coordinator.maps.pairs import (
     CoverageCache,
-    add_unheld_loops,
+    add_verdict_fields,
     count_pairs,
     find_pairs,
     is_count_cheap,
@@ -114,8 +114,8 @@ class MapReader:
         outgoing = [map_views.summarize_pair(loop_id, x, codes[x]) for x in receivers]
         return views.LoopPairs(
             loop,
-            add_unheld_loops(snapshot, incoming),
-            add_unheld_loops(snapshot, outgoing),
+            await add_verdict_fields(snapshot, incoming),
+            await add_verdict_fields(snapshot, outgoing),
             snapshot.revision,
         )
 
@@ -228,7 +228,9 @@ class MapReader:
         while len(items) <= limit and (batch := receivers[index : index + batch_size]):
             for state in await snapshot.receivers.load_map_states(batch, revision=snapshot.revision):
                 verdicts = sorted(state.verdicts, key=_get_pair_position)
-                items += (views.build_verdict_row(x) for x in verdicts if _get_pair_position(x) > after)
+                items += snapshot.fleet.record.build_rows(
+                    x for x in verdicts if _get_pair_position(x) > after
+                )
             index, batch_size = index + batch_size, min(2 * batch_size, STATES_PER_READ)
         return build_page(items, start, limit, None, snapshot.revision, _get_pair_position)
 

@@ -53,6 +53,7 @@ class MapSnapshot:
     receivers: ReceiverRepository
     archived_codes: dict[str, bytes] | None = None  # None for the live map.
     archived_clearances: dict[Pair, Verdict] = field(default_factory=dict)
+    has_bounds: bool = True  # False for an archive of format 1.
 
     @property
     def is_live(self) -> bool:
@@ -184,8 +185,10 @@ class MapSnapshots:
         # Revision 0 reads the current values, which a compaction cannot interrupt.
         current = MapSnapshot(0, snapshot.fleet, snapshot.index, self._receivers)
         pairs = await self._history.load_formerly_coupled_pairs()
-        clearances = await current.load_clearances([x for x in pairs if x[0] not in rows.get(x[1], ())])
-        shards, shard_count = [], compute_shard_count(topology)
+        missing_pairs = [x for x in pairs if x[0] not in rows.get(x[1], ())]
+        clearances = await current.load_clearances(missing_pairs)
+        unmeasured_pairs = [(*x, pairs[x]) for x in missing_pairs if x not in clearances]
+        shards, shard_count = list[bytes](), compute_shard_count(topology)
         for shard_index in range(shard_count):
             receivers = list_shard_receivers(topology, shard_index, shard_count)
             pair_codes = [
@@ -198,9 +201,10 @@ class MapSnapshots:
                 verdict for verdict in clearances.values() if verdict.receiver in receiver_set
             ]
             sweep_ids = tuple(pairs[x.sender, x.receiver] for x in shard_clearances)
-            shards.append(
-                ARCHIVE_CODEC.encode(ArchivedMap(pair_codes, couplings, shard_clearances, sweep_ids))
+            shard = ArchivedMap(
+                pair_codes, couplings, shard_clearances, sweep_ids, [] if shards else unmeasured_pairs
             )
+            shards.append(ARCHIVE_CODEC.encode(shard))
         return shards
 
     async def _read_versions(self, log: UndoLog, keys: list[str], revision: int) -> dict[str, list[Entry]]:
@@ -273,4 +277,6 @@ class MapSnapshots:
             couplings += shard.couplings
             clearances |= {(x.sender, x.receiver): x for x in shard.clearances or ()}
         coupling_index = await self._run_blocking(CouplingIndex, couplings, revision)
-        return MapSnapshot(revision, fleet, coupling_index, self._receivers, codes, clearances)
+        return MapSnapshot(
+            revision, fleet, coupling_index, self._receivers, codes, clearances, shard.clearances is not None
+        )

@@ -11,7 +11,7 @@ from vantra.planning.rounds.request import LoopConstraint
 from vantra.planning.sweeps.backoff import classify_failure, compute_retry_time, is_push_infeasible
 from vantra.planning.sweeps.blocking import BlockingCondition
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, Failures, SweepAccount, SweepLedger
-from vantra.planning.sweeps.scope import compute_loop_digest, list_guarded_resources
+from vantra.planning.sweeps.scope import list_guarded_resources, matches_loop_digest
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import RoundPlan
 from vantra.protocol.sweeps import BlockingLoop, SweepPolicy
@@ -66,7 +66,7 @@ def select_valid_limits(topology: Topology, limits: Mapping[str, LoopLimit]) -> 
     return {
         loop.id: limits[loop.id]
         for loop in topology.loops.values()
-        if loop.id in limits and limits[loop.id].digest == compute_loop_digest(loop, topology.settings)
+        if loop.id in limits and matches_loop_digest(loop, topology.settings, limits[loop.id].digest)
     }
 
 

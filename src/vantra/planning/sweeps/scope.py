@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Collection, Iterable
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.documents.errors import format_value
 from vantra.fleet.difference import FleetDifference
@@ -159,7 +160,7 @@ def split_components(topology: Topology) -> list[Topology]:
             Fleet(
                 tuple(resources[root]),
                 tuple(members),
-                msgspec.structs.replace(settings, exclusion_groups=tuple(groups[root])),
+                replace(settings, exclusion_groups=tuple(groups[root])),
             )
         )
         for root, members in loops.items()
@@ -167,8 +168,18 @@ def split_components(topology: Topology) -> list[Topology]:
 
 
 def compute_loop_digest(loop: Loop, settings: Settings) -> bytes:
-    """Return a hash of all that determines the loop's holds and pushes."""
-    unlabelled = msgspec.structs.replace(loop, **dict.fromkeys(_LABEL_FIELDS, ""))
+    """Return a hash of all that determines the loop's holds and pushes. The order of resources does not."""
+    channels = tuple(replace(x, resources=x.resources and tuple(sorted(x.resources))) for x in loop.channels)
+    return _hash_loop(replace(loop, resources=tuple(sorted(loop.resources)), channels=channels), settings)
+
+
+def matches_loop_digest(loop: Loop, settings: Settings, digest: bytes) -> bool:
+    """A sweep that an earlier release has started has digests of the resources in their declared order."""
+    return digest == compute_loop_digest(loop, settings) or digest == _hash_loop(loop, settings)
+
+
+def _hash_loop(loop: Loop, settings: Settings) -> bytes:
+    unlabelled = replace(loop, **dict.fromkeys(_LABEL_FIELDS, ""))
     # The round trip converts each integer in a float field, as storing the fleet does.
     fleet = msgspec.msgpack.decode(msgspec.msgpack.encode(Fleet((), (unlabelled,), settings)), type=Fleet)
     return hashlib.blake2b(msgspec.msgpack.encode(fleet, order="deterministic"), digest_size=16).digest()
