@@ -281,3 +281,28 @@ async def test_delivery_of_a_resolution_is_saved_at_once(recorder, store, tmp_pa
 
         await wait_until(is_delivery_saved)
     assert recorder.posts == {("b", "resolved"): 1}
+
+
+@pytest.mark.xfail(strict=True, reason="W10")
+async def test_coupling_that_appears_and_resolves_within_an_outage_is_announced(
+    alertmanager, store, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(delivery, "ANNOUNCEMENT_SECONDS", 3.0, raising=False)
+    alertmanager.process.kill()
+
+    async def list_ends():
+        return [x.resolved_at for x in (await load_alerts(store)).get(("a", "c"), ())]
+
+    async def is_resolved():
+        return any(await list_ends())
+
+    async with serve_api(tmp_path, store, alertmanager=alertmanager.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await wait_until(list_ends)
+        await save_verdicts(server, {("a", "b"): EFFECTS["a", "b"]})
+        await wait_until(is_resolved)
+        alertmanager.process.start()
+        alert = await alertmanager.wait_for_notification(COUPLING, "a", "c", "firing")
+        assert alert["annotations"]["summary"].endswith("It ended before it could be delivered.")
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")

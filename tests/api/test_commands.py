@@ -183,3 +183,19 @@ async def test_issued_credentials_work_with_their_role(run_command):
     assert "role operator" in await run_command("sweep", "start", expected_code=1, VANTRA_CREDENTIAL=reader)
     issued = json.loads(await run_command("credentials", "issue", "loop", "--all-loops", "--json"))
     assert [item["subject"] for item in issued] == ["a", "b", "c", "isolated"]
+
+
+@pytest.mark.xfail(strict=True, reason="cli_list_truncated_silently")
+async def test_truncated_audit_log_is_marked(server, run_command):
+    await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["reader"]})
+    assert "--limit 0 shows all" in await run_command("audit", "--limit", "1")
+    assert "--limit" not in await run_command("audit")
+
+
+@pytest.mark.xfail(strict=True, reason="tolerance_rejects_channel_with_colon")
+@pytest.mark.parametrize("receiver", ["", "b:"])
+async def test_tolerance_names_a_channel_with_colons(empty_server, run_command, receiver):
+    loops = [build_loop("a"), build_loop("b") | {"channels": [{"id": "a:load:avg"}]}]
+    await empty_server.operator.put("/v1/fleet", FLEET | {"loops": loops})
+    arguments = "diagnose", "--dry-run", "--tolerance", f"{receiver}a:load:avg=5"
+    assert "nothing to diagnose" in await run_command(*arguments, expected_code=1)

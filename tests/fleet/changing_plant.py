@@ -146,10 +146,12 @@ class ChangingPlant:
     async def count_changes(self):
         return (await self.send_request(lambda node: node.maps.list_changes())).kind_counts
 
-    async def list_alerts(self):
+    async def list_alerts(self, clock_offset=0.0):
         """Update the stored alerts, and return the kind and the receiver of those that fire."""
         node, event_loop = self.deployment.nodes[0].coordinator, self.deployment.event_loop
-        tracker = AlertTracker(node.store, node.snapshots, Compare("absent", 0), event_loop.get_time)
+        tracker = AlertTracker(
+            node.store, node.snapshots, Compare("absent", 0), lambda: event_loop.now + clock_offset
+        )
         task = asyncio.create_task(tracker.run())
         await asyncio.sleep(2 * UPDATE_INTERVAL_SECONDS)
         task.cancel()

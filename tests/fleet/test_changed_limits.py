@@ -3,8 +3,10 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.fleet.changing_plant import FULL_RANGE, GAIN, HOUR, ChangingPlant, build_channel, build_parameter
+from vantra.coordinator.alerts.rules import ALERT_LIFETIME_SECONDS
 from vantra.protocol.diagnoses import Tolerance
 from vantra.protocol.sweeps import SweepPolicy
 
@@ -239,3 +241,26 @@ def test_range_for_a_renamed_channel_ends_with_the_clearance_of_the_new_one(plan
             await plant.run_retest("first")
             await asyncio.sleep(HOUR)
             assert plant.get_range() == expected_range
+
+
+@pytest.mark.xfail(strict=True, reason="W10")
+@pytest.mark.parametrize("delay_seconds", [0, 2 * ALERT_LIFETIME_SECONDS])
+def test_alert_restarts_when_the_clearance_that_ended_it_is_withdrawn(plant, delay_seconds):
+    async def withdraw_clearance(node):
+        stored = await node.receivers.load_receiver("first")
+        state, (verdict,) = stored.state, stored.state.verdicts
+        verdict = replace(verdict, version=state.version + 1, is_provisional=True)
+        state = replace(state, version=verdict.version, verdicts=(verdict,))
+        assert await node.receivers.save_receiver(stored, state, None, ())
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        assert await plant.list_alerts() == FIRST_ALERT
+        plant.effects["first"] = lambda load: 0.0
+        await plant.run_sweep()
+        assert await plant.list_alerts() == await plant.list_alerts(delay_seconds) == []
+        await plant.send_request(withdraw_clearance)
+        assert await plant.list_alerts(delay_seconds) == FIRST_ALERT
+        await plant.run_sweep()
+        assert await plant.list_alerts(delay_seconds) == []
