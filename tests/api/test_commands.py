@@ -185,14 +185,12 @@ async def test_issued_credentials_work_with_their_role(run_command):
     assert [item["subject"] for item in issued] == ["a", "b", "c", "isolated"]
 
 
-@pytest.mark.xfail(strict=True, reason="cli_list_truncated_silently")
 async def test_truncated_audit_log_is_marked(server, run_command):
     await server.operator.post("/v1/credentials", {"role": "reader", "subjects": ["reader"]})
     assert "--limit 0 shows all" in await run_command("audit", "--limit", "1")
     assert "--limit" not in await run_command("audit")
 
 
-@pytest.mark.xfail(strict=True, reason="tolerance_rejects_channel_with_colon")
 @pytest.mark.parametrize("receiver", ["", "b:"])
 async def test_tolerance_names_a_channel_with_colons(empty_server, run_command, receiver):
     loops = [build_loop("a"), build_loop("b") | {"channels": [{"id": "a:load:avg"}]}]

@@ -24,16 +24,26 @@ class LimitFormat(StrEnum):
     JSONL = "jsonl"
 
 
-def _parse_tolerance(text: str) -> dict[str, Any]:
+async def _parse_tolerances(session: Session, texts: list[str]) -> list[dict[str, Any]]:
+    loops = (await session.client.get("/v1/fleet"))["loops"] if any(":" in x for x in texts) else ()
+    channels = {loop["id"]: {x["id"] for x in loop.get("channels", ())} for loop in loops}
+    return [_parse_tolerance(text, channels) for text in texts]
+
+
+def _parse_tolerance(text: str, channels: dict[str, set[str]]) -> dict[str, Any]:
+    """A channel's id may have colons and a loop's has none, so `channels`, by loop, decides."""
     target, _, number = text.rpartition("=")
-    receiver, _, channel = target.rpartition(":")
+    receiver, _, channel = (part.strip() for part in target.partition(":"))
+    is_channel = any(target.strip() in ids for ids in channels.values())
+    if ":" not in target or (is_channel and channel not in channels.get(receiver, ())):
+        receiver, channel = "", target.strip()
     try:
         harm = float(number)
     except ValueError:
         harm = math.nan
     if not (channel and 0 < harm < math.inf):
         raise CommandError(f"--tolerance must be [RECEIVER:]CHANNEL=HARM with HARM above 0, got {text!r}", 2)
-    return {"receiver": receiver.strip() or None, "channel": channel.strip(), "harm": harm}
+    return {"receiver": receiver or None, "channel": channel, "harm": harm}
 
 
 async def start_diagnosis(
@@ -59,7 +69,7 @@ async def start_diagnosis(
     request = {
         "senders": [sender] if sender is not None and receiver is None else [],
         "pairs": [] if receiver is None else [[sender, receiver]],
-        "tolerances": [_parse_tolerance(text) for text in tolerances or ()],
+        "tolerances": await _parse_tolerances(session, tolerances or []),
         "is_incremental": is_incremental,
     }
     plan = await session.client.post("/v1/diagnoses/plan", request)

@@ -10,6 +10,7 @@ from vantra.cli.output import (
     format_setpoints,
     format_time,
     print_fields,
+    print_page_footer,
     print_table,
 )
 
@@ -29,7 +30,7 @@ def print_couplings(page: Document, resource: str | None = None) -> None:
     if resource:
         verdicts = [x | {"effects": _select_effects(x["effects"], resource)} for x in verdicts]
     _print_coupling_table(verdicts, "No coupling is saved that matches.")
-    _print_page_footer(page)
+    print_page_footer(page)
 
 
 def _select_effects(effects: list[Document], resource: str) -> list[Document]:
@@ -56,7 +57,7 @@ def print_suspects(page: Document) -> None:
         print("No verdict: these pairs look coupled, but no randomized push has confirmed them.\n")
     headers = ("sender", "push", "receiver", "channel", "estimate", "impact", "state")
     print_table(headers, rows, "No pair without a verdict looks coupled so far.")
-    _print_page_footer(page)
+    print_page_footer(page)
 
 
 def print_coverage(coverage: Document) -> None:
@@ -75,7 +76,7 @@ def print_coverage(coverage: Document) -> None:
 
 def print_pair_page(page: Document) -> None:
     _print_pair_table(page["items"])
-    _print_page_footer(page)
+    print_page_footer(page)
 
 
 def print_pair(pair: Document, now: float) -> None:
@@ -206,7 +207,7 @@ def print_changes(page: Document) -> None:
     )
     headers = ("kind", "sender", "receiver", f"in sweep {page['since']}", "after", "impact")
     print_table(headers, rows, f"No change was found since sweep {page['since']}.")
-    _print_page_footer(page)
+    print_page_footer(page)
     if unconfirmed_count := page["kind_counts"].get("unconfirmed"):
         print(f"\nCouplings neither found again nor ruled out (--kind unconfirmed): {unconfirmed_count}.")
 
@@ -223,7 +224,7 @@ def print_history(page: Document) -> None:
         for entry in page["items"]
     )
     print_table(("sweep", "finished", "status", "reason", "change"), rows, "No finished sweep has this pair.")
-    _print_page_footer(page)
+    print_page_footer(page)
 
 
 def _print_coupling_table(verdicts: list[Document], empty_message: str) -> None:
@@ -279,12 +280,6 @@ def _print_bounds(title: str, bounds: list[Document]) -> None:
 def _print_pair_table(pairs: list[Document]) -> None:
     rows = ((x["sender"], x["receiver"], _format_status(x), x["is_open"], x["reason"]) for x in pairs)
     print_table(("sender", "receiver", "status", "being measured", "reason"), rows, "No pair matches.")
-
-
-def _print_page_footer(page: Document) -> None:
-    if page["next_cursor"]:
-        total = f" of {page['total_count']}" if page["total_count"] else ""
-        print(f"\nThe first {len(page['items'])}{total} results; --limit 0 shows all.")
 
 
 def _print_trace(trace: Document) -> None:

@@ -3,6 +3,7 @@
 import json
 from collections.abc import Iterable, Mapping, Sequence
 from datetime import UTC, datetime
+from typing import Any
 
 from rich.cells import cell_len
 
@@ -27,6 +28,12 @@ def print_table(headers: Sequence[str], rows: Iterable[Sequence[object]], empty_
     for line in lines:
         cells = (cell + " " * (width - cell_len(cell)) for cell, width in zip(line, widths, strict=True))
         print("  ".join(cells).rstrip())
+
+
+def print_page_footer(page: Mapping[str, Any]) -> None:
+    if page["next_cursor"]:
+        total = f" of {page['total_count']}" if page["total_count"] else ""
+        print(f"\nThe first {len(page['items'])}{total} results; --limit 0 shows all.")
 
 
 def print_fields(fields: Mapping[str, object]) -> None:

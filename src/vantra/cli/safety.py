@@ -15,6 +15,7 @@ from vantra.cli.output import (
     format_sample,
     format_setpoints,
     format_time,
+    print_page_footer,
     print_table,
 )
 
@@ -288,6 +289,7 @@ def _print_audit_records(page: dict[str, Any]) -> None:
     names = ("actor", "action", "target", "detail")
     rows = ((format_time(record["time"]), *(record[name] for name in names)) for record in page["items"])
     print_table(("time", *names), rows, "The audit log is empty.")
+    print_page_footer(page)
 
 
 def register_commands(app: typer.Typer) -> None:

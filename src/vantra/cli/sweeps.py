@@ -10,7 +10,14 @@ import typer
 
 from vantra.cli.connection import Session, connect_command
 from vantra.cli.errors import CommandError
-from vantra.cli.output import escape_text, format_duration, format_time, print_fields, print_table
+from vantra.cli.output import (
+    escape_text,
+    format_duration,
+    format_time,
+    print_fields,
+    print_page_footer,
+    print_table,
+)
 from vantra.cli.schedule import parse_measurement_hours
 
 _POLL_SECONDS = 1.0
@@ -147,11 +154,13 @@ async def list_holds(
     session: Session, limit: Annotated[int, typer.Option(min=0, help="Most rows; 0 for all.")] = 0
 ) -> None:
     """List the loops that are held now."""
-    page = await session.fetch_pages("/v1/holds", limit)
+    session.print_result(await session.fetch_pages("/v1/holds", limit), _print_holds)
+
+
+def _print_holds(page: dict[str, Any]) -> None:
     rows = ((x["loop"], x["round_id"], format_time(x["start"]), format_time(x["end"])) for x in page["items"])
-    session.print_result(
-        page, lambda _: print_table(("loop", "round", "start", "end"), rows, "No loop is held.")
-    )
+    print_table(("loop", "round", "start", "end"), rows, "No loop is held.")
+    print_page_footer(page)
 
 
 async def start_sweep(
