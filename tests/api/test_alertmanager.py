@@ -283,11 +283,10 @@ async def test_delivery_of_a_resolution_is_saved_at_once(recorder, store, tmp_pa
     assert recorder.posts == {("b", "resolved"): 1}
 
 
-@pytest.mark.xfail(strict=True, reason="W10")
 async def test_coupling_that_appears_and_resolves_within_an_outage_is_announced(
     alertmanager, store, tmp_path, monkeypatch
 ):
-    monkeypatch.setattr(delivery, "ANNOUNCEMENT_SECONDS", 3.0, raising=False)
+    monkeypatch.setattr(delivery, "ANNOUNCEMENT_SECONDS", 3.0)
     alertmanager.process.kill()
 
     async def list_ends():

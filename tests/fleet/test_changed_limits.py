@@ -243,7 +243,6 @@ def test_range_for_a_renamed_channel_ends_with_the_clearance_of_the_new_one(plan
             assert plant.get_range() == expected_range
 
 
-@pytest.mark.xfail(strict=True, reason="W10")
 @pytest.mark.parametrize("delay_seconds", [0, 2 * ALERT_LIFETIME_SECONDS])
 def test_alert_restarts_when_the_clearance_that_ended_it_is_withdrawn(plant, delay_seconds):
     async def withdraw_clearance(node):

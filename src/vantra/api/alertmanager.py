@@ -34,6 +34,9 @@ REQUEST_TIMEOUT_SECONDS = 10.0
 ALERTS_PER_REQUEST = 200
 # Alertmanager ignores a resolution that is in the future by its own clock.
 CLOCK_MARGIN_SECONDS = 60.0
+# Alertmanager notifies only of an alert that outlasts its `group_wait`, or its `group_interval` of by default
+# 5 minutes. So one that has ended before its first delivery fires for this long, and then expires.
+ANNOUNCEMENT_SECONDS = 600.0
 
 _NAMES = {
     AlertKind.COUPLING: "VantraHarmfulCoupling",
@@ -44,6 +47,7 @@ _NAMES = {
 
 class _ActiveAlert(msgspec.Struct):
     labels: dict[str, str]
+    ends_at: datetime | None = msgspec.field(default=None, name="endsAt")
 
 
 def _format_labels(alert: Alert, cluster_id: str) -> dict[str, str]:
@@ -52,19 +56,23 @@ def _format_labels(alert: Alert, cluster_id: str) -> dict[str, str]:
     return {name: str(value) for name, value in labels.items() if value}
 
 
-def format_alert(alert: Alert, web_url: str, cluster_id: str, now: float) -> dict[str, object]:
+def format_alert(
+    alert: Alert, web_url: str, cluster_id: str, now: float, is_announced: bool = True
+) -> dict[str, object]:
     identity = alert.identity
     query = urlencode({"sender": identity.sender, "receiver": identity.receiver})
     link = f"{web_url.rstrip('/')}/#/pair?{query}"
-    end = (
-        now + ALERT_LIFETIME_SECONDS
-        if alert.resolved_at is None
-        else alert.resolved_at - CLOCK_MARGIN_SECONDS
-    )
+    summary = _summarize_alert(alert)
+    if alert.resolved_at is None:
+        end = now + ALERT_LIFETIME_SECONDS
+    elif is_announced:
+        end = alert.resolved_at - CLOCK_MARGIN_SECONDS
+    else:
+        end, summary = now + ANNOUNCEMENT_SECONDS, f"{summary} It ended before it could be delivered."
     return {
         "labels": _format_labels(alert, cluster_id),
         "annotations": {
-            "summary": _summarize_alert(alert),
+            "summary": summary,
             "size": _format_size(alert.size, alert.unit),
             "link": link,
         },
@@ -197,7 +205,12 @@ class AlertPublisher:
             failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
             logger.warning("Cannot read the alerts of Alertmanager at %s", failure)
             return []
-        active = {frozenset(x.labels.items()) for x in active_alerts}
+        announcement_end = datetime.fromtimestamp(time.time() + ANNOUNCEMENT_SECONDS, UTC)
+        active = {
+            frozenset(x.labels.items())
+            for x in active_alerts
+            if not x.ends_at or x.ends_at > announcement_end
+        }
         return [
             x for x in list_resolutions() if frozenset(_format_labels(x, self._cluster_id).items()) in active
         ]
@@ -212,7 +225,16 @@ class AlertPublisher:
         for start in range(0, len(alerts), ALERTS_PER_REQUEST):
             batch = alerts[start : start + ALERTS_PER_REQUEST]
             # Dated before the check, it expires before the record of a successor's resolution does.
-            body = [format_alert(x, self._settings.web_url, self._cluster_id, time.time()) for x in batch]
+            body = [
+                format_alert(
+                    x,
+                    self._settings.web_url,
+                    self._cluster_id,
+                    time.time(),
+                    tracker.is_announced(x, destination.key),
+                )
+                for x in batch
+            ]
             await tracker.require_leadership()
             await self._send_request(session, destination, "POST", data=msgspec.json.encode(body))
             tracker.record_delivery(batch, destination.key)

@@ -5,6 +5,7 @@
   or else reach it in two consecutive sweeps.
 - It ends when a final verdict no longer has the harm or shows it below `min_effect`, when a limit has removed
   it, when the pair or the channel leaves the fleet, or when a new goal makes the effect harmless.
+  It restarts if the clearance that has ended it is withdrawn.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
   last significant one, so small steps add up.
 - Sizes in different units are not compared: the first verdict in a new unit is the new reference.
@@ -46,19 +47,18 @@ def compute_alerts(
 
     The sender's ordinary trials are measured to cause none of `removed_harms`.
     """
+    alerts = [_review_clearance(alert, verdict, removed_harms, now) for alert in alerts]
     firing = {alert.identity: alert for alert in alerts if alert.resolved_at is None}
     current = list(_iterate_coupling_alerts(topology, alerts, verdict, removed_harms, now)) if verdict else []
     for drift in drifts:
         identity = _build_identity(topology, AlertKind.DRIFT, drift, drift.channel, drift.moment)
         current.append(Alert(identity, drift.unit, drift.mean_harm, now, harmful_share=drift.harmful_share))
-    successors = {
-        alert.identity: replace(alert, resolved_at=now) if alert.resolved_at is None else alert
-        for alert in alerts
-        if alert.resolved_at is None
-        or (not alert.is_silent and now < alert.resolved_at + ALERT_LIFETIME_SECONDS)
-    }
+    successors = {x.identity: ended for x in alerts if (ended := _end_alert(x, verdict, now))}
     for alert in current:
-        successors[alert.identity] = replace(alert, started_at=firing.get(alert.identity, alert).started_at)
+        earlier = firing.get(alert.identity) or replace(alert, announced_destinations=())
+        successors[alert.identity] = replace(
+            alert, started_at=earlier.started_at, announced_destinations=earlier.announced_destinations
+        )
     if verdict:
         known = {alert.identity for alert in alerts}
         for effect in verdict.list_effects():
@@ -77,6 +77,32 @@ def compute_alerts(
                 is_harmful = (identity.channel, identity.moment) in harmful_keys
                 successors[identity] = replace(alert, harmful_sweep_id=verdict.sweep_id * is_harmful)
     return tuple(sorted(successors.values(), key=lambda alert: astuple(alert.identity)))
+
+
+def _review_clearance(
+    alert: Alert, verdict: Verdict | None, removed_harms: Collection[EffectKey], now: float
+) -> Alert:
+    """Restart `alert` if the clearance that has ended it is withdrawn."""
+    if not alert.cleared_sweep_id:
+        return alert
+    if not verdict or verdict.coupled or verdict.sweep_id != alert.cleared_sweep_id:
+        return replace(alert, cleared_sweep_id=0)
+    if not verdict.is_withdrawn or (alert.identity.channel, alert.identity.moment) in removed_harms:
+        return alert
+    return Alert(
+        alert.identity, alert.unit, alert.size, now, reference=alert.reference, announced_destinations=()
+    )
+
+
+def _end_alert(alert: Alert, verdict: Verdict | None, now: float) -> Alert | None:
+    """Return the record that remains of an alert that does not fire, if any."""
+    if alert.resolved_at is None:
+        if alert.reference and verdict and not (verdict.coupled or verdict.is_withdrawn):
+            alert = replace(alert, cleared_sweep_id=verdict.sweep_id)
+        return replace(alert, resolved_at=now)
+    if not alert.is_silent and now < alert.resolved_at + ALERT_LIFETIME_SECONDS:
+        return alert
+    return replace(alert, is_silent=True) if alert.cleared_sweep_id else None
 
 
 def _iterate_coupling_alerts(

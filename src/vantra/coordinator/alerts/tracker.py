@@ -52,7 +52,7 @@ class AlertTracker:
         self._removed_harms = Mirror(store, REMOVED_PREFIX, decode_removed_harms, self._note_removal_change)
         self._summaries = Mirror(store, SUMMARY_PREFIX, bytes, self._note_diagnosis_change)
         self._changed_pairs: set[Pair] = set()  # Their removed harms may have changed since the last update.
-        # The destinations that have accepted a resolution, by its identity and time, until that is saved.
+        # The destinations that have accepted an alert, by identity and `resolved_at`, until that is saved.
         self._deliveries: dict[tuple[AlertIdentity, float | None], set[int]] = {}
         self._has_deliveries = asyncio.Event()
 
@@ -66,14 +66,24 @@ class AlertTracker:
         """Each destination gets a resolution once, because Alertmanager notifies of every repetition."""
         return not alert.is_silent and destination not in self._add_deliveries(alert).notified_destinations
 
+    def is_announced(self, alert: Alert, destination: int) -> bool:
+        return self._add_deliveries(alert).is_announced(destination)
+
     def record_delivery(self, alerts: Iterable[Alert], destination: int) -> None:
         for alert in alerts:
-            if alert.resolved_at is not None:
+            if alert.resolved_at is not None or not alert.is_announced(destination):
                 self._deliveries.setdefault((alert.identity, alert.resolved_at), set()).add(destination)
                 self._has_deliveries.set()
 
     def _add_deliveries(self, alert: Alert) -> Alert:
-        if not (destinations := self._deliveries.get((alert.identity, alert.resolved_at))):
+        announced = self._deliveries.get((alert.identity, None))
+        if announced and alert.announced_destinations is not None:
+            alert = replace(
+                alert, announced_destinations=tuple(sorted({*alert.announced_destinations, *announced}))
+            )
+        if alert.resolved_at is None or not (
+            destinations := self._deliveries.get((alert.identity, alert.resolved_at))
+        ):
             return alert
         return replace(
             alert, notified_destinations=tuple(sorted({*alert.notified_destinations, *destinations}))
@@ -147,7 +157,9 @@ class AlertTracker:
                 if is_candidate_pair(topology, *pair):
                     verdict = rows[pair[1]].get(pair[0]) if pair[1] in rows else None
                     harms = [x for x in drifts.get(pair, ()) if self._is_drift_valid(snapshot.fleet, x)]
-                    if verdict is None and any(x.reference and x.resolved_at is None for x in alerts):
+                    if verdict is None and any(
+                        x.cleared_sweep_id or (x.reference and x.resolved_at is None) for x in alerts
+                    ):
                         verdict = await _load_verdict(snapshot, *pair)
                 removed = self._list_removed_harms(snapshot.fleet, verdict) if verdict else []
                 successors = compute_alerts(topology, alerts, verdict, harms, self._get_unix_time(), removed)
