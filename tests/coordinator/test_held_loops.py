@@ -1,11 +1,8 @@
 """The status lists no loop as held that a stop keeps from holding."""
 
-import pytest
-
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 
 
-@pytest.mark.xfail(strict=True, reason="U6")
 def test_stopped_loops_are_not_listed_as_held():
     loops = [build_loop(x, "feed" if x in "abc" else "spine") for x in "abcdef"]
     harness = SweepHarness(loops, max_concurrent_pushes=2)

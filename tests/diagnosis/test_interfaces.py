@@ -139,7 +139,7 @@ async def test_finished_diagnosis_links_to_a_sentence_for_each_limit(server):
         await expect(item).not_to_contain_text("Incomplete")
         await apply_loops(server, [*fleet.loops, replace(fleet.loops[1], id="third")])
         await page.reload()
-        await expect(item).to_contain_text("Incomplete for third. The pair is undecided")
+        await expect(item).to_contain_text("Incomplete for third. The pair has no current verdict")
 
 
 @pytest.mark.skipif(CHROMIUM_PATH is None, reason="no chromium on PATH")

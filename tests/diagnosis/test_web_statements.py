@@ -1,6 +1,5 @@
 """What the web map says about a diagnosis, and what its buttons start."""
 
-import pytest
 from msgspec.structs import replace
 from playwright.async_api import expect
 
@@ -22,7 +21,6 @@ async def load_record(server):
     return (await server.coordinator.diagnoses.repository.load_diagnosis("sender"))[0]
 
 
-@pytest.mark.xfail(strict=True, reason="U3")
 async def test_dialog_says_that_it_resets_the_tolerances(server, page):
     await replace_record(server, tolerances=(Tolerance("heat", 3.0),))
     await open_page(page, server, PAIR_ROUTE)
@@ -30,7 +28,6 @@ async def test_dialog_says_that_it_resets_the_tolerances(server, page):
     await expect(page.get_by_role("dialog")).to_contain_text("are reset to min_effect (earlier: heat = 3)")
 
 
-@pytest.mark.xfail(strict=True, reason="U8")
 async def test_incomplete_limit_is_not_called_unknown(server, page):
     await replace_record(server, incomplete_receivers={"second": "shortened"})
     repository = server.coordinator.diagnoses.repository
@@ -41,7 +38,6 @@ async def test_incomplete_limit_is_not_called_unknown(server, page):
     await expect(main).not_to_contain_text("No limit is known")
 
 
-@pytest.mark.xfail(strict=True, reason="U9")
 async def test_both_channels_of_one_receiver_set_a_limit(server, page):
     causes = {"low_cause": ("first", "flow"), "high_cause": ("first", "heat")}
     await replace_record(
@@ -51,7 +47,6 @@ async def test_both_channels_of_one_receiver_set_a_limit(server, page):
     await expect(page.locator("[data-label='Set by']").first).to_have_text("flow of first, heat of first")
 
 
-@pytest.mark.xfail(strict=True, reason="U11")
 async def test_filtered_page_diagnoses_only_the_couplings_of_its_loop(server, page):
     await replace_record(server, sustained_seconds=None)
     await open_page(page, server, "limits?loop=second")
@@ -62,13 +57,11 @@ async def test_filtered_page_diagnoses_only_the_couplings_of_its_loop(server, pa
     assert (await server.operator.get("/v1/status"))["sweep"]["diagnosis"]["pairs"] == [["sender", "second"]]
 
 
-@pytest.mark.xfail(strict=True, reason="U13")
 async def test_checks_state_their_rule(server, page):
     main = await open_page(page, server, PAIR_ROUTE)
     await expect(main).to_contain_text("by more than its measurement error can explain")
 
 
-@pytest.mark.xfail(strict=True, reason="U17")
 async def test_limits_show_the_present_range_and_harms_their_ranking(server, page):
     sender, *others = Harness().plant.fleet.loops
     parameters = sender.parameters | {"load": replace(sender.parameters["load"], high=123.0)}

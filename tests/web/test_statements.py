@@ -18,7 +18,6 @@ async def open_page(page, server, route):
     return page.get_by_role("main")
 
 
-@pytest.mark.xfail(strict=True, reason="U7")
 @pytest.mark.parametrize(
     ("route", "title"), [("harms", "Harm in ordinary"), ("limits", "Recommended limits")]
 )
@@ -27,7 +26,6 @@ async def test_page_warns_of_pairs_without_a_verdict(server, page, route, title)
     await expect(main).to_contain_text(re.compile(f"{title}.*No current verdict for 7 of 12 pairs"))
 
 
-@pytest.mark.xfail(strict=True, reason="U10")
 async def test_start_dialog_shows_the_calendar_time_and_a_window_without_room(server, page):
     await open_page(page, server, "operations")
     await page.get_by_role("button", name="Start sweep").click()
@@ -38,7 +36,6 @@ async def test_start_dialog_shows_the_calendar_time_and_a_window_without_room(se
     await expect(dialog).to_contain_text("No window fits a whole hold")
 
 
-@pytest.mark.xfail(strict=True, reason="U12")
 async def test_stop_of_a_renamed_resource_has_one_scope(server, page):
     await server.operator.post("/v1/stops", {"resources": ["feed-1"]})
     await apply_loops(server, [*map(build_loop, ("chiller", "fan")), build_loop("remote", "feed-2")])
@@ -48,7 +45,6 @@ async def test_stop_of_a_renamed_resource_has_one_scope(server, page):
     await expect(page.get_by_role("dialog")).to_contain_text("may start again on the whole fleet")
 
 
-@pytest.mark.xfail(strict=True, reason="U14")
 async def test_evidence_has_no_line_across_a_gap_and_explains_its_edges(server, page):
     verdict = build_verdict("chiller", "rack", 2.0, 2)
     trace = build_trace(verdict)
@@ -59,7 +55,6 @@ async def test_evidence_has_no_line_across_a_gap_and_explains_its_edges(server, 
     await expect(main).to_contain_text("The threshold applies to the edges, not to the size")
 
 
-@pytest.mark.xfail(strict=True, reason="U15")
 async def test_counts_and_times_of_a_sweep_agree(server, page):
     progress = {"undecided_count": 0, "not_measured_count": 1, "expected_end_at": 60, "active_seconds": 0}
     sweep = {"state": "running", "finished_at": None, "deadline_seconds": 604_800}
@@ -74,7 +69,6 @@ async def test_counts_and_times_of_a_sweep_agree(server, page):
     await page.unroute_all(behavior="ignoreErrors")
 
 
-@pytest.mark.xfail(strict=True, reason="U16")
 async def test_reason_filter_applies_to_suspects_and_unfinished_sweeps_are_marked(server, page):
     async def mark_unfinished(route):
         await route.fulfill(json=[x | {"outcome": "unfinished"} for x in await (await route.fetch()).json()])
@@ -93,7 +87,6 @@ async def test_reason_filter_applies_to_suspects_and_unfinished_sweeps_are_marke
     await page.unroute_all(behavior="ignoreErrors")
 
 
-@pytest.mark.xfail(strict=True, reason="U18")
 async def test_pair_page_does_not_overstate_a_push_or_deny_its_verdict(server, page):
     verdict = build_verdict("chiller", "rack", 2.0, 2, longest_push_seconds=150.0)
     await save_sweep(server, 2, [verdict], {"rack": {"chiller": UndecidedReason.SWEEP_CANCELLED}})

@@ -117,7 +117,15 @@ class Coordinator:
         self.policy_updates = PolicyUpdates(peers, self.receivers, self.fleets, run_blocking)
         self.history = HistoryRepository(store)
         self.amplitudes = Amplitudes(store, self.audit, service_clock)
-        self.sweeps = SweepService(store, self.fleets, self.rounds, service_clock, self.audit, run_blocking)
+        self.sweeps = SweepService(
+            store,
+            self.fleets,
+            self.rounds,
+            service_clock,
+            self.audit,
+            run_blocking,
+            lambda topology: self.stops.list_stopped_resources(topology),
+        )
         self.snapshots = MapSnapshots(store, self.fleets, run_blocking, undo_log)
         self._undo_recorder = UndoRecorder(store, undo_log, run_blocking) if undo_log else None
         self.maps = MapReader(store, self.fleets, self.snapshots, run_blocking)

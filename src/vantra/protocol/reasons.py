@@ -42,7 +42,7 @@ _TEXTS = {
         "The evidence remained inconclusive within the effort limit.",
         "Raise min_effect or the channel's min_effect_absolute.",
     ),
-    "sweep_cancelled": ("The sweep was cancelled before it measured the pair.", "Retest it."),
+    "sweep_cancelled": ("The sweep was cancelled before it reached a new verdict.", "Retest it."),
     "emergency_stop": ("An emergency stop was in force.", "Release the stop."),
     "plan_limit": ("A loop reached a bound of the sweep plan.", "Raise its bounds in the plan."),
     "blackout": ("The blackout windows left no time for the experiments.", "Shorten the blackouts."),

@@ -118,6 +118,9 @@ class SweepEstimate(msgspec.Struct, frozen=True):
     deadline_hours: float
     # The full sweep whose cost is extrapolated. Without one, both estimates are lower bounds.
     based_on_sweep_id: int | None
+    # With the blackouts and measurement hours. None if the end is over 400 of their windows away.
+    calendar_hours: float | None = None
+    has_full_window: bool = True  # Some window between them fits `max_hold_seconds`.
 
 
 class MeasuredSweep(msgspec.Struct, frozen=True):
@@ -230,7 +233,7 @@ class Sweep(msgspec.Struct, frozen=True):
 class SweepStatus(msgspec.Struct, frozen=True):
     time: float
     loop_count: int
-    held_loop_count: int  # According to the current rounds' plans.
+    held_loop_count: int  # According to the current rounds' plans and the stops.
     sweep: Sweep | None  # The active sweep, or else the last.
     next_scheduled_at: float | None
     blackout_until: float | None

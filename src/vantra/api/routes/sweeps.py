@@ -42,6 +42,7 @@ class RetestRequest(PairScope, frozen=True):
 class EstimateRequest(Input, frozen=True):
     scope: PairScope | None = None  # Of a retest. Default: a full sweep.
     deadline_seconds: float | None = None
+    measurement_hours: tuple[DailyInterval, ...] = ()
 
 
 class SweepSelector(Input, frozen=True):
@@ -73,7 +74,9 @@ async def get_sweep_cost(context: RequestContext) -> MeasuredSweep:
 @routes.register_route("POST", "/v1/sweeps/estimate", OPERATORS)
 async def estimate_sweep(context: RequestContext, body: EstimateRequest) -> SweepEstimate:
     """Estimate the cost of a sweep or a retest without starting it."""
-    return await context.coordinator.sweeps.estimate_sweep(body.scope, body.deadline_seconds)
+    return await context.coordinator.sweeps.estimate_sweep(
+        body.scope, body.deadline_seconds, body.measurement_hours
+    )
 
 
 @routes.register_route("POST", "/v1/sweeps", OPERATORS, max_body_bytes=MAX_FLEET_BYTES)

@@ -149,5 +149,8 @@ export function describeSweepState({ state, outcome }) {
   return state === "running" && isStopped ? "stopped" : (outcome ?? state);
 }
 
-export const describeStopScope = ({ resources }) =>
-  resources.length > 0 ? resources.join(", ") : "the whole fleet";
+/** A stop that names an unknown resource binds the whole fleet. */
+export function describeStopScope({ resources }, unknownResources = []) {
+  if (unknownResources.length > 0) return `the whole fleet (unknown resources: ${unknownResources.join(", ")})`;
+  return resources.length > 0 ? resources.join(", ") : "the whole fleet";
+}

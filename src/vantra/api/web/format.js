@@ -39,6 +39,10 @@ export function formatDuration(seconds) {
   return `${Math.max(0, Math.round(seconds / divisor))} ${unit}`;
 }
 
+/** A longer push is not covered, so whole minutes are rounded down. */
+export const formatPushLength = (seconds) =>
+  seconds < 600 ? `${formatCount(seconds < 10 ? seconds : Math.round(seconds))} s` : `${Math.floor(Math.round(seconds) / 60)} min`;
+
 export const formatTime = (serviceTime) => TIME_FORMAT.format(serviceTime * 1000);
 
 export const capitalizeText = (text) => text.charAt(0).toUpperCase() + text.slice(1);

@@ -2,6 +2,7 @@
 
 import asyncio
 from bisect import bisect_right
+from collections.abc import Callable
 from contextlib import aclosing, suppress
 from weakref import WeakKeyDictionary
 
@@ -15,13 +16,14 @@ from vantra.coordinator.round_feed import ActiveRound, RoundFeed
 from vantra.coordinator.tasks import RunBlocking
 from vantra.fleet.topology import Topology
 from vantra.planning.sweep_calendar import AVOIDED_START_COUNT, SweepCalendar
-from vantra.planning.sweeps.deadline import advance_progress
+from vantra.planning.sweeps.deadline import add_active_seconds, advance_progress
 from vantra.planning.sweeps.estimate import estimate_scope
 from vantra.planning.sweeps.idling import explain_idling
 from vantra.planning.sweeps.requests import convert_plan, validate_measurement_hours, validate_policy
 from vantra.planning.sweeps.rules import LoopLimit
 from vantra.planning.sweeps.scope import count_pairs, expand_scope, merge_scopes, validate_scope
 from vantra.protocol.diagnoses import DiagnosisRequest
+from vantra.protocol.rounds import Hold
 from vantra.protocol.sweeps import (
     DEFAULT_DEADLINE_SECONDS,
     RETURN_ACTOR,
@@ -168,6 +170,7 @@ class SweepService:
         clock: ServiceClock,
         audit: AuditLog,
         run_blocking: RunBlocking,
+        list_stopped_resources: Callable[[Topology], frozenset[str]] = lambda _: frozenset(),
     ) -> None:
         self.repository = SweepRepository(store)
         self._store = store
@@ -177,6 +180,7 @@ class SweepService:
         self._clock = clock
         self._audit = audit
         self._run_blocking = run_blocking
+        self._list_stopped_resources = list_stopped_resources
         self._hold_times = WeakKeyDictionary[ActiveRound, tuple[list[float], list[float]]]()
 
     async def start_sweep(
@@ -234,7 +238,12 @@ class SweepService:
             ):
                 return sweep
 
-    async def estimate_sweep(self, scope: PairScope | None, deadline_seconds: float | None) -> SweepEstimate:
+    async def estimate_sweep(
+        self,
+        scope: PairScope | None,
+        deadline_seconds: float | None,
+        measurement_hours: tuple[DailyInterval, ...] = (),
+    ) -> SweepEstimate:
         """Estimate a retest of `scope`, or else a full sweep."""
         topology, run_blocking, senders = (
             (await self._fleets.load_current()).topology,
@@ -250,12 +259,18 @@ class SweepService:
         with suppress(LookupError):
             previous = await self.repository.load_measured_sweep()
         cost = await run_blocking(estimate_scope, topology, senders, previous)
+        policy, now = await self.get_policy(), self._clock.get_time()
+        validate_measurement_hours(policy, measurement_hours, now)
+        calendar = SweepCalendar(policy, self._clock.get_unix_offset(), measurement_hours)
+        end = await run_blocking(add_active_seconds, calendar, now, cost.active_seconds)
         return SweepEstimate(
             sum(map(len, senders.values())) if senders else await run_blocking(count_pairs, topology),
             sum(x.held_seconds for x in cost.loops.values()) / 3600,
             cost.active_seconds / 3600,
-            _select_deadline(await self.get_policy(), deadline_seconds) / 3600,
+            _select_deadline(policy, deadline_seconds) / 3600,
             previous.sweep_id if previous else None,
+            end and (end - now) / 3600,
+            calendar.find_window(now, topology.settings.max_hold_seconds) is not None,
         )
 
     async def retest_pairs(
@@ -392,14 +407,12 @@ class SweepService:
         )
 
     def list_held_loops(self) -> list[HeldLoop]:
-        """Return the holds that the current rounds plan for this moment, by loop id."""
+        """Return the holds that the current rounds plan for this moment and no stop ends, by loop id."""
         now = self._clock.get_time()
         held_loops = [
             HeldLoop(hold.loop, round_id, hold.start, hold.end)
             for round_id, active_round in self._rounds.rounds.items()
-            if not active_round.is_cancelled
-            for hold in active_round.index.plan.holds
-            if hold.start <= now < hold.end
+            for hold in self._list_current_holds(active_round, now)
         ]
         return sorted(held_loops, key=lambda held_loop: held_loop.loop)
 
@@ -408,9 +421,18 @@ class SweepService:
         if hours and not await has_current_format(self._store):
             raise ConflictError("measurement_hours can be set only once every node has been upgraded")
 
+    def _list_current_holds(self, active_round: ActiveRound, now: float) -> list[Hold]:
+        topology = active_round.index.topology
+        stopped = self._list_stopped_resources(topology)
+        return [
+            hold
+            for hold in (() if active_round.is_cancelled else active_round.index.plan.holds)
+            if hold.start <= now < hold.end and stopped.isdisjoint(topology.loops[hold.loop].resources)
+        ]
+
     def _count_held_loops(self, active_round: ActiveRound, now: float) -> int:
-        if active_round.is_cancelled:
-            return 0
+        if active_round.is_cancelled or self._list_stopped_resources(active_round.index.topology):
+            return len(self._list_current_holds(active_round, now))
         if active_round not in self._hold_times:
             holds = active_round.index.plan.holds
             self._hold_times[active_round] = sorted(x.start for x in holds), sorted(x.end for x in holds)

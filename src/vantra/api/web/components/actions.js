@@ -1,7 +1,6 @@
 // The operator's actions, each behind a confirmation dialog. Readers get no buttons.
 
 import { postJson } from "../api.js";
-import { describeStopScope } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
 import { refreshLiveStatus } from "../live_status.js";
 import { openPage } from "../routes.js";
@@ -54,14 +53,14 @@ export function createActionButton(action, attributes = {}) {
   return isOperator() && createButton(action.label, confirmAction, attributes);
 }
 
-export function createStopReleaseButton(stop) {
+export function createStopReleaseButton(stop, scope) {
   return createActionButton(
     {
       label: "Release stop",
-      description: `Holds and pushes may start again on ${describeStopScope(stop)}.`,
+      description: `Holds and pushes may start again on ${scope}.`,
       sendRequest: () => postJson("stops/release", { id: stop.id }),
     },
-    { "data-stop": stop.id },
+    { "data-stop": stop.id, "data-scope": scope },
   );
 }
 

@@ -18,7 +18,7 @@ const offerReload = (container) =>
 
 /** Return a notice that appears once a response of `paths` changes. Await it before the page's own requests. */
 export async function loadChangeNotice(paths, parameters, signal) {
-  const container = createElement("div.stack.map-notices");
+  const container = createElement("div.map-notices");
   const encodeResponses = () =>
     Promise.all(paths.map((path) => getJson(path, parameters))).then(
       (responses) => JSON.stringify(responses, (name, value) => (VOLATILE_FIELDS.has(name) ? undefined : value)),
@@ -72,12 +72,16 @@ function createCoverageNotice(coverage, { loop, resource }) {
 /** `selection` has `sweep`, `loop` and `resource`, all optional. A page is a snapshot, so it offers a reload. */
 export async function loadMapNotices(selection, signal) {
   const updateNotice = createElement("div");
+  if (!selection.sweep) watchMapChanges(() => offerReload(updateNotice), signal);
+  return loadCoverageNotice(selection, updateNotice);
+}
+
+export async function loadCoverageNotice(selection, updateNotice) {
   const coverageNotice = createElement(
     "div",
     {},
     createNotice("neutral", "Counting the pairs without a verdict…"),
   );
-  if (!selection.sweep) watchMapChanges(() => offerReload(updateNotice), signal);
   const counting = getJson("coverage", selection)
     .then(
       (coverage) => createCoverageNotice(coverage, selection),

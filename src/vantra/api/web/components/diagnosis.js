@@ -3,13 +3,14 @@
 import { getJson, postJson } from "../api.js";
 import { createAge } from "../descriptions.js";
 import { createElement, setChildren } from "../dom.js";
-import { formatChange, formatNumber, formatPlural, formatQuantity, formatValues } from "../format.js";
+import { formatChange, formatNumber, formatPlural, formatPushLength, formatQuantity, formatValues } from "../format.js";
 import { watchLiveStatus } from "../live_status.js";
 import { reloadPage } from "../routes.js";
 import { createActionButton } from "./actions.js";
 import { createCard, createErrorMessage, createLink, createNotice, createTable, joinNodes } from "./elements.js";
 import { createHarmTable, describeChannel, formatShare } from "./harms.js";
-import { createIncompleteNotices, describeLimit, describeSustainedPushes, formatPushLength } from "./limits.js";
+import { createIncompleteNotices, describeLimit, describeSustainedPushes, listLimitCauses } from "./limits.js";
+import { loadItems } from "./pagination.js";
 import { INTERVAL_STANDARD_ERRORS, createResponsePlot } from "./response_plot.js";
 
 const SHAPE_DESCRIPTIONS = {
@@ -22,19 +23,39 @@ const SHAPE_DESCRIPTIONS = {
   irregular: "irregular",
 };
 
-/** `request` is the body of POST /v1/diagnoses. Nothing starts before the dialog shows the cost. */
-export function createDiagnosisButton(label, request) {
-  let hasCost = false;
+/** Only an incremental diagnosis keeps a sender's tolerances. */
+async function loadToleranceNotice({ senders = [], pairs = [], is_incremental: isIncremental }) {
+  const names = isIncremental ? [] : [...senders, ...pairs.map(([sender]) => sender)];
+  const views = await Promise.all(names.map((sender) => getJson("diagnosis", { sender })));
+  const texts = views
+    .flatMap(({ diagnosis }) => diagnosis?.tolerances ?? [])
+    .map(({ channel, receiver, harm }) => `${channel}${receiver ? ` of ${receiver}` : ""} = ${harm}`);
+  return (
+    texts.length > 0 &&
+    createNotice(
+      "warning",
+      `The tolerances are reset to min_effect (earlier: ${texts.join(", ")}), so the limits may move. `,
+      "To keep them, run `vantra diagnose` with --tolerance.",
+    )
+  );
+}
+
+/**
+ * `selection` is the body of POST /v1/diagnoses, or a function that loads it. Nothing starts before the dialog shows the cost.
+ */
+export function createDiagnosisButton(label, selection) {
+  let pricedRequest = null;
   async function showCost(container) {
-    hasCost = false;
+    pricedRequest = null;
     try {
+      const request = typeof selection === "function" ? await selection() : selection;
       const plan = await postJson("diagnoses/plan", request);
       const hours = formatNumber(Number(plan.held_loop_hours.toPrecision(2)));
       const text =
         `Expected cost for ${formatPlural(plan.pair_count, "pair")}: ${hours} held loop-hours on ` +
         `${formatPlural(plan.held_loop_count, "loop")}, and ${formatPlural(plan.pulse_count, "pulse")}.`;
-      setChildren(container, createNotice("info", text));
-      hasCost = true;
+      setChildren(container, createNotice("info", text), await loadToleranceNotice(request));
+      pricedRequest = request;
     } catch (error) {
       setChildren(container, createErrorMessage(error));
     }
@@ -49,21 +70,31 @@ export function createDiagnosisButton(label, request) {
       return container;
     },
     sendRequest() {
-      if (!hasCost) throw new Error("the diagnosis cannot start without an estimate of its cost");
-      return postJson("diagnoses", request);
+      if (!pricedRequest) throw new Error("the diagnosis cannot start without an estimate of its cost");
+      return postJson("diagnoses", pricedRequest);
     },
   });
 }
 
+/** With `loop`, it selects the harmful couplings from and to that loop. */
+export const createHarmDiagnosisButton = (loop) =>
+  createDiagnosisButton("Diagnose harmful couplings", async () => {
+    if (!loop) return { is_incremental: true };
+    const lists = await Promise.all(["harms", "harms/unmeasured"].map((path) => loadItems(path, { loop }, Infinity)));
+    const pairs = lists.flatMap(({ items }) => items.map(({ sender, receiver }) => [sender, receiver]));
+    if (pairs.length === 0) throw new Error(`${loop} has no harmful coupling`);
+    return { pairs: [...new Map(pairs.map((pair) => [JSON.stringify(pair), pair])).values()], is_incremental: true };
+  });
+
 function createLimitTable(limits) {
   return createTable(
-    ["Parameter", "Recommended", "Configured", "Set by"],
+    ["Parameter", "Recommended", "Configured at the diagnosis", "Set by"],
     limits.map((limit) => [
       limit.parameter,
       `${limit.low} to ${limit.high}`,
       `${limit.configured_low} to ${limit.configured_high}`,
       joinNodes(
-        [...new Map([limit.low_cause, limit.high_cause].filter(Boolean))].map(([receiver, channel]) =>
+        listLimitCauses(limit).map(([receiver, channel]) =>
           createLink("pair", { sender: limit.loop, receiver }, `${channel} of ${receiver}`),
         ),
       ),
@@ -109,14 +140,22 @@ function describeResponses(channel, findLimit) {
   );
 }
 
-function createCheckTable({ joint_checks: jointChecks, sustained_checks: sustainedChecks, unit }) {
+function createCheckTable({ joint_checks: jointChecks, sustained_checks: sustainedChecks, tolerance, unit }) {
   const rows = [...sustainedChecks, ...jointChecks].map((check) => [
     formatValues(check.values),
     check.seconds ? `Sustained for ${formatPushLength(check.seconds)}` : "Short pulses",
     formatInterval(check.effect, check.effect_error, unit),
     check.exceeds_tolerance ? "Exceeds the tolerance" : "Passed",
   ]);
-  return rows.length > 0 && createTable(["Check", "Push", "Change (95% interval)", "Result"], rows);
+  const rule =
+    `A check fails if its harm exceeds the tolerance of ${formatQuantity(tolerance, unit)} by more than its measurement error ` +
+    "can explain. A correct limit puts the harm at the tolerance, so a check that passes may read above it.";
+  return (
+    rows.length > 0 && [
+      createTable(["Check", "Push", "Change (95% interval)", "Result"], rows),
+      createElement("p.muted.small", {}, rule),
+    ]
+  );
 }
 
 /** Reload the page once the active sweep has finished `sender`. */

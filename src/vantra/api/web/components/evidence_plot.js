@@ -14,6 +14,8 @@ import {
 } from "./plot.js";
 
 const BAR_WIDTH = 56;
+// Readings that are more than this many usual intervals apart are not joined.
+const MAX_GAP_INTERVALS = 2.5;
 
 function splitTrains(trace) {
   const startIndexes = trace.train_start_indexes.length > 0 ? trace.train_start_indexes : [0];
@@ -34,6 +36,9 @@ function createTrainFigure({ times, pushWindows }, readings, fittedReadings, fig
   const scaleY = createValueScale([...readings, ...fittedReadings]);
   const allTimes = [...times, ...pushWindows.flat()];
   const startTime = Math.min(...allTimes);
+  const intervals = times.slice(1).map((time, index) => time - times[index]);
+  const maxGap = MAX_GAP_INTERVALS * intervals.toSorted((first, second) => first - second)[intervals.length >> 1];
+  const isJoined = (values, index) => Number.isFinite(values[index - 1]) && intervals[index - 1] <= maxGap;
   return createFigure({ ...figure, scaleY }, (width) => {
     const scaleMinutes = createScale(
       0,
@@ -42,11 +47,11 @@ function createTrainFigure({ times, pushWindows }, readings, fittedReadings, fig
       width - MARGIN.right,
     );
     const scaleX = (time) => scaleMinutes((time - startTime) / 60);
-    // A missing reading is null, and interrupts the line.
+    // A missing reading is null. Like a gap, it interrupts the line.
     const formatCommand = (value, index, values) =>
       value === null
         ? ""
-        : `${Number.isFinite(values[index - 1]) ? "L" : "M"}${scaleX(times[index])},${scaleY(value)}`;
+        : `${isJoined(values, index) ? "L" : "M"}${scaleX(times[index])},${scaleY(value)}`;
     return [
       pushWindows.map(([start, end]) =>
         createSvgElement("rect.push-window", {
@@ -109,7 +114,10 @@ export function createEdgesPlot({ rise, fall, threshold, unit }) {
     createLabel(x, BOTTOM + 18, "middle", label),
     createLabel(x, BOTTOM + 35, "middle", formatChange(value, unit)),
   ];
-  const caption = `Dashed: the threshold, ±${formatQuantity(threshold, unit)}. A coupling requires both edges to exceed it, with opposite signs.`;
+  const caption =
+    `Dashed: the threshold, ±${formatQuantity(threshold, unit)}. A coupling requires both edges to exceed it, with opposite signs. ` +
+    "The threshold applies to the edges, not to the size. The edges come from the confirming pushes alone, and the size from a " +
+    "separate fit of the pair's readings, so they can differ, most of all on a slow channel.";
   return createFigure({ scaleY, axisTitle: "change at each edge", unit, caption }, (width) => {
     const scaleX = createScale(0, 4, MARGIN.left, width - MARGIN.right);
     return [

@@ -55,10 +55,10 @@ function createAlerts({ stops, quarantines, error }) {
     createNotice(severity, `${text} `, createElement("a", { href: OPERATIONS_URL }, "Details"));
   return [
     error && createNotice("warning", `The displayed status may be stale: ${error.message}. Retrying.`),
-    stops?.map(({ stop, is_partial: isPartial }) =>
+    stops?.map(({ stop, is_partial: isPartial, unknown_resources: unknownResources }) =>
       createAlert(
         "danger",
-        `${isPartial ? "A partial" : "An"} emergency stop is in force on ${describeStopScope(stop)}.`,
+        `${isPartial ? "A partial" : "An"} emergency stop is in force on ${describeStopScope(stop, unknownResources)}.`,
       ),
     ),
     quarantines?.length > 0 &&

@@ -1,7 +1,7 @@
 // A recommended limit in words, and why it may not protect every receiver.
 
 import { createElement } from "../dom.js";
-import { formatCount, formatDuration, formatValues } from "../format.js";
+import { formatCount, formatPushLength, formatValues } from "../format.js";
 import { session } from "../session.js";
 import { createLink, createLoopLink, createNotice, createPairLink, joinNodes } from "./elements.js";
 
@@ -11,10 +11,8 @@ const INCOMPLETE_CAUSES = {
   outdated_agent: "The sender's agent is too old to push at chosen levels.",
   not_sustained: "An earlier release measured it, without a sustained push. Diagnose it again.",
   shortened: "The sustained push was too short to rule out a slow response. Diagnose it again.",
-  undecided: "The pair is undecided, so the diagnosis did not measure it. Retest it.",
+  undecided: "The pair has no current verdict, so the diagnosis did not measure it. Retest it.",
 };
-
-export const formatPushLength = (seconds) => (seconds < 10 ? `${formatCount(seconds)} s` : formatDuration(seconds));
 
 /** Name the last sustained push on each side of `limit`, or say that there was none. */
 export function describeSustainedPushes({ parameter, neutral, low, high }, channels) {
@@ -28,6 +26,10 @@ export function describeSustainedPushes({ parameter, neutral, low, high }, chann
   return [low, high].filter((end) => end !== neutral).map(describeEnd).join(" ");
 }
 
+/** Return each distinct [receiver, channel] that sets an end. */
+export const listLimitCauses = ({ low_cause: low, high_cause: high }) =>
+  (JSON.stringify(low) === JSON.stringify(high) ? [low] : [low, high]).filter(Boolean);
+
 /** Return the sentence that says what to change, or null if the range is not narrowed. */
 export function describeLimit(limit) {
   const ends = ["low", "high"].filter((end) => limit[end] !== limit[`configured_${end}`]);
@@ -36,8 +38,7 @@ export function describeLimit(limit) {
     ends.length === 2
       ? `between ${Math.min(limit.low, limit.high)} and ${Math.max(limit.low, limit.high)}`
       : `at or ${limit[ends[0]] < limit[`configured_${ends[0]}`] ? "below" : "above"} ${limit[ends[0]]}`;
-  const causes = new Map([limit.low_cause, limit.high_cause].filter(Boolean).map((cause) => [String(cause), cause]));
-  const links = [...causes.values()].map(([receiver, channel]) =>
+  const links = listLimitCauses(limit).map(([receiver, channel]) =>
     createPairLink({ sender: limit.loop, receiver }, `${channel} of ${receiver}`),
   );
   return [

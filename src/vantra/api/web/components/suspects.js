@@ -5,7 +5,7 @@ import { createElement } from "../dom.js";
 import { capitalizeText, formatEnumValue } from "../format.js";
 import { createEffectBadge } from "./coupling_list.js";
 import { createBadge, createCard, createNotice, createPairLink, createTable } from "./elements.js";
-import { loadPaginatedList } from "./pagination.js";
+import { createPaginatedList, loadItems, loadPaginatedList } from "./pagination.js";
 
 const UNCONFIRMED_TEXT = "No randomized push has confirmed it, so this is no verdict.";
 
@@ -42,6 +42,10 @@ function createSuspectsCard(suspects) {
   );
 }
 
-/** `selection` has `loop` and `resource`, both optional. */
-export const loadSuspects = (selection) =>
-  loadPaginatedList("suspects", selection, createSuspectsCard, "suspects");
+/** `selection` has `loop` and `resource`, both optional. The API does not filter by `reason`. */
+export async function loadSuspects(selection, reason) {
+  if (!reason) return loadPaginatedList("suspects", selection, createSuspectsCard, "suspects");
+  const { items } = await loadItems("suspects", selection, Infinity);
+  const suspects = items.filter((suspect) => suspect.reason === reason);
+  return createPaginatedList(suspects, createSuspectsCard, "suspects");
+}

@@ -17,6 +17,20 @@ function describeCost({ pair_count: pairCount, based_on_sweep_id: sweepId, ...es
   );
 }
 
+function createEstimateNotices(estimate, deadlineHours) {
+  const { calendar_hours: calendarHours, sweep_hours: sweepHours } = estimate;
+  const calendarTime = calendarHours === null ? "over a month" : formatDuration(calendarHours * 3600);
+  return [
+    createNotice("info", describeCost(estimate)),
+    calendarTime !== formatDuration(sweepHours * 3600) &&
+      createNotice("info", `With the blackouts and measurement hours, that takes ${calendarTime}.`),
+    !estimate.has_full_window &&
+      createNotice("warning", "No window fits a whole hold (max_hold_seconds), so pairs may stay undecided."),
+    sweepHours > deadlineHours &&
+      createNotice("warning", "That exceeds the deadline, so some pairs would be left for the next sweep."),
+  ];
+}
+
 /** `loadScope` gives the pairs of a retest, or nothing for a full sweep. */
 export function createSweepFields(loadScope) {
   const cost = createElement(
@@ -31,33 +45,32 @@ export function createSweepFields(loadScope) {
     step: "any",
   });
   const deadlineInput = deadlineField.querySelector("input");
-  async function showEstimate() {
-    const estimate = await postJson("sweeps/estimate", { scope: await loadScope() });
-    deadlineInput.placeholder = estimate.deadline_hours;
-    deadlineInput.oninput = () =>
-      setChildren(
-        cost,
-        createNotice("info", describeCost(estimate)),
-        estimate.sweep_hours > Number(deadlineInput.value || estimate.deadline_hours) &&
-          createNotice(
-            "warning",
-            "That exceeds the deadline, so some pairs would be left for the next sweep.",
-          ),
-      );
+  const hourFields = [
+    createInputField("Measure only from", { name: "start", type: "time", onchange: updateEstimate }),
+    createInputField("Until", { name: "end", type: "time", onchange: updateEstimate }),
+  ];
+  let requestCount = 0;
+  async function updateEstimate() {
+    const requestIndex = ++requestCount;
+    const [start, end] = hourFields.map((field) => field.querySelector("input").value);
+    let notices;
+    try {
+      const hours = start && end ? [{ start, end }] : undefined;
+      const estimate = await postJson("sweeps/estimate", { scope: await loadScope(), measurement_hours: hours });
+      deadlineInput.placeholder = estimate.deadline_hours;
+      notices = () => createEstimateNotices(estimate, Number(deadlineInput.value || estimate.deadline_hours));
+    } catch (error) {
+      notices = () => createNotice("warning", `The cost is unknown: ${error.message}.`);
+    }
+    if (requestIndex < requestCount) return;
+    deadlineInput.oninput = () => setChildren(cost, notices());
     deadlineInput.oninput();
   }
-  showEstimate().catch((error) =>
-    setChildren(cost, createNotice("warning", `The cost is unknown: ${error.message}.`)),
-  );
+  updateEstimate();
   return [
     cost,
     deadlineField,
-    createElement(
-      "div.heading",
-      {},
-      createInputField("Measure only from", { name: "start", type: "time" }),
-      createInputField("Until", { name: "end", type: "time" }),
-    ),
+    createElement("div.heading", {}, hourFields),
     createElement("p.muted.small", {}, "Optional times of day, in the schedule's time zone."),
   ];
 }

@@ -18,6 +18,7 @@ export function formatSweepOption(sweep) {
     formatTime(sweep.finished_at),
     sweep.kind !== "full" && describeSweepKind(sweep),
     sweep.state === "cancelled" && "cancelled",
+    sweep.outcome === "unfinished" && "unfinished",
   ];
   return [sweep.id, `Sweep ${sweep.id} (${details.filter(Boolean).join(", ")})`];
 }

@@ -2,7 +2,7 @@
 
 import { describeHours, describeLagRange, describePush, formatEstimate } from "../descriptions.js";
 import { createElement } from "../dom.js";
-import { capitalizeText, formatDuration, formatQuantity } from "../format.js";
+import { capitalizeText, formatDuration, formatPushLength, formatQuantity } from "../format.js";
 import { createEffectBadge } from "./coupling_list.js";
 import {
   createCard,
@@ -13,7 +13,8 @@ import {
   joinNodes,
 } from "./elements.js";
 
-const formatRecordedDuration = (seconds) => (seconds === null ? "not recorded" : formatDuration(seconds));
+const formatRecordedDuration = (seconds, format = formatDuration) =>
+  seconds === null ? "not recorded" : format(seconds);
 
 export function createEffectsCard(verdict) {
   const rows = verdict.effects.map((effect) => [
@@ -23,7 +24,7 @@ export function createEffectsCard(verdict) {
     capitalizeText(describePush(effect.push_values, verdict.neutral_values)),
     createResourceLinks(effect.resources),
     formatRecordedDuration(effect.lag_seconds),
-    formatRecordedDuration(effect.longest_push_seconds),
+    formatRecordedDuration(effect.longest_push_seconds, formatPushLength),
   ]);
   return createCard(
     "Effects",
@@ -61,7 +62,7 @@ export function createScopeCard(verdict) {
       ],
       verdict.longest_push_seconds !== null && [
         "Longest push",
-        `${formatDuration(verdict.longest_push_seconds)}. A response that needs a longer one is not covered.`,
+        `${formatPushLength(verdict.longest_push_seconds)}. A response that needs a longer one is not covered.`,
       ],
       verdict.covered_hours.length > 0 && [
         "Hours of the day",

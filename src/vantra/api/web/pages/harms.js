@@ -1,8 +1,8 @@
 // The harmful couplings, ranked by their harm in ordinary operation, and those for which it is unknown.
 
 import { getJson } from "../api.js";
-import { loadChangeNotice } from "../components/coverage.js";
-import { createDiagnosisButton } from "../components/diagnosis.js";
+import { loadChangeNotice, loadCoverageNotice } from "../components/coverage.js";
+import { createHarmDiagnosisButton } from "../components/diagnosis.js";
 import {
   createCard,
   createEmptyMessage,
@@ -47,11 +47,12 @@ export async function renderHarmsPage(parameters, signal) {
       "Harm in ordinary operation",
       show === "unmeasured"
         ? createLink("harms", { loop }, "Show the measured harms")
-        : "The senders' recent trials, looked up in their measured curves. Ranked by mean harm relative to the tolerance.",
+        : "The senders' recent trials, looked up in their measured curves. Ranked by mean harm relative to the tolerance. " +
+            "An unmeasured trial counts as one at the tolerance.",
       createLoopFilter(parameters),
-      createDiagnosisButton("Diagnose harmful couplings", { is_incremental: true }),
+      createHarmDiagnosisButton(parameters.loop),
     ),
-    await loadChangeNotice(["harms"], { loop }, signal),
+    await loadCoverageNotice({ loop }, await loadChangeNotice(["harms"], { loop }, signal)),
     await (show === "unmeasured" ? loadUnmeasuredPairs(loop) : loadRanking(loop)).catch(handleFilterError),
   ];
 }

@@ -1,8 +1,8 @@
 // The recommended limits: which loop to change, and to what.
 
 import { getJson } from "../api.js";
-import { loadChangeNotice } from "../components/coverage.js";
-import { createDiagnosisButton } from "../components/diagnosis.js";
+import { loadChangeNotice, loadCoverageNotice } from "../components/coverage.js";
+import { createHarmDiagnosisButton } from "../components/diagnosis.js";
 import { createCard, createEmptyMessage, createPageHeading, joinNodes } from "../components/elements.js";
 import { handleFilterError } from "../components/errors.js";
 import { createLoopFilter, createStateBadges, createUnmeasuredNotice } from "../components/harms.js";
@@ -23,9 +23,24 @@ function createSustainedText(limit) {
   return element;
 }
 
+/** A diagnosis keeps the range that was configured at its time. */
+function createConfiguredText(limit) {
+  const range = `${limit.configured_low} to ${limit.configured_high}`;
+  if (!limit.is_outdated) return `Configured: ${range}.`;
+  const element = createElement("span", {}, `Configured at the diagnosis: ${range}.`);
+  getJson("loop", { id: limit.loop }).then(
+    ({ loop }) => {
+      const parameter = loop.parameters[limit.parameter];
+      element.prepend(parameter ? `Configured: ${parameter.low} to ${parameter.high}. ` : "No longer configured. ");
+    },
+    (error) => element.prepend(`The present range is unknown: ${error.message}. `),
+  );
+  return element;
+}
+
 function createLimitItem(limit) {
   const details = [
-    `Configured: ${limit.configured_low} to ${limit.configured_high}.`,
+    createConfiguredText(limit),
     limit.owner && `Owned by ${limit.owner}.`,
     `Measured in sweep ${limit.sweep_id}.`,
     createSustainedText(limit),
@@ -41,10 +56,11 @@ function createLimitItem(limit) {
 
 async function loadLimits(loop) {
   const [limits, harms] = await Promise.all([getJson("limits", { loop }), getJson("harms", { loop, limit: 1 })]);
-  const { no_trials: _, ...undiagnosedCounts } = harms.unmeasured_counts;
+  const { no_trials: _, incomplete = 0, ...undiagnosedCounts } = harms.unmeasured_counts;
   const renderItems = (items) => createCard("Limits", createElement("ul.limits", {}, items.map(createLimitItem)));
   return [
     createUnmeasuredNotice("No limit is known", undiagnosedCounts, loop),
+    createUnmeasuredNotice("The limits may be too wide", { incomplete }, loop),
     limits.length > 0
       ? createPaginatedList(limits, renderItems)
       : createEmptyMessage("No diagnosis recommends a narrower range for this selection."),
@@ -58,9 +74,9 @@ export async function renderLimitsPage(parameters, signal) {
       "Recommended limits",
       "The widest ranges that keep each receiver within its tolerance. Vantra never applies them.",
       createLoopFilter(parameters),
-      createDiagnosisButton("Diagnose harmful couplings", { is_incremental: true }),
+      createHarmDiagnosisButton(parameters.loop),
     ),
-    await loadChangeNotice(["limits", "harms"], { loop: parameters.loop }, signal),
+    await loadCoverageNotice({ loop: parameters.loop }, await loadChangeNotice(["limits", "harms"], { loop: parameters.loop }, signal)),
     await loadLimits(parameters.loop).catch(handleFilterError),
   ];
 }

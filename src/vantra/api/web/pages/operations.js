@@ -44,13 +44,23 @@ const createLimitMessage = (totalCount, rowCount = MAX_LIVE_ROWS) =>
   totalCount > rowCount &&
   createElement("p.muted.small", {}, `The first ${rowCount} of ${formatCount(totalCount)} are listed.`);
 
+function describeExpectedEnd({ expected_end_at: endAt, is_stopped: isStopped }, time, nextRoundAt) {
+  if (!endAt) return isStopped && "unknown during a stop";
+  return nextRoundAt > endAt ? `over ${formatDuration(nextRoundAt - time)}` : formatDuration(endAt - time);
+}
+
+/** The Undecided page covers all sweeps, so only a count that is on it links to it. */
+const createUndecidedLink = (count, parameters = {}) =>
+  count > 0 ? createLink("undecided", parameters, formatCount(count)) : formatCount(count);
+
 function listForecasts({ sweep: { progress, ...sweep }, time, next_round_at: nextRoundAt }) {
   const remainingHours = progress.remaining_held_loop_hours;
+  const expectedEnd = describeExpectedEnd(progress, time, nextRoundAt);
   return [
     remainingHours !== null && ["Remaining loop-hours", `about ${formatCount(remainingHours)}`],
-    progress.expected_end_at && ["Expected to end in", formatDuration(progress.expected_end_at - time)],
+    expectedEnd && ["Expected to end in", expectedEnd],
     sweep.deadline_seconds && [
-      "Deadline in",
+      progress.deadline_at ? "Deadline in" : "Measuring time left",
       formatDuration(
         progress.deadline_at ? progress.deadline_at - time : sweep.deadline_seconds - progress.active_seconds,
       ),
@@ -91,7 +101,7 @@ function createProgress(status) {
   const verdictCounts = [
     ["Coupled", createLink("couplings", { show: "all" }, formatCount(progress.coupled_count))],
     ["Uncoupled", formatCount(progress.uncoupled_count)],
-    ["Undecided", createLink("undecided", {}, formatCount(progress.undecided_count))],
+    ["Undecided", createUndecidedLink(progress.undecided_count)],
   ];
   const diagnosisCounts = [
     ["Diagnosed", formatCount(progress.coupled_count)],
@@ -111,7 +121,12 @@ function createProgress(status) {
     ),
     createDefinitionList("statistics", [
       ...(sweep.diagnosis ? diagnosisCounts : verdictCounts),
-      ["Not measured", formatCount(progress.pair_count - decidedCount - progress.undecided_count)],
+      [
+        "Not measured",
+        progress.not_measured_count > 0 && !sweep.diagnosis
+          ? createUndecidedLink(progress.not_measured_count, { reason: "sweep_cancelled" })
+          : formatCount(progress.pair_count - decidedCount - progress.undecided_count),
+      ],
       ["Loops held now", `${formatCount(heldLoopCount)} of ${formatCount(loopCount)}`],
       ["Held loop-hours", formatCount(progress.held_loop_hours)],
       ["Elapsed", formatDuration((sweep.finished_at ?? time) - sweep.started_at)],
@@ -196,13 +211,11 @@ function createStopCard({
   unconfirmed_loops: unconfirmedLoops,
   unknown_resources: unknownResources,
 }) {
-  const scope = unknownResources.length
-    ? `the whole fleet (unknown resources: ${unknownResources.join(", ")})`
-    : describeStopScope(stop);
+  const scope = describeStopScope(stop, unknownResources);
   const origin = `Issued by ${stop.actor}, ${describeAge(stop.created_at)}${stop.reason ? `: ${stop.reason}` : "."}`;
   return createCard(
     `Emergency stop on ${scope}`,
-    createElement("div.heading", {}, createElement("p", {}, origin), createStopReleaseButton(stop)),
+    createElement("div.heading", {}, createElement("p", {}, origin), createStopReleaseButton(stop, scope)),
     isPartial &&
       createNotice(
         "warning",

@@ -60,7 +60,7 @@ async function loadUndecidedPairs({ sweep, loop, resource, reason }) {
   const [coverage, list, suspects] = await Promise.all([
     getJson("coverage", { sweep, loop, resource }),
     loadPaginatedList("pairs", query, createPairTable, "page", snapshot),
-    !sweep && loadSuspects({ loop, resource }),
+    !sweep && loadSuspects({ loop, resource }, reason),
   ]);
   const pairCount = reason ? (coverage.undecided_reasons[reason] ?? 0) : coverage.undecided_count;
   const pendingCount = coverage.open_count + coverage.not_measured_count;
