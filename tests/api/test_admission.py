@@ -10,10 +10,12 @@ import pytest
 from tests.agent.harness import use_virtual_time
 from tests.api.harness import create_credential, create_headers, serve_api, wait_until
 from vantra.api import admission, listener
+from vantra.api import client as client_module
 from vantra.api.admission import Priority, ReadAdmission
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role
 from vantra.api.errors import ApiError
+from vantra.api.routes import export
 from vantra.coordinator.statistics import LEASE_GRANT
 
 
@@ -227,3 +229,35 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
         await asyncio.wait([task])
     assert first_turn_count >= listener.BURST_HANDSHAKE_COUNT
     assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
+
+
+@pytest.mark.xfail(strict=True, reason="stalled_exports_block_client")
+async def test_refused_export_goes_to_another_node(server, store, tmp_path, monkeypatch):
+    monkeypatch.setattr(client_module, "PROBE_STAGGER_SECONDS", 10)
+    monkeypatch.setattr(client_module, "HEDGE_SECONDS", 60)
+    async with serve_api(tmp_path / "other", store, node_name="other") as other, AsyncExitStack() as slots:
+        await occupy_slots(server, slots, monkeypatch)
+        credential = create_credential(Role.READER)
+        async with ApiClient([server.url, other.url], credential, timeout_seconds=5) as client:
+            assert b"".join([chunk async for chunk in client.stream_body("/v1/export")])
+
+
+@pytest.mark.xfail(strict=True, reason="stalled_exports_block_client")
+async def test_stalled_export_ends_only_when_the_slots_are_taken(server, monkeypatch):
+    async def generate_chunks(*_):
+        while True:
+            yield bytes(2**20)
+
+    monkeypatch.setattr(export, "encode_live_map", generate_chunks)
+    monkeypatch.setattr(export, "STALL_SECONDS", 0.1, raising=False)
+    control = server.services.admission
+    async with (
+        aiohttp.ClientSession(server.url, headers=create_headers(Role.READER)) as session,
+        session.get("/v1/export"),
+        AsyncExitStack() as slots,
+    ):
+        await asyncio.sleep(1)
+        assert control._export_count == 1
+        for _ in range(admission.MAX_EXPORT_COUNT - 1):
+            await slots.enter_async_context(control.admit_request(Priority.EXPORT))
+        await wait_until(lambda: control._export_count < admission.MAX_EXPORT_COUNT)
