@@ -9,7 +9,7 @@ import pytest
 
 from tests.agent.harness import use_virtual_time
 from tests.api.harness import create_credential, create_headers, serve_api, wait_until
-from vantra.api import admission, listener
+from vantra.api import admission, listener, stalled_exports
 from vantra.api import client as client_module
 from vantra.api.admission import Priority, ReadAdmission
 from vantra.api.client import ApiClient
@@ -231,7 +231,6 @@ async def test_connections_are_accepted_in_bursts_at_a_limited_rate():
     assert accepted_times[-1] - started_at > 45 / listener.HANDSHAKES_PER_SECOND
 
 
-@pytest.mark.xfail(strict=True, reason="stalled_exports_block_client")
 async def test_refused_export_goes_to_another_node(server, store, tmp_path, monkeypatch):
     monkeypatch.setattr(client_module, "PROBE_STAGGER_SECONDS", 10)
     monkeypatch.setattr(client_module, "HEDGE_SECONDS", 60)
@@ -242,14 +241,13 @@ async def test_refused_export_goes_to_another_node(server, store, tmp_path, monk
             assert b"".join([chunk async for chunk in client.stream_body("/v1/export")])
 
 
-@pytest.mark.xfail(strict=True, reason="stalled_exports_block_client")
 async def test_stalled_export_ends_only_when_the_slots_are_taken(server, monkeypatch):
     async def generate_chunks(*_):
         while True:
             yield bytes(2**20)
 
     monkeypatch.setattr(export, "encode_live_map", generate_chunks)
-    monkeypatch.setattr(export, "STALL_SECONDS", 0.1, raising=False)
+    monkeypatch.setattr(stalled_exports, "STALL_SECONDS", 0.1)
     control = server.services.admission
     async with (
         aiohttp.ClientSession(server.url, headers=create_headers(Role.READER)) as session,

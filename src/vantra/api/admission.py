@@ -71,6 +71,9 @@ class ReadAdmission:
     def _waiter_count(self) -> int:
         return len(self._operator_waiters) + len(self._other_waiters)
 
+    def is_export_limit_reached(self) -> bool:
+        return self._export_count >= MAX_EXPORT_COUNT
+
     def record_latency(self, name: str, seconds: float) -> None:
         if name == LEASE_GRANT and seconds > SLOW_GRANT_SECONDS:
             self._has_slow_grant = True
@@ -143,7 +146,7 @@ class ReadAdmission:
     @asynccontextmanager
     async def _admit_export(self) -> AsyncIterator[None]:
         """An export runs in short time slices and lasts long, so it takes no read's slot."""
-        if self._export_count >= MAX_EXPORT_COUNT:
+        if self.is_export_limit_reached():
             raise _build_refusal(f"this worker is already sending {MAX_EXPORT_COUNT} exports")
         self._export_count += 1
         try:

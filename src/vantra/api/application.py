@@ -3,6 +3,7 @@
 import logging
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import nullcontext
 from functools import cache, partial
 
 import msgspec
@@ -25,6 +26,7 @@ from vantra.api.routing import (
     Services,
     decode_arguments,
 )
+from vantra.api.stalled_exports import abort_if_stalled
 from vantra.api.static_files import add_static_routes
 from vantra.protocol.sweeps import ConflictError
 from vantra.store.interface import CompactedError, StoreError, StoreFullError
@@ -140,7 +142,13 @@ async def _run_handler(
 
     if route.output_type is web.StreamResponse:
         async with admission.admit_request(priority):
-            response: web.StreamResponse = await route.handler(context, *arguments)
+            is_export = priority is Priority.EXPORT
+            with (
+                abort_if_stalled(context.request, admission.is_export_limit_reached)
+                if is_export
+                else nullcontext()
+            ):
+                response: web.StreamResponse = await route.handler(context, *arguments)
             return response
     if priority is Priority.CONTROL:
         body = await read_body()

@@ -100,7 +100,9 @@ class ApiClient:
                 raise
 
         async with AsyncExitStack() as responses:
-            url, response, chunk = await self._try_endpoints("GET", self.endpoints, open_stream)
+            url, response, chunk = await self._try_endpoints(
+                "GET", self.endpoints, open_stream, is_stream=True
+            )
             byte_count = 0
             try:
                 while chunk:
@@ -113,13 +115,17 @@ class ApiClient:
                 raise ApiError(0, "incomplete", message) from error
 
     async def _try_endpoints(
-        self, method: str, endpoints: Sequence[str], send: Callable[[str], Awaitable[Result]]
+        self,
+        method: str,
+        endpoints: Sequence[str],
+        send: Callable[[str], Awaitable[Result]],
+        is_stream: bool = False,
     ) -> Result:
         event_loop = asyncio.get_running_loop()
         deadline = event_loop.time() + self._timeout_seconds
         while True:
             try:
-                return await self._hedge_attempts(method, endpoints, send)
+                return await self._hedge_attempts(method, endpoints, send, is_stream)
             except ApiError as error:
                 # The random factor keeps refused clients from returning together.
                 delay_seconds = error.retry_seconds * random.uniform(1, 2)
@@ -128,7 +134,7 @@ class ApiClient:
             await asyncio.sleep(delay_seconds)
 
     async def _hedge_attempts(
-        self, method: str, endpoints: Sequence[str], send: Callable[[str], Awaitable[Result]]
+        self, method: str, endpoints: Sequence[str], send: Callable[[str], Awaitable[Result]], is_stream: bool
     ) -> Result:
         """Return the first result of `send`. After `HEDGE_SECONDS`, a read also goes to a second node."""
         candidates = list(endpoints)
@@ -145,8 +151,9 @@ class ApiClient:
                 try:
                     return (await send(url),)
                 except (ApiError, aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
-                    if delay_seconds and isinstance(error, ApiError) and error.status == 429:
-                        failures.append(error)  # The first attempt may still succeed.
+                    # The first attempt may still succeed, and another node may have a slot for a stream.
+                    if (delay_seconds or is_stream) and isinstance(error, ApiError) and error.status == 429:
+                        failures.append(error)
                     else:
                         failures.append(self._handle_failure(method, url, error))
             return None
