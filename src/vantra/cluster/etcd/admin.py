@@ -25,6 +25,7 @@ class Member(msgspec.Struct, rename={"id": "ID", "peer_urls": "peerURLs", "is_le
 
 class MemberStatus(HeaderReply, rename="camel"):
     version: str = ""
+    leader: int = 0
     raft_index: int = 0
     raft_applied_index: int = 0
     db_size: int = 0

@@ -34,6 +34,7 @@ from vantra.cluster.etcd.recovery_rules import (
     decide_start,
 )
 from vantra.cluster.etcd.reports import ReportExchange
+from vantra.cluster.etcd.slow_leader import resign_if_slow
 from vantra.cluster.process import ManagedProcess
 from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.store.etcd_gateway import EtcdGateway
@@ -207,7 +208,10 @@ class MemberSupervisor:
         repair = None
         async with asyncio.TaskGroup() as group:
             maintainer = SpaceMaintainer(self._config, self._client, self._disk, self._exchange)
-            tasks = [group.create_task(maintainer.run())]
+            tasks = [
+                group.create_task(maintainer.run()),
+                group.create_task(resign_if_slow(self._config, self._client, process)),
+            ]
             if pid := process.pid:
                 client_port = self._config.address.etcd_client_port
                 tasks.append(group.create_task(maintain_peer_timeouts(pid, client_port)))

@@ -1,0 +1,47 @@
+"""A Raft leader with a slow link yields to the other members (O1)."""
+
+import asyncio
+import socket
+from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
+
+import pytest
+
+from tests.agent.harness import use_virtual_time
+from vantra.cluster.config import NodeAddress
+from vantra.cluster.etcd import slow_leader
+from vantra.cluster.etcd.admin import MemberStatus
+from vantra.store.etcd_gateway import ReplyHeader
+
+
+@pytest.mark.parametrize(
+    ("round_trips", "leader_id", "expected_count"),
+    [
+        ([0.9, 0.9], 1, 4),  # With backoff, because this leader stays.
+        ([0.9, 0.9], 2, 0),
+        ([0.001, 0.9], 1, 0),
+        ([None, 0.9], 1, 0),
+        ([0.001, 0.001, 0.9, 0.9], 1, 0),
+        ([None, 0.9, 0.9, 0.9], 1, 4),
+    ],
+)
+@use_virtual_time
+async def test_only_a_slow_leader_that_can_be_replaced_is_paused(
+    monkeypatch, round_trips, leader_id, expected_count
+):
+    monkeypatch.setattr(slow_leader, "measure_round_trip", lambda peer: asyncio.sleep(0, peer))
+    config = SimpleNamespace(peers=round_trips, cluster=SimpleNamespace(nodes=[None, *round_trips]))
+    status, process = MemberStatus(ReplyHeader(member_id=1), leader=leader_id), Mock()
+    task = asyncio.create_task(
+        slow_leader.resign_if_slow(config, Mock(get_status=AsyncMock(return_value=status)), process)
+    )
+    await asyncio.sleep(60)
+    task.cancel()
+    assert process.pause.call_count == process.resume.call_count == expected_count
+
+
+async def test_round_trip_is_the_kernels_measurement():
+    with socket.create_server(("127.0.0.1", 0)) as listener:  # It never accepts.
+        peer = NodeAddress("peer", "127.0.0.1", 1, 2, 3, listener.getsockname()[1])
+        assert await slow_leader.measure_round_trip(peer) > 0
+    assert await slow_leader.measure_round_trip(peer) is None
