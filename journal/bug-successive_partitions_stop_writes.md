@@ -12,4 +12,7 @@ timeouts.
 **Cost.** On such hosts Raft messages pass through Python. Accepted sockets still have no timeout, so a leader that had
 filled its buffer for a follower can resume late; that follower's `/readyz` shows it.
 
+**Failed.** The first version also routed etcd's connection from its JSON gateway to itself, so no node became ready.
+`test_members_form_a_quorum_through_their_proxies` covers that.
+
 **Test.** `test_dialed_connection_gets_timeout_through_proxy_without_the_system_call`.

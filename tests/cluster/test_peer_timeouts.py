@@ -5,14 +5,21 @@ import errno
 import os
 import socket
 import subprocess
-from contextlib import contextmanager
+import sys
+from contextlib import AsyncExitStack, contextmanager
 
 import psutil
 import pytest
+from msgspec.structs import replace
 
-from vantra.cluster.config import NodeAddress
+from tests.cluster.harness import NodeCluster
+from vantra.cluster.config import ClusterConfig, NodeAddress
 from vantra.cluster.etcd import peer_timeouts
+from vantra.cluster.etcd.peer_proxy import PROXIED_HOST
 from vantra.cluster.etcd.peer_timeouts import TIMEOUT_MILLISECONDS, reset_peer_streams, set_peer_timeouts
+from vantra.cluster.initialization import initialize_cluster
+from vantra.cluster.local import allocate_addresses
+from vantra.cluster.process import ManagedProcess
 
 
 @contextmanager
@@ -82,3 +89,23 @@ async def test_dialed_connection_gets_timeout_through_proxy_without_the_system_c
         await reader.read()  # etcd's end is closed with the dialed one.
         writer.close()
         proxy.close()
+
+
+async def test_members_form_a_quorum_through_their_proxies(tmp_path):
+    program = (
+        "from vantra.cluster.etcd import member, peer_timeouts; "
+        "member.read_etcd_version = lambda _: (3, 5, 7); "
+        "peer_timeouts._can_access_child_sockets = lambda: False; "
+        "from vantra.cli.main import main; main()"
+    )
+    async with AsyncExitStack() as resources:
+        nodes = tuple(replace(node, host=PROXIED_HOST) for node in allocate_addresses(3, resources))
+        cluster = NodeCluster(initialize_cluster(tmp_path, ClusterConfig(id="test", nodes=nodes)), resources)
+        for index, config in enumerate(cluster.configs):
+            command = [sys.executable, "-c", program, "node", config.directory, "--workers=0"]
+            cluster.processes[index] = ManagedProcess("node", command, log_path=tmp_path / f"{index}.log")
+            resources.callback(cluster.processes[index].kill)
+            cluster.processes[index].start()
+        await cluster.wait_for_voters(0, 1, 2)
+        connections = psutil.Process(cluster.processes[0].pid).net_connections()
+        assert any(x.raddr and x.raddr.port == nodes[1].etcd_peer_port for x in connections)

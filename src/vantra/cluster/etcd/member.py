@@ -7,6 +7,7 @@ import secrets
 from collections.abc import Collection
 from contextlib import suppress
 from pathlib import Path
+from urllib.parse import urlsplit
 
 import msgspec
 from msgspec.structs import replace
@@ -167,6 +168,12 @@ class MemberSupervisor:
 
     def _start_process(self, copy: Path, existing_members: Collection[str] | None) -> ManagedProcess:
         nodes = [node for node in self._config.cluster.nodes if node.name in (existing_members or ())]
+        environment = None
+        if self._proxy:  # etcd's JSON gateway dials the member's own client port.
+            listener = replace(self._config.address, host=self._config.settings.listen_host)
+            environment = get_proxy_environment(self._proxy) | {
+                "NO_PROXY": urlsplit(listener.etcd_client_url).netloc
+            }
         self._process = create_member_process(
             self._config,
             self._executable,
@@ -176,7 +183,7 @@ class MemberSupervisor:
                 "initial-cluster-state": "existing" if existing_members else "new",
                 "initial-cluster-token": self._report.bootstrap_token,
             },
-            extra_environment=get_proxy_environment(self._proxy) if self._proxy else None,
+            extra_environment=environment,
         )
         self._process.start()
         return self._process
