@@ -8,6 +8,7 @@ import time
 import traceback
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from functools import partial
 
 from threadpoolctl import threadpool_limits
 
@@ -16,19 +17,20 @@ from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.faults.invariants import Violation
 from vantra.simulation.faults.runner import run_schedule
-from vantra.simulation.faults.schedule import generate_schedule
+from vantra.simulation.faults.schedule import generate_safety_schedule, generate_schedule
 from vantra.simulation.scoring import exceeds_rate
 
 POOLED_COUNTS = ("false_detections", "uncoupled_pairs", "misses", "relevant_pairs")
 
 
-def run_seed(seed: int) -> tuple[list[Violation], Counter[str]]:
+def run_seed(seed: int, *, is_safety: bool = False) -> tuple[list[Violation], Counter[str]]:
     try:
-        result = run_schedule(generate_schedule(seed))
+        result = run_schedule((generate_safety_schedule if is_safety else generate_schedule)(seed))
     except Exception:
         return [Violation("exception", traceback.format_exc())], Counter()
     counts = Counter({name: getattr(result.score, name) for name in POOLED_COUNTS})
     counts.update(f"faults.{fault.kind}" for fault in result.history.faults)
+    counts.update(f"faults.{kind}" for kind in result.history.safety_faults)
     counts.update({f"voids.{reason}": count for reason, count in result.sweep.progress.voids.items()})
     counts.update(leases=len(result.history.grants), map_reads=len(result.history.map_reads))
     return result.violations, counts
@@ -39,6 +41,7 @@ def main() -> int:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
+    parser.add_argument("--safety", action="store_true", help="Run the safety schedules instead.")
     arguments = parser.parse_args()
     threadpool_limits(1)
     compile_detector()
@@ -46,7 +49,9 @@ def main() -> int:
     started_at, totals = time.monotonic(), Counter(schedules=arguments.count, failed_schedules=0)
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.processes) as pool:
-        for seed, (violations, counts) in zip(seeds, pool.map(run_seed, seeds), strict=True):
+        for seed, (violations, counts) in zip(
+            seeds, pool.map(partial(run_seed, is_safety=arguments.safety), seeds), strict=True
+        ):
             totals.update(counts, failed_schedules=bool(violations))
             for check, detail in {v.check: v.detail for v in reversed(violations)}.items():
                 totals[f"violations.{check}"] += 1
@@ -56,7 +61,8 @@ def main() -> int:
     return bool(
         totals["failed_schedules"]
         or exceeds_rate(totals["false_detections"], totals["uncoupled_pairs"], settings.false_alarm_rate)
-        or exceeds_rate(totals["misses"], totals["relevant_pairs"], 1 - settings.detection_probability)
+        # The safety schedules reduce amplitudes, at which a verdict claims less.
+        or (not arguments.safety and exceeds_rate(totals["misses"], totals["relevant_pairs"], 1 - settings.detection_probability))
     )
 
 

@@ -45,6 +45,8 @@ class History:
     def __init__(self, deployment: Deployment) -> None:
         self.actuations = deployment.actuations
         self.faults: list[FaultRow] = []
+        self.safety_faults: list[str] = []  # The kinds of those that took place.
+        self.safety_violations: list[tuple[str, str]] = []  # Found during them: the check and a detail.
         self.has_timed_out = False  # A sweep or an automatic retest was unfinished at the deadline.
         # Duplicates of loops without read-back, from their start until a late first connection.
         self.undetectable_faults: list[FaultRow] = []

@@ -56,13 +56,17 @@ class ScheduleInjector:
     async def inject_fault(self, fault: Fault, start_time: float = 0.0) -> None:
         """Return when `fault` has ended. It is skipped if its trigger does not occur."""
         await asyncio.sleep(start_time + fault.earliest_time - self._event_loop.now)
-        trigger: asyncio.Future[str] = self._event_loop.create_future()
-        self._waiters.setdefault(fault.trigger, []).append(trigger)
-        await asyncio.wait([trigger], timeout=TRIGGER_TIMEOUT_SECONDS)
-        if trigger.done():
+        if loop_id := await self.wait_for_trigger(fault.trigger):
             await asyncio.sleep(fault.delay_seconds)
-            hosts = self._draw_hosts(fault.target, trigger.result())
-            await asyncio.gather(*(self._inject_on_host(fault, host) for host in hosts))
+            hosts = self._draw_hosts(fault.target, loop_id)
+            await asyncio.gather(*(self.inject_on_host(fault, host) for host in hosts))
+
+    async def wait_for_trigger(self, trigger: str) -> str | None:
+        """Return the loop at which `trigger` occurs next, or None after a timeout."""
+        future: asyncio.Future[str] = self._event_loop.create_future()
+        self._waiters.setdefault(trigger, []).append(future)
+        await asyncio.wait([future], timeout=TRIGGER_TIMEOUT_SECONDS)
+        return future.result() if future.done() else None
 
     def _observe_write(self, write: AppliedWrite) -> None:
         if write.actuation.token is not None:
@@ -98,7 +102,7 @@ class ScheduleInjector:
                 return deployment.store.members
         return [self._rng.choice(candidates or deployment.nodes)]
 
-    async def _inject_on_host(self, fault: Fault, host: Host) -> None:
+    async def inject_on_host(self, fault: Fault, host: Host) -> None:
         """Faults of one category exclude each other on a host."""
         category = _SHARED_CATEGORIES.get(fault.kind, fault.kind.partition("_")[0])
         is_undetectable = (

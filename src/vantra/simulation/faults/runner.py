@@ -11,6 +11,7 @@ from vantra.simulation.faults.history import History
 from vantra.simulation.faults.injection import ScheduleInjector
 from vantra.simulation.faults.invariants import PromiseChecker, Violation
 from vantra.simulation.faults.plant_safety import PlantSafetyChecker
+from vantra.simulation.faults.safety_faults import SafetyFaults
 from vantra.simulation.faults.schedule import Fault, FaultSchedule
 from vantra.simulation.run_record import RunRecord
 from vantra.simulation.scoring import MAX_SWEEP_HOURS, Score, score_run
@@ -41,6 +42,7 @@ def check_history(schedule: FaultSchedule, history: History, sweep: Sweep) -> Sc
     score = score_run(schedule.scenario, record)
     promises = PromiseChecker(schedule, history)
     violations = [*promises.find_violations(score), *PlantSafetyChecker(promises).find_violations()]
+    violations += [Violation(*row) for row in history.safety_violations]
     if sweep.state is not SweepState.COMPLETED:
         violations.append(Violation("unfinished_sweep", str(sweep.progress)))
     elif history.has_timed_out:
@@ -61,6 +63,10 @@ async def _run_sweep(schedule: FaultSchedule, deployment: Deployment, history: H
             for fault in faults:
                 injections.create_task(injector.inject_fault(fault, start_time))
             sweep = await start_sweep
+            if schedule.safety_faults:
+                await SafetyFaults(deployment, history, injector, schedule.seed).run_faults(
+                    schedule.safety_faults
+                )
         await asyncio.sleep(RECOVERY_SECONDS)
         await deployment.retry_request(injector.tuner_faults.release_quarantines)
         for host in deployment.loops.values():

@@ -97,6 +97,24 @@ class Fault(msgspec.Struct, frozen=True):
     severity: float = 1.0  # From -1 to 1. Scales a clock error or the probabilities of message faults.
 
 
+class SafetyKind(StrEnum):
+    """Sequences of faults and operator's actions. Only `generate_safety_schedule` draws them."""
+
+    DELAYED_VIOLATION = auto()  # A guardrail is violated up to two trials after a push.
+    VIOLATION_ON_FULL_STORE = auto()
+    STOPS_ACROSS_PARTITION = auto()
+    FLEET_CHANGE_AFTER_BACKUP = auto()
+
+
+GUARDRAIL_LIMIT = 1e6  # Only an injected reading exceeds it.
+
+
+class SafetyFault(msgspec.Struct, frozen=True):
+    kind: SafetyKind
+    duration_seconds: float
+    fraction: float  # From 0 to 1. Scales a delay, or selects a variant.
+
+
 @dataclasses.dataclass(frozen=True)
 class FaultSchedule:
     seed: int
@@ -106,6 +124,7 @@ class FaultSchedule:
     watchdog_loops: tuple[str, ...] = ()
     # If there are any, a diagnosis of all couplings follows the sweep. Their times count from its start.
     diagnosis_faults: tuple[Fault, ...] = ()
+    safety_faults: tuple[SafetyFault, ...] = ()
 
 
 def generate_schedule(seed: int) -> FaultSchedule:
@@ -119,6 +138,30 @@ def generate_schedule(seed: int) -> FaultSchedule:
         _generate_faults(scenario.fleet.settings, rng, tuner_rng) if rng.random() < 0.25 else ()
     )
     return FaultSchedule(seed, scenario, faults, node_count, watchdog_loops, diagnosis_faults)
+
+
+def generate_safety_schedule(seed: int) -> FaultSchedule:
+    """Every loop has a guardrail. At most three violations keep each amplitude above the least one."""
+    rng = random.Random(f"{seed}/safety schedule")
+    options = GeneratorOptions(
+        loop_count=rng.randint(5, 8), seed=seed, resource_multiplier=5, coupled_fraction=0.1
+    )
+    scenario = generate_scenario(options)
+    loops = tuple(
+        replace(loop, channels=tuple(replace(x, max=GUARDRAIL_LIMIT) for x in loop.channels))
+        for loop in scenario.fleet.loops
+    )
+    kinds = [SafetyKind.VIOLATION_ON_FULL_STORE, SafetyKind.STOPS_ACROSS_PARTITION]
+    kinds += [SafetyKind.DELAYED_VIOLATION] * 2
+    rng.shuffle(kinds)
+    if rng.random() < 0.5:
+        kinds.insert(0, SafetyKind.FLEET_CHANGE_AFTER_BACKUP)
+    return FaultSchedule(
+        seed,
+        dataclasses.replace(scenario, fleet=replace(scenario.fleet, loops=loops)),
+        (),
+        safety_faults=tuple(SafetyFault(kind, rng.uniform(60, 600), rng.random()) for kind in kinds),
+    )
 
 
 def _generate_faults(settings: Settings, rng: random.Random, tuner_rng: random.Random) -> tuple[Fault, ...]:
