@@ -62,7 +62,10 @@ def main() -> int:
         totals["failed_schedules"]
         or exceeds_rate(totals["false_detections"], totals["uncoupled_pairs"], settings.false_alarm_rate)
         # The safety schedules reduce amplitudes, at which a verdict claims less.
-        or (not arguments.safety and exceeds_rate(totals["misses"], totals["relevant_pairs"], 1 - settings.detection_probability))
+        or (
+            not arguments.safety
+            and exceeds_rate(totals["misses"], totals["relevant_pairs"], 1 - settings.detection_probability)
+        )
     )
 
 

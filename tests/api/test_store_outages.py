@@ -44,12 +44,7 @@ def store():
     [
         ("/v1/stops/release", {"id": "leak"}, "clear_stop"),
         ("/v1/sweeps", {}, "start_sweep"),
-        pytest.param(
-            "/v1/credentials/revoke",
-            {"role": "loop", "subject": "a"},
-            "revoke_credentials",
-            marks=pytest.mark.xfail(strict=True, reason="refused_release_takes_effect"),
-        ),
+        ("/v1/credentials/revoke", {"role": "loop", "subject": "a"}, "revoke_credentials"),
     ],
 )
 async def test_change_gets_507_only_if_the_store_did_not_apply_it(server, store, path, body, action):

@@ -25,7 +25,6 @@ async def run_crash_loop(cluster, monitor, node_indexes):
     return monitor
 
 
-@pytest.mark.xfail(strict=True, reason="crash_loop_disables_guardrail")
 @pytest.mark.parametrize("node_indexes", [[0] * 7, [2, 0, 1, 2, 0, 1, 2]], ids=["one_node", "all_nodes"])
 @run_on_cluster
 async def test_crash_loop_without_readings_ends_the_push(cluster, node_indexes):
@@ -34,7 +33,6 @@ async def test_crash_loop_without_readings_ends_the_push(cluster, node_indexes):
     assert (get_reasons(sender), get_reasons(unrelated)) == ({VoidReason.GUARDRAIL_STALE}, set())
 
 
-@pytest.mark.xfail(strict=True, reason="crash_loop_disables_guardrail")
 @run_on_cluster
 async def test_no_lease_is_granted_until_a_new_session_has_reported(cluster):
     await cluster.start_fleet(build_fleet(MONITOR))
@@ -47,7 +45,6 @@ async def test_no_lease_is_granted_until_a_new_session_has_reported(cluster):
     assert isinstance(await sender.acquire_lease(experiment), LeaseGranted)
 
 
-@pytest.mark.xfail(strict=True, reason="reconnect_clears_standing_violation")
 @pytest.mark.parametrize("node_index", [0, 2])
 @run_on_cluster
 async def test_standing_violation_outlasts_a_reconnection(cluster, node_index):
@@ -68,7 +65,6 @@ async def test_standing_violation_outlasts_a_reconnection(cluster, node_index):
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="expiry_hides_own_violation")
 @pytest.mark.parametrize("history", ["expired", "round_finished", "released_by_operator"])
 @run_on_cluster
 async def test_late_release_for_a_guardrail_halves_the_amplitude(cluster, history):
@@ -85,7 +81,6 @@ async def test_late_release_for_a_guardrail_halves_the_amplitude(cluster, histor
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="lost_violation_is_not_repeated")
 @pytest.mark.parametrize("outage_seconds", [0.0, 100.0])
 def test_violation_that_a_failing_connection_loses_still_counts(outage_seconds):
     guarded = build_loop("b", channels=(Channel("draw", max=130.0),), parameters={})

@@ -12,6 +12,7 @@ from vantra.agent.actuator import Actuator, Move
 from vantra.agent.clock_sync import ClockSync
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
+from vantra.agent.guardrail_reports import GuardrailReports
 from vantra.agent.hold import HoldPhase, LocalHold
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.lock_identity import LockIdentity, LockRelation, compare_locks
@@ -70,6 +71,7 @@ class AgentMachine:
         self.written_at = -math.inf  # When the agent last controlled the actuator.
         self.has_changed = False  # An event other than a periodic read occurred since `advance`.
         self._sampler = Sampler(context)
+        self._guardrail_reports = GuardrailReports(context)
         self._incarnations: tuple[str, ...] = (incarnation,)
         self._last_known_tokens: dict[str, int] = {}  # As in `Marker`.
         self._lock: LockIdentity | None = None
@@ -239,7 +241,9 @@ class AgentMachine:
             return
         self._sampler.start_due_read()
         if (guardrails := context.configuration.guardrails) and self._sampler.detect_overdue_read():
-            context.messages += list_violations(guardrails, Sample(context.service_time, 0.0, {}))
+            self._guardrail_reports.send_reading(
+                list_violations(guardrails, Sample(context.service_time, 0.0, {}))
+            )
 
     def _configure_loop(self, loop: Loop, settings: Settings) -> None:
         context = self.context
@@ -279,6 +283,8 @@ class AgentMachine:
             self.is_connected = self._must_report_availability = context.needs_clock_sync = True
             self._clock_sync.reset_backoff()
             self.outbox.reset_backoff()
+            if welcome.accepts_repeated_reports:
+                self._guardrail_reports.repeat_reports()
 
     def _handle_clock_reply(self, reply: messages.ClockReply) -> None:
         context = self.context
@@ -400,7 +406,7 @@ class AgentMachine:
         self.sender.handle_guardrail_result(violation)
         self.has_changed |= violation is not None
         if violation or self._monitor_origin is not None:
-            context.messages += violations or [messages.GuardrailHeartbeat()]
+            self._guardrail_reports.send_reading(violations)
         if violation is None:
             self._violated_since = math.inf
         elif not math.isnan(violation.value):

@@ -162,7 +162,9 @@ def _create_services(
         settings.worker_id,
         store,
         coordinator,
-        AccessControl(store, settings.signing_key, state_directory / "revocations", settings.can_replace_key),
+        AccessControl(
+            coordinator.store, settings.signing_key, state_directory / "revocations", settings.can_replace_key
+        ),
         WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
         StopForwarder(settings.peer_urls, node_credential, settings.ca_file),
         KeepaliveSender(),

@@ -122,6 +122,9 @@ class GuardrailViolation(Message, frozen=True):
     channel: str
     value: float  # NaN for a missing or stale reading.
     time: float
+    # In a report that a new session repeats: the time since the reading, and that from the violation's first.
+    age_seconds: float = 0.0
+    duration_seconds: float = 0.0
 
 
 class SubmitObservation(Message, frozen=True):
@@ -154,6 +157,7 @@ class Welcome(Message, frozen=True):
     epoch: int = 0  # Changes with a restore, after which round ids may repeat.
     acquire_delay_seconds: float = 0.0  # Differs by loop, so that senders do not all acquire at once.
     accepts_trials: bool = False  # Whether the node can decode `ReportTrials`.
+    accepts_repeated_reports: bool = False  # Whether it applies `GuardrailViolation.age_seconds`.
 
 
 class NotReady(Message, frozen=True):

@@ -50,6 +50,8 @@ class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     reports_trials: bool = False
     process_ids: tuple[int, ...] = ()  # Of the connected agents, without watchdogs.
     supports_diagnosis: bool = False
+    # Set from a connection during a round until the next guardrail report. A later session inherits it.
+    unreported_since: float | None = None
 
 
 def compute_process_id(incarnation: str) -> int:
@@ -72,6 +74,8 @@ class Presence(Observable[[str]]):
         self._timing = timing
         self._mirror = Mirror(store, PRESENCE_PREFIX, _CODEC.decode, self._apply_shard)
         self._entries: dict[str, dict[str, LoopPresence]] = {}  # By loop id, then by node.
+        # By loop id: the guardrail state of its last session that has ended, until another one has reported.
+        self._ended_entries: dict[str, LoopPresence] = {}
         self._local_shards: dict[int, Shard] = defaultdict(dict)
         self._dirty_shards: dict[int, _Priority] = {}
         # By shard index: a revision that the mirror has not reached.
@@ -105,6 +109,13 @@ class Presence(Observable[[str]]):
         is_silent = all(any(alarm.is_silence for alarm in entry.alarms) for entry in entries)
         return [alarm for entry in entries for alarm in entry.alarms if is_silent or not alarm.is_silence]
 
+    def is_report_awaited(self, loop_id: str) -> bool:
+        return any(entry.unreported_since is not None for entry in self._entries.get(loop_id, {}).values())
+
+    def list_recent_entries(self, loop_id: str) -> list[LoopPresence]:
+        """Return the loop's entries on all nodes, and that of its previous session."""
+        return [*self._entries.get(loop_id, {}).values(), self._ended_entries.get(loop_id, LoopPresence())]
+
     def get_local_presence(self, loop_id: str) -> LoopPresence:
         return self._entries.get(loop_id, {}).get(self._election.node, LoopPresence())
 
@@ -124,7 +135,7 @@ class Presence(Observable[[str]]):
         previous = self.get_local_presence(loop_id)
         if entry and entry.process_ids != previous.process_ids and self.is_online(loop_id):
             priority = _Priority.CONNECTION
-        if entry and entry.alarms != previous.alarms:
+        if entry and (entry.alarms, entry.unreported_since) != (previous.alarms, previous.unreported_since):
             priority = _Priority.ALARM
         if entry is None:
             del shard[loop_id]
@@ -203,9 +214,12 @@ class Presence(Observable[[str]]):
     def _set_entry(self, loop_id: str, node: str, entry: LoopPresence | None) -> None:
         entries = self._entries.setdefault(loop_id, {})
         if entry is None:
-            entries.pop(node, None)
+            if (ended := entries.pop(node, None)) and (ended.alarms or ended.unreported_since is not None):
+                self._ended_entries[loop_id] = ended
         else:
             entries[node] = entry
+            if entry.unreported_since is None:
+                self._ended_entries.pop(loop_id, None)
         if not entries:
             del self._entries[loop_id]
         if len(self.list_process_ids(loop_id)) > 1:

@@ -41,7 +41,7 @@ class Guardrails(Observable[[]]):
         self._clock = clock
         self._topology: Topology | None = None
         self._guarded_resources: set[str] = set()
-        # By resource: the loops on it that have an alarm, or have a guardrail and are offline.
+        # By resource: its loops that have an alarm, or have a guardrail and are offline or yet to report.
         self._suspects: dict[str, dict[str, Loop]] = {}
         self._offline_deadlines: dict[str, float] = {}  # Event-loop time.
         self._first_deadline = math.inf
@@ -66,7 +66,8 @@ class Guardrails(Observable[[]]):
             for loop in self._suspects.get(resource, {}).values():
                 is_reconnecting = is_granted and loop.id in self._offline_deadlines
                 is_offline = not self._presence.is_online(loop.id) and not is_reconnecting
-                if is_offline and resource in list_guarded_resources(loop):
+                is_unobserved = is_offline or (not is_granted and self._presence.is_report_awaited(loop.id))
+                if is_unobserved and resource in list_guarded_resources(loop):
                     revocation_reason = VoidReason.GUARDRAIL_STALE
                 for alarm in self._presence.list_alarms(loop.id):
                     if alarm.end < since or resource not in list_guarded_resources(loop, alarm.channel_index):
@@ -113,7 +114,9 @@ class Guardrails(Observable[[]]):
 
     def _index_loop(self, loop: Loop) -> bool:
         is_online = self._presence.is_online(loop.id)
-        is_suspect = bool(self._presence.list_alarms(loop.id)) if is_online else has_guardrail(loop)
+        is_suspect = bool(self._presence.list_alarms(loop.id)) or (
+            (not is_online or self._presence.is_report_awaited(loop.id)) and has_guardrail(loop)
+        )
         for resource in loop.resources:
             if is_suspect:
                 self._suspects.setdefault(resource, {})[loop.id] = loop

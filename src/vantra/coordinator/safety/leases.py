@@ -171,14 +171,25 @@ class Leases(Observable[[str]]):
                 revocation_reason = revocation_reason or VoidReason.LATE_PUSH
             return rules.release_lease(lease, request, incarnation, revocation_reason, now, error)
 
-        while not await self._update_lease(sender, request.experiment_id, apply_release) and experiment:
+        while (
+            not (record := await self._update_lease(sender, request.experiment_id, apply_release))
+            and experiment
+        ):
             denied_id, reason = self._denials.get(sender, ("", VoidReason.NOT_STARTED))
             if denied_id != experiment.id:
                 reason = request.void_reason or VoidReason.NOT_STARTED
             tombstone = rules.cancel_experiment(experiment, reason, self._clock.get_time())
             if await self._select_repository().create_tombstones([tombstone]):
                 break
+        if record and request.void_reason is VoidReason.GUARDRAIL:
+            await self._record_late_violation(record)
         return LeaseClosed(request.experiment_id)
+
+    async def _record_late_violation(self, record: LeaseRecord) -> None:
+        """A round's end reduces an amplitude only by a lease's own reason, which an expiry replaces."""
+        lease, sender = record.lease, self._plans.fleets.topology.loops.get(record.lease.sender)
+        if sender and lease.state is LeaseState.VOIDED and lease.void_reason is not VoidReason.GUARDRAIL:
+            await self._amplitudes.record_violation(sender, record.amplitude)
 
     async def expire_if_due(self, record: LeaseRecord) -> LeaseRecord:
         """Quarantine an expired lease. If another write wins the race, `record` is returned."""

@@ -12,6 +12,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.amplitudes import Amplitudes, compute_push_values
+from vantra.coordinator.safety.guardrail_monitor import VIOLATION_TRIALS
 from vantra.coordinator.safety.guardrails import has_guardrail, list_guarded_resources
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.suspect_pushes import SuspectPush, SuspectPushes, ViolationReport
@@ -121,7 +122,8 @@ class ViolationRecorder:
                 continue
             self._latest_intervals[key] = alarm.start, alarm.end
             round_id, senders = self._attributions.get(key, (0, []))
-            if senders and (self._plans.get_round(round_id) or round_id in self._finished_rounds):
+            is_running = self._plans.get_round(round_id) or round_id in self._finished_rounds
+            if senders and is_running and self._is_current(loop_id, alarm.end):
                 report = self._build_report(key, self._clock.get_time(), RECOVERY_TRIALS)
                 check = partial(self._check_outside_cause, report, senders)
                 self._tasks.start_task(retry_store_errors(check, self._timing.retry_seconds))
@@ -130,6 +132,14 @@ class ViolationRecorder:
                 and (report := self._build_report(key, alarm.start, REPORT_TRIALS)).suspects
             ):
                 self._tasks.start_task(self._reduce_amplitudes(key, report))
+
+    def _is_current(self, loop_id: str, alarm_end: float) -> bool:
+        """Return False for a report that a new session repeats after the loop's next reading was due."""
+        topology = self._plans.fleets.topology
+        trial_seconds = (
+            topology.loops[loop_id].get_trial_seconds(topology.settings) if loop_id in topology.loops else 0.0
+        )
+        return alarm_end - self._clock.get_time() >= (VIOLATION_TRIALS - REPORT_TRIALS) * trial_seconds
 
     def _build_report(self, key: ChannelKey, time: float, extra_trial_count: int) -> ViolationReport:
         """Return the experiments that can act on the channel at `time`, if their leases say so too."""

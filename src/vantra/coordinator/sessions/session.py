@@ -131,10 +131,12 @@ class Session:
             epoch_id,
             delay_seconds,
             accepts_trials=True,
+            accepts_repeated_reports=True,
         )
         if previous is None and not self.hello.is_watchdog:
             for index in services.plans.list_rounds():
-                self._queue_round(index)
+                if (assignment := self._queue_round(index)) and has_guardrail(loop):
+                    self._monitor.await_first_report(assignment.neighbor_pushes)
             if any(index.list_own_experiments(loop.id) for index in services.plans.list_rounds()):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
             if self.hello.supports_diagnosis:
