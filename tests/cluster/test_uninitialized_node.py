@@ -1,6 +1,5 @@
 """A node with an empty disk accepts emergency stops before it can reach the store."""
 
-import pytest
 
 from tests.api.harness import wait_until
 from vantra.api.client import ApiClient
@@ -8,7 +7,6 @@ from vantra.api.credentials import Role, issue_credential
 from vantra.api.errors import ApiError
 
 
-@pytest.mark.xfail(strict=True, reason="ops_empty_disk_stop")
 async def test_node_with_an_empty_disk_accepts_a_stop_and_saves_it_later(cluster):
     config = cluster.configs[2]
     await cluster.kill_nodes(0, 1, 2)

@@ -52,6 +52,7 @@ from vantra.coordinator.tasks import RequestTasks, supervise_job
 from vantra.detection.analysis import compile_detector
 from vantra.planning.rounds.planner import compile_planner
 from vantra.store.etcd import EtcdStore
+from vantra.store.gated import GatedStore
 from vantra.store.interface import Store
 from vantra.store.items import ItemStore
 from vantra.store.undo_log import UndoLog
@@ -192,7 +193,9 @@ async def _run_worker(settings: ServerSettings) -> None:
     store = EtcdStore(settings.etcd_endpoints, etcd_context, progress_seconds=settings.etcd_progress_seconds)
     try:
         async with open_worker(
-            settings, store, store.probe_preferred_member if settings.has_etcd_member else None
+            settings,
+            GatedStore(store, Path(settings.store_marker_file)) if settings.store_marker_file else store,
+            store.probe_preferred_member if settings.has_etcd_member else None,
         ):
             await should_exit.wait()
             event_loop.remove_reader(sys.stdin)

@@ -30,6 +30,7 @@ from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
 from vantra.store.interface import Store, StoreError
 
+INITIALIZED_FILE = "initialized"
 POLL_SECONDS = 0.2
 MIN_RESTART_SECONDS, MAX_RESTART_SECONDS = 0.2, 10.0
 STABLE_UPTIME_SECONDS = 60.0
@@ -123,10 +124,12 @@ async def _prepare_store(
     is_initialized: asyncio.Event,
 ) -> None:
     """Initialize or restore the store, and set `is_initialized` once workers may use it."""
-    marker_path = config.data_directory / "initialized"
+    marker_path = config.data_directory / INITIALIZED_FILE
     staged_path = get_staged_backup_path(config)
-    if marker_path.exists() and not staged_path.exists():
-        is_initialized.set()  # Workers must accept emergency stops without a quorum.
+    if staged_path.exists():
+        marker_path.unlink(missing_ok=True)
+    elif marker_path.exists():
+        is_initialized.set()
     store = config.open_store()
     try:
         while True:
@@ -189,12 +192,22 @@ async def _run_workers(
     key: NodeKey,
     is_initialized: asyncio.Event,
 ) -> None:
-    await is_initialized.wait()
-    (config.data_directory / "state").mkdir(exist_ok=True)
-    logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))
+    """Workers must accept emergency stops without a quorum, so they also start before the store is usable."""
+
+    async def log_start() -> None:
+        await is_initialized.wait()
+        logger.info("starting %d workers at %s", worker_count, config.cluster.format_api_url(config.address))
+
     async with asyncio.TaskGroup() as group:
+        await asyncio.wait([group.create_task(log_start())], timeout=MAX_WORKER_DELAY_SECONDS)
+        marker_file = None if is_initialized.is_set() else str(config.data_directory / INITIALIZED_FILE)
+        if marker_file and worker_count:
+            logger.warning("until the store is initialized, this node accepts only emergency stops")
+        (config.data_directory / "state").mkdir(exist_ok=True)
         for index, role in enumerate(list_worker_roles(worker_count)):
-            process = create_worker_process(config, index, role=role, can_replace_key=key.can_replace_key)
+            process = create_worker_process(
+                config, index, role=role, can_replace_key=key.can_replace_key, store_marker_file=marker_file
+            )
             group.create_task(_supervise_worker(process))
             if index == 0 and exchange:
                 await _wait_for_voting(exchange.local)
