@@ -1,6 +1,5 @@
 """A node with an empty disk accepts emergency stops before it can reach the store."""
 
-
 from tests.api.harness import wait_until
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role, issue_credential

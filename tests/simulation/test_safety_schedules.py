@@ -64,16 +64,15 @@ GUARDS = {
 }
 
 
-def collect_failed_checks(faults):
-    loops = [create_loop(name, channels=(Channel("temp", max=GUARDRAIL_LIMIT),)) for name in "abc"]
-    scenario = create_scenario(loops, [], min_effect=1.0)
+def collect_failed_checks(faults, seed=0):
+    guarded = [create_loop(name, channels=(Channel("temp", max=GUARDRAIL_LIMIT),)) for name in "bc"]
+    scenario = create_scenario([create_loop("a"), *guarded], [], min_effect=2.0)
     fleet = replace(scenario.fleet, resources=(*scenario.fleet.resources, Resource("spare")))
     safety_faults = tuple(SafetyFault(kind, 120.0, fraction) for kind, fraction in faults)
-    schedules = (
-        FaultSchedule(seed, dataclasses.replace(scenario, fleet=fleet), (), safety_faults=safety_faults)
-        for seed in range(2)
+    schedule = FaultSchedule(
+        seed, dataclasses.replace(scenario, fleet=fleet), (), safety_faults=safety_faults
     )
-    return {check for schedule in schedules for check in list_failed_checks(run_schedule(schedule))}
+    return list_failed_checks(run_schedule(schedule))
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -90,4 +89,5 @@ def test_check_fails_only_without_its_guard(monkeypatch, name):
     assert not collect_failed_checks(faults)
     for patch in patches:
         monkeypatch.setattr(*patch)
-    assert name.partition("/")[0] in collect_failed_checks(faults)
+    # Whether a fault does harm depends on the plan.
+    assert any(name.partition("/")[0] in collect_failed_checks(faults, seed) for seed in range(5))

@@ -8,6 +8,7 @@ from contextlib import suppress
 from msgspec.structs import replace
 
 from vantra.coordinator.safety.amplitudes import AMPLITUDE_PREFIX, ReducedAmplitude
+from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.fleet.model import Channel, Fleet, Loop
 from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.faults.history import History, StopEpisode
@@ -69,12 +70,21 @@ class SafetyFaults:
     def _record_fault(self, fault: SafetyFault) -> None:
         self._history.safety_faults.append(fault.kind)
 
-    def _draw_guardrail(self, sender_id: str) -> tuple[Loop, Channel]:
+    def _list_guardrails(self, sender_id: str) -> list[tuple[Loop, Channel]]:
         resources = set(self._deployment.loops[sender_id].loop.resources)
-        channels = [(loop, channel) for loop in self._fleet.loops for channel in loop.channels]
-        return self._rng.choice(
-            [x for x in channels if resources.intersection(x[0].get_channel_resources(x[1]))]
-        )
+        return [
+            (loop, channel)
+            for loop in self._fleet.loops
+            for channel in loop.channels
+            if channel.has_guardrail and resources.intersection(loop.get_channel_resources(channel))
+        ]
+
+    async def _wait_for_guarded_sender(self, trigger: str) -> str | None:
+        while (sender_id := await self._injector.wait_for_trigger(trigger)) and not self._list_guardrails(
+            sender_id
+        ):
+            pass
+        return sender_id
 
     def _get_last_amplitude(self, sender_id: str) -> float:
         grants = [grant for (sender, _), grant in self._history.grants.items() if sender == sender_id]
@@ -82,7 +92,7 @@ class SafetyFaults:
 
     async def _violate_guardrail(self, sender_id: str) -> bool:
         """Exceed the limit for one trial, and return whether the loop has read that."""
-        guard, channel = self._draw_guardrail(sender_id)
+        guard, channel = self._rng.choice(self._list_guardrails(sender_id))
         listeners, readings_above_limit = self._deployment.loops[guard.id].plant_client.read_listeners, []
 
         def exceed_limit(_loop_id: str, readings: dict[str, float | None]) -> None:
@@ -104,9 +114,8 @@ class SafetyFaults:
         return asyncio.gather(*(self._injector.inject_on_host(fault, host) for host in hosts))
 
     async def _violate_after_push(self, fault: SafetyFault) -> None:
-        if not await self._injector.wait_for_trigger(PUSH_TRIGGER):
-            return
-        if sender_id := await self._injector.wait_for_trigger("ReleaseLease"):
+        sender_id = await self._wait_for_guarded_sender(PUSH_TRIGGER)
+        if sender_id and await self._injector.wait_for_trigger("ReleaseLease") == sender_id:
             amplitude = self._get_last_amplitude(sender_id)
             await asyncio.sleep(2 * fault.fraction * self._fleet.settings.trial_seconds)
             if await self._violate_guardrail(sender_id):
@@ -117,7 +126,7 @@ class SafetyFaults:
     async def _violate_on_full_store(self, fault: SafetyFault) -> None:
         """The nodes restart before there is space again."""
         deployment = self._deployment
-        if not (sender_id := await self._injector.wait_for_trigger(PUSH_TRIGGER)):
+        if not (sender_id := await self._wait_for_guarded_sender(PUSH_TRIGGER)):
             return
         self._record_fault(fault)
         amplitude = self._get_last_amplitude(sender_id)
@@ -195,7 +204,7 @@ class SafetyFaults:
     async def _restore_earlier_fleet(self, fault: SafetyFault) -> None:
         """A sender joins after the backup, and is paused in its push. It must precede the first verdict."""
         deployment = self._deployment
-        joining = self._rng.choice([x for x in self._fleet.loops if x.parameters and not x.fenced_actuator])
+        joining = next(x for x in self._fleet.loops if not has_guardrail(x))
         await self._apply_fleet(
             replace(self._fleet, loops=tuple(x for x in self._fleet.loops if x is not joining))
         )

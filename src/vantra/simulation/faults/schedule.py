@@ -141,14 +141,18 @@ def generate_schedule(seed: int) -> FaultSchedule:
 
 
 def generate_safety_schedule(seed: int) -> FaultSchedule:
-    """Every loop has a guardrail. At most three violations keep each amplitude above the least one."""
+    """At most three violations keep each amplitude above the least one."""
     rng = random.Random(f"{seed}/safety schedule")
     options = GeneratorOptions(
         loop_count=rng.randint(5, 8), seed=seed, resource_multiplier=5, coupled_fraction=0.1
     )
     scenario = generate_scenario(options)
+    # An offline guardrail prevents every grant, so the sender that joins after a backup has none.
+    unguarded = rng.choice([x for x in scenario.fleet.loops if x.parameters and not x.fenced_actuator])
     loops = tuple(
-        replace(loop, channels=tuple(replace(x, max=GUARDRAIL_LIMIT) for x in loop.channels))
+        loop
+        if loop is unguarded
+        else replace(loop, channels=tuple(replace(x, max=GUARDRAIL_LIMIT) for x in loop.channels))
         for loop in scenario.fleet.loops
     )
     kinds = [SafetyKind.VIOLATION_ON_FULL_STORE, SafetyKind.STOPS_ACROSS_PARTITION]
