@@ -129,3 +129,17 @@ def test_suggested_parameters_are_reported_but_never_restored(agent, machine, cl
     log = machine.trial_reporter.history.build_log(0, 45)
     assert (log.times, log.positions) == ([0, 15, 30], {"setpoint": [-1, 0.5, 1]})
     assert machine.tuner.values is None
+
+
+@pytest.mark.xfail(strict=True, reason="optuna_disturbed_failure_is_kept")
+def test_only_an_undisturbed_attempt_fails_its_trial(agent, machine):
+    def measure_objective(trial):
+        is_disturbed, result = attempts.pop(0)
+        machine.written_at = math.inf if is_disturbed else -math.inf
+        if result is None:
+            raise TimeoutError("the benchmark timed out")
+        return result
+
+    attempts, study = [(True, None), (False, 1.0), (False, None)], optuna.create_study()
+    study.optimize(wrap_objective(agent, measure_objective), n_trials=2, catch=TimeoutError)
+    assert [(trial.state.name, trial.value) for trial in study.trials] == [("COMPLETE", 1.0), ("FAIL", None)]

@@ -88,3 +88,17 @@ def test_trials_and_holds_leave_a_best_value_outside_the_range(agent, machine, c
     values = [*run_trials(agent, study, 15), machine.tuner.hold_values["setpoint"]]
     assert bounds[0] <= min(values) <= max(values) <= bounds[1]
     assert len({trial.distributions["setpoint"] for trial in study.trials}) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="suggest_int_leaves_narrowed_range")
+@pytest.mark.parametrize(("step", "expected"), [(1, {17, 18, 19, 20}), (2, {18, 20})])
+@pytest.mark.parametrize("create_sampler", [optuna.samplers.RandomSampler, optuna.samplers.TPESampler])
+def test_integer_is_drawn_within_a_fractional_range(agent, machine, create_sampler, step, expected):
+    def measure_cost(trial):
+        return trial.suggest_int("setpoint", *agent.narrow_range("setpoint", 16, 22), step=step)
+
+    agent.record_parameters({"setpoint": 18.5})  # So the agent does not take it for an integer.
+    recommend_range(machine, 16.8, 20.7)
+    study = optuna.create_study(sampler=create_sampler(seed=1))
+    study.optimize(wrap_objective(agent, measure_cost), n_trials=40)
+    assert {trial.value for trial in study.trials} == expected
