@@ -25,7 +25,6 @@ async def start_round(plant, **options):
     return harness
 
 
-@pytest.mark.xfail(strict=True, reason="K5")
 @pytest.mark.parametrize("value", [16.5, 19.0])
 @pytest.mark.parametrize("edge_time", [PULSE_START, PULSE_END])
 @use_virtual_time

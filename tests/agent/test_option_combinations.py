@@ -321,7 +321,7 @@ def test_options_keep_every_limit_and_deadline(first_seed):
         check_seed(seed)
 
 
-@pytest.mark.parametrize("seed", range(8))
+@pytest.mark.parametrize("seed", range(10))
 def test_loops_with_options_get_their_verdicts_from_the_real_service(seed, monkeypatch):
     rng = random.Random(seed)
     cases = {loop_id: draw_case(rng.random()) for loop_id in "abc"}

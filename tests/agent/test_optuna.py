@@ -131,7 +131,6 @@ def test_suggested_parameters_are_reported_but_never_restored(agent, machine, cl
     assert machine.tuner.values is None
 
 
-@pytest.mark.xfail(strict=True, reason="optuna_disturbed_failure_is_kept")
 def test_only_an_undisturbed_attempt_fails_its_trial(agent, machine):
     def measure_objective(trial):
         is_disturbed, result = attempts.pop(0)

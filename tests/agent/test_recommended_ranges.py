@@ -90,7 +90,6 @@ def test_trials_and_holds_leave_a_best_value_outside_the_range(agent, machine, c
     assert len({trial.distributions["setpoint"] for trial in study.trials}) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="suggest_int_leaves_narrowed_range")
 @pytest.mark.parametrize(("step", "expected"), [(1, {17, 18, 19, 20}), (2, {18, 20})])
 @pytest.mark.parametrize("create_sampler", [optuna.samplers.RandomSampler, optuna.samplers.TPESampler])
 def test_integer_is_drawn_within_a_fractional_range(agent, machine, create_sampler, step, expected):

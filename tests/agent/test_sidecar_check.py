@@ -15,7 +15,6 @@ async def list_errors(live, **changes):
     return [(x.subject, x.detail) for x in results if x.status == "error"]
 
 
-@pytest.mark.xfail(strict=True, reason="scraped_readback_voids_every_push")
 async def test_readback_that_is_scraped_too_rarely_is_an_error(live, monkeypatch):
     async def read_values(_reader):
         now = time.monotonic()
@@ -31,7 +30,6 @@ async def test_readback_that_is_scraped_too_rarely_is_an_error(live, monkeypatch
     assert subject == "read_parameters" and "scrape" in detail
 
 
-@pytest.mark.xfail(strict=True, reason="sidecar_sends_unfilled_placeholder")
 @pytest.mark.parametrize(
     "target",
     [

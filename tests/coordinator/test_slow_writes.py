@@ -9,7 +9,6 @@ from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
 
 
-@pytest.mark.xfail(strict=True, reason="slow_apply_voids_dwelling_push")
 @pytest.mark.parametrize(("dwell_seconds", "apply_seconds"), [(60, 4), (70, 6.5)])
 def test_slow_apply_with_a_dwell_time_voids_no_push(dwell_seconds, apply_seconds, monkeypatch):
     def create_agent(loop_id, apply, **options):

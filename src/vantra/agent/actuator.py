@@ -39,7 +39,10 @@ class Move:
     is_fall: bool = False  # From a push to neutral; the steps of its ramp carry the push's token.
     is_entry: bool = False  # From the tuner's parameters into a hold.
     is_optional: bool = False  # It ends no push, so a write of the tuner or a controller supersedes it.
-    has_other_writer: bool = False  # A reading has changed between two of its writes.
+    has_other_writer: bool = False  # Between two of its writes, a reading has shown another writer.
+    # Of an edge: a read-back that showed neither its origin nor its target, unless it was still changing.
+    unexpected_reading: Values | None = None
+    recheck_time: float = math.inf  # When to read again, before the write is repeated.
     written_values: Values | None = None  # Of its last successful write.
     started_at: float | None = None
     finished_at: float | None = None
@@ -58,6 +61,7 @@ class _ReadPurpose(Enum):
     BASELINE = auto()  # After a write, for `WriterDetector`.
     POSITION = auto()  # Before a write.
     VERIFICATION = auto()
+    RECHECK = auto()  # Of `Move.unexpected_reading`.
 
 
 @dataclass(frozen=True, slots=True)
@@ -264,6 +268,12 @@ class Actuator:
         ) and self._detector.needs_baseline:
             self._start_readback(move, _ReadPurpose.BASELINE)
             return
+        if move.recheck_time < math.inf and context.poll_deadline(
+            min(move.recheck_time, self._next_call_time)
+        ):
+            move.recheck_time = math.inf
+            self._start_readback(move, _ReadPurpose.RECHECK)
+            return
         # A delayed step must not reverse the ramp into a hold.
         if not context.poll_deadline(self._next_call_time) or (
             move.is_entry and has_ramp and self._unresolved_writes
@@ -397,6 +407,11 @@ class Actuator:
         elif self._read_purpose is _ReadPurpose.VERIFICATION:
             self._position_read_at = read_at if is_complete else -math.inf
             self._verify_move(move, call.result)
+            if is_complete and move.finished_at is None:
+                self._plan_recheck(move, call.result, read_at - call.started_at)
+        elif self._read_purpose is _ReadPurpose.RECHECK:
+            if is_complete and self._detector.has_changed(call.result, move.unexpected_reading or {}):
+                move.unexpected_reading = None  # The actuator is settling; another writer's value would last.
         elif self._read_purpose is _ReadPurpose.BASELINE:
             self._adopt_baseline(move, reading)
         else:
@@ -483,6 +498,8 @@ class Actuator:
         if reading is None:
             move.failure_count += 1
         elif self._accept_reading(reading, move):
+            # Rounding would have given the same reading after the repeated write.
+            move.has_other_writer |= self._detector.has_changed(reading, move.unexpected_reading or {})
             self._confirm_move(move)
             return
         else:
@@ -492,6 +509,13 @@ class Actuator:
                     f"read_parameters returned {reading!r} after apply({move.target!r})"
                 )
         self._delay_retry(move)
+
+    def _plan_recheck(self, move: Move, reading: Values, read_seconds: float) -> None:
+        """The repeated write of an edge would hide a writer that came between the first and its read-back."""
+        origin = self.confirmed_move.last_reading if self.confirmed_move else None
+        is_edge = self.is_exclusive and (move.token is not None or move.is_fall)
+        if is_edge and origin and not move.unexpected_reading and self._detector.has_changed(reading, origin):
+            move.unexpected_reading, move.recheck_time = reading, self._next_call_time - read_seconds
 
     def _accept_reading(self, reading: Values, move: Move) -> bool:
         """Return whether `reading` confirms `move`, and remember how the actuator rounds its target."""

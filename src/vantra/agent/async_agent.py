@@ -5,7 +5,7 @@ import contextlib
 import math
 import os
 import random
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple, Self
 
@@ -138,6 +138,7 @@ class AsyncAgent:
         )
         self._machine.reports_trials = bool(reports_trials)
         self.range_requests: dict[str, RangeRequest] = {}  # The last of each parameter.
+        self.validate_write: Callable[[Values], None] | None = None  # For `check_wiring`; set by the sidecar.
         self._driver: Driver | None = None
         self._session_task: asyncio.Task[None] | None = None
         self._flush_deadline: float | None = None  # Event-loop time.
@@ -326,7 +327,12 @@ class AsyncAgent:
     async def check_wiring(self) -> list[CheckResult]:
         """Test the connection, the configuration and each callback except `apply`. Needs no `start`."""
         return await check_wiring(
-            self.loop_id, self._callbacks, self.owner_limits, self._storage, self._connector
+            self.loop_id,
+            self._callbacks,
+            self.owner_limits,
+            self._storage,
+            self._connector,
+            self.validate_write,
         )
 
     def create_watchdog(self) -> Watchdog:

@@ -52,7 +52,8 @@ def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str,
         raise TypeError(f"expected a mapping from names to numbers or None, got {readings!r}") from None
 
 
-def _compute_max_age(readings: Readings) -> float:
+def compute_max_age(readings: Readings) -> float:
+    """Return the age of the oldest `DatedReading`, or 0."""
     return max([0.0, *(x.age_seconds for x in readings.values() if type(x) is DatedReading and x.is_finite)])
 
 
@@ -181,7 +182,7 @@ class CallExecutor:
                     call.result = convert_readings(result, keeps_dates=call.kind is CallKind.READ)
                     if call.kind is CallKind.READ_PARAMETERS:
                         self._context.resolution.observe_values(result)
-                        call.measured_at -= _compute_max_age(result)
+                        call.measured_at -= compute_max_age(result)
                 elif call.kind is CallKind.APPLY and not self._context.has_readback:
                     self._context.resolution.observe_values(self._build_actuation(call))
                 elif call.kind is CallKind.CAN_PARTICIPATE:

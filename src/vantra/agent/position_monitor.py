@@ -60,6 +60,8 @@ class PositionMonitor:
         context, move, call = self._context, self._actuator.move, self._call
         if self._deviations and move is not self._call_move:
             return _describe_other_writer(self._deviations, self._call_move)
+        if move and move.has_other_writer and move.unexpected_reading:
+            return _describe_other_writer(move.unexpected_reading, move)
         if call and call.finished_at is None and context.poll_pending_call(call):
             return None
         self._call = None

@@ -3,7 +3,9 @@
 import bisect
 import contextlib
 import copy
+import logging
 import math
+import time
 from collections.abc import Callable, Iterator, Mapping
 from numbers import Real
 from typing import Any, TypeVar, cast
@@ -17,10 +19,14 @@ from vantra.agent.async_agent import RangeRequest
 from vantra.agent.sync_agent import Agent
 from vantra.agent.trial import Trial
 
+logger = logging.getLogger("vantra.agent")
+
 _Value = TypeVar("_Value")
 
 # They must visit each value of the distribution that the study stores.
 _ENUMERATING_SAMPLERS = (optuna.samplers.BruteForceSampler, optuna.samplers.GridSampler)
+# An objective that fails at once must not be repeated in a tight loop for the length of a push.
+FAILURE_RETRY_SECONDS = 0.5
 
 
 def _select_loop_values(agent: Agent, params: Mapping[str, Any]) -> dict[str, float]:
@@ -40,13 +46,24 @@ def _replace_bounds(distribution: BaseDistribution, bounds: tuple[float, float])
     return distribution
 
 
+def _narrow_distribution(distribution: BaseDistribution, request: RangeRequest) -> BaseDistribution:
+    """Return `distribution` with the narrowed range. Optuna would truncate an integer's lower bound."""
+    low, high = request.narrowed_range
+    if isinstance(distribution, IntDistribution):
+        origin, step = int(request.full_range[0]), distribution.step
+        first, last = math.ceil((low - origin) / step), math.floor((high - origin) / step)
+        if first <= last:
+            low, high = origin + first * step, origin + last * step
+    return _replace_bounds(distribution, (low, high))
+
+
 def _find_narrowing(agent: Agent, name: str, distribution: BaseDistribution) -> RangeRequest | None:
     """Return the `narrow_range` call that gave `distribution` its bounds, if it narrowed them."""
     request = agent.async_agent.range_requests.get(name)
-    is_narrowed = request and request.narrowed_range != request.full_range
-    if request and is_narrowed and _replace_bounds(distribution, request.narrowed_range) == distribution:
-        return request
-    return None
+    if request is None or request.narrowed_range == request.full_range:
+        return None
+    is_match = distribution == _replace_bounds(distribution, request.narrowed_range)
+    return request if is_match or distribution == _narrow_distribution(distribution, request) else None
 
 
 def _restore_range(agent: Agent, name: str, value: float, distribution: BaseDistribution) -> BaseDistribution:
@@ -73,7 +90,8 @@ def _sample_narrowed_space(agent: Agent, trial: optuna.Trial) -> None:
     ranges = {name: agent.narrow_range(name, *requests[name].full_range) for name in names}
     if all(ranges[name] == requests[name].full_range for name in names):
         return
-    space |= {name: _replace_bounds(space[name], bounds) for name, bounds in ranges.items()}
+    for name, bounds in ranges.items():
+        space[name] = _narrow_distribution(space[name], RangeRequest(requests[name].full_range, bounds))
     if isinstance(sampler, optuna.samplers.CmaEsSampler):
         # Its state is relative to the bounds, and diverges if they move. So each range has its own.
         sampler = copy.copy(sampler)
@@ -160,6 +178,8 @@ class _Suggestion:
         request = agent and _find_narrowing(agent, name, distribution)
         if request and isinstance(trial.study.sampler, _ENUMERATING_SAMPLERS):
             distribution = _replace_bounds(distribution, request.full_range)
+        elif request:
+            distribution = _narrow_distribution(distribution, request)
         value = optuna.Trial._suggest(trial, name, distribution)
         if request and not self._is_fixed(name):
             low, high = request.narrowed_range
@@ -213,14 +233,21 @@ def wrap_objective(
 
     def run_objective(trial: optuna.Trial) -> _Value:
         while True:
+            agent_trial = None
             try:
                 with agent.trial() as agent_trial, _isolate_attempt(agent, agent_trial, trial):
                     value = objective(trial)
-            except optuna.TrialPruned:
-                if not agent_trial.is_disturbed:
+            except Exception as error:  # The disturbance may have caused it, as by a timeout.
+                if agent_trial is None or not agent_trial.is_disturbed:
                     raise
-            if not agent_trial.is_disturbed:
-                return value
+                if not isinstance(error, optuna.TrialPruned):
+                    logger.warning(
+                        "repeating trial %d, whose disturbed attempt raised %r", trial.number, error
+                    )
+                    time.sleep(FAILURE_RETRY_SECONDS)
+            else:
+                if not agent_trial.is_disturbed:
+                    return value
 
     return run_objective
 

@@ -17,7 +17,7 @@ from vantra.agent.sidecar.api import SidecarApi
 from vantra.agent.sidecar.configuration import Target, load_configuration
 from vantra.agent.sidecar.request_logs import get_server_logger
 from vantra.agent.sidecar.sources import SourceReader
-from vantra.agent.sidecar.targets import apply_actuation
+from vantra.agent.sidecar.targets import apply_actuation, validate_values
 from vantra.clock import Clock
 from vantra.files import write_atomically
 
@@ -64,6 +64,8 @@ class Sidecar:
             marker_storage=storage,
             clock=clock,
         )
+        if configuration.apply:
+            self.agent.validate_write = functools.partial(validate_values, configuration.apply)
 
     @contextlib.asynccontextmanager
     async def serve_api(self) -> AsyncIterator[str]:

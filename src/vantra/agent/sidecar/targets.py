@@ -19,6 +19,12 @@ from vantra.agent.sidecar.http_client import NotConnectedError, PlantError, Stat
 from vantra.agent.sidecar.placeholders import fill_placeholders
 
 
+def validate_values(target: Target, values: dict[str, float]) -> None:
+    """Raises `WriteRejectedError` if `target` has a placeholder that `values` does not fill."""
+    for template in (target.http.url, target.http.body or "") if target.http else target.command:
+        fill_placeholders(template, values)
+
+
 async def apply_actuation(target: Target, working_directory: Path, actuation: Actuation) -> None:
     """Raises `WriteRejectedError` if the write certainly failed, else `PlantError`."""
     fields = {

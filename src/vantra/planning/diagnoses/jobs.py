@@ -11,6 +11,7 @@ from vantra.diagnosis.directions import Direction, split_sides
 from vantra.planning.rounds.arrays import IntArray
 from vantra.planning.rounds.demand import RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
+from vantra.planning.rounds.jobs import compute_phase_cells
 from vantra.planning.rounds.request import RoundRequest
 
 # In time constants: a phase beyond its first trial, and the hold before the first pulse.
@@ -120,7 +121,7 @@ def _compute_timing(
 ) -> Timing:
     index, lag, own_lag = fleet.loop_indexes[sender], request.lags[target], target.summary.own_lag
     trial = math.ceil(target.trial_seconds / fleet.cell_seconds - 1e-9)
-    phase = max(trial + int(fleet.ramp_cells[index]), int(fleet.dwell_cells[index]))
+    phase = int(compute_phase_cells(fleet, np.array(index), np.array(trial)))
     waits = np.array(
         [
             1.5 * max(lag.delay, own_lag.delay) + LEAD_TIME_CONSTANTS * own_lag.time_constant,

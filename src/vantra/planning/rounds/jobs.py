@@ -104,12 +104,21 @@ def _compute_available_cells(
     return np.maximum(totals - np.minimum(requests.lag_cells, caps // 3), shortest), totals >= shortest
 
 
+def compute_phase_cells(fleet: FleetArrays, senders: IntArray, trial_cells: IntArray) -> IntArray:
+    """Return the least time between two edges of each of `senders`.
+
+    A dwell time starts when the write has returned. Without a cell for that, the edges would drift.
+    """
+    cells: IntArray = np.maximum(trial_cells + fleet.ramp_cells[senders], fleet.dwell_cells[senders] + 1)
+    return cells
+
+
 def _compute_limits(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests, blocks: IntArray, senders: IntArray
 ) -> _Limits:
     periods = np.maximum(fleet.trial_cells[fleet.channel_loops], round_up(demand.period_cells))
     trials = reduce_groups(np.maximum, blocks, periods[requests.channels], fleet.trial_cells[senders])
-    phases = np.maximum(trials + fleet.ramp_cells[senders], fleet.dwell_cells[senders])
+    phases = compute_phase_cells(fleet, senders, trials)
     totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
     for batch, batch_blocks in requests.iterate_batches(blocks):
         cells, is_feasible = _compute_available_cells(demand, batch, phases[batch_blocks])

@@ -96,7 +96,7 @@ def find_problems(topology: Topology) -> Iterator[str]:
         hold_cap, trial_seconds = loop.get_max_hold_seconds(settings), loop.get_trial_seconds(settings)
         lag_seconds = max((channel.lag_seconds for channel in loop.channels), default=0.0)
         ramp_seconds = loop.compute_ramp_seconds()
-        phase_seconds = max(max(trial_seconds, settings.trial_seconds) + ramp_seconds, loop.min_dwell_seconds)
+        phase_seconds = ramp_seconds + max(trial_seconds, settings.trial_seconds + loop.min_dwell_seconds)
         required_seconds = (
             2 * compute_takeover_seconds(loop, settings)
             + max((_get_demand(settings, loop, x).settling_seconds for x in loop.channels), default=0.0)
