@@ -5,10 +5,12 @@ import asyncio
 import pytest
 
 from tests.coordinator.scripted_cluster import run_on_cluster
+from tests.coordinator.sweep_harness import SweepHarness
 from tests.coordinator.test_leases import restore_backup, start_push
 from vantra.coordinator.safety.stop_records import Stop
 from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.protocol.sweeps import ConflictError
+from vantra.simulation.virtual.network import SimulatedConnector
 from vantra.store.codec import Codec
 
 OVERSIZED_RESOURCES = tuple(f"{index:0200d}" for index in range(8000))
@@ -195,3 +197,28 @@ async def test_refused_stop_with_a_released_id_does_not_come_into_force(cluster)
     with pytest.raises(ConflictError):
         await cluster.nodes[0].stops.create_stop(["r3"], "", "operator", "s1")
     assert await read_scopes_after_recovery(cluster) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="stop_misses_reconnecting_agents")
+def test_node_that_lost_its_quorum_delivers_a_stop_while_its_agents_look_for_another(monkeypatch):
+    harness = SweepHarness(node_count=1)
+
+    async def wait_for_silent_node(_):
+        await asyncio.sleep(3600)
+
+    @harness.run_script
+    async def run_test():
+        await harness.start_sweep()
+        await harness.wait_for_push("a")
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedConnector, "connect", wait_for_silent_node)
+            await harness.start_fault("pause", "store", "store-0")
+            await harness.wait_until(lambda: not harness.nodes[0].is_ready, "the loss of the quorum")
+            await asyncio.sleep(5)
+            assert not any(host.agent.is_connected for host in harness.loops.values())
+            assert any(harness.plant.get_mode(loop_id) != "optimize" for loop_id in harness.loops)
+            await harness.send_request(
+                harness.nodes[0], lambda node: node.stops.create_stop(None, "", "operator")
+            )
+            await asyncio.sleep(30)
+            await harness.assert_no_holds(60)
