@@ -2,14 +2,11 @@
 
 import asyncio
 
-import pytest
-
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_leases import start_push
 from tests.coordinator.test_violation_attribution import set_store_full
 
 
-@pytest.mark.xfail(strict=True, reason="full_store_hides_second_process")
 @run_on_cluster
 async def test_every_worker_names_a_second_process_until_it_exits(cluster):
     cluster.storages[3] = cluster.storages[
@@ -29,7 +26,6 @@ async def test_every_worker_names_a_second_process_until_it_exits(cluster):
     assert not any(storage.load_values() for storage in cluster.storages.values())
 
 
-@pytest.mark.xfail(strict=True, reason="full_store_hides_second_process")
 @run_on_cluster
 async def test_expired_lease_raises_its_alert(cluster):
     await cluster.start_fleet()

@@ -34,6 +34,7 @@ from vantra.coordinator.replication.replicas import Replicas
 from vantra.coordinator.retention import prune_periodically
 from vantra.coordinator.round_feed import RoundFeed
 from vantra.coordinator.safety.amplitudes import Amplitudes, ReducedAmplitude
+from vantra.coordinator.safety.full_store_reports import FullStoreReports
 from vantra.coordinator.safety.guardrails import Guardrails
 from vantra.coordinator.safety.incarnations import Incarnations
 from vantra.coordinator.safety.leases import Leases
@@ -158,6 +159,17 @@ class Coordinator:
             self.presence,
             self.quarantines,
             self.audit,
+            service_clock,
+            timing,
+        )
+        self._full_store_reports = FullStoreReports(
+            store,
+            stop_storage,
+            peers,
+            self.election,
+            self.presence,
+            self.faults,
+            self.quarantines,
             service_clock,
             timing,
         )
@@ -298,6 +310,7 @@ class Coordinator:
                     group.create_task(service.run())
                 for job in (
                     self._suspect_pushes.resume_reductions,
+                    self._full_store_reports.run,
                     self.snapshots.run,
                     self._recommendations.run,
                     partial(share_sweep_opening, self.receivers, self.fleets),

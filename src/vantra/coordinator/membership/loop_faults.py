@@ -37,6 +37,7 @@ class LoopFaults:
     ) -> None:
         self._mirror = Mirror(store, FAULT_PREFIX, _CODEC.decode)
         self._writer = BatchWriter(store, timing.retry_seconds)
+        self.reported_duplicates: set[str] = set()  # Those that a full store keeps out of presence.
         self._presence = presence
         self._clock = clock
         self._publish_times: dict[str, float] = {}
@@ -59,7 +60,7 @@ class LoopFaults:
             for loop_id, x in self._mirror.values.items()
             if x.time > since and not x.is_analysis_error
         }
-        for loop_id in self._presence.duplicated_loops:
+        for loop_id in self._presence.duplicated_loops | self.reported_duplicates:
             faults[loop_id] = "several processes are connected with its credential"
         return dict(sorted(faults.items()))
 

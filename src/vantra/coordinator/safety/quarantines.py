@@ -95,6 +95,8 @@ class Quarantines(Observable[[str]]):
             lambda value: RECORD_CODEC.decode(value) if value else None,
             self._apply_change,
         )
+        # Open leases past their expiry, while a full store cannot record their quarantine. Only for alerts.
+        self.expired_records: list[LeaseRecord] = []
         self._store = store
         self._repository = LeaseRepository(store)
         self._get_topology = get_topology
@@ -165,7 +167,10 @@ class Quarantines(Observable[[str]]):
 
     def list_alerts(self) -> list[Quarantine]:
         """Return the quarantines that this node knows, oldest first; this needs no quorum."""
-        return sorted(map(self._build_alert, self._list_records()), key=lambda alert: alert.since)
+        unsaved = [x for x in self.expired_records if x.lease.experiment_id not in self.mirror.values]
+        return sorted(
+            map(self._build_alert, [*self._list_records(), *unsaved]), key=lambda alert: alert.since
+        )
 
     async def list_quarantines(self) -> list[Quarantine]:
         """Return all quarantines, oldest first."""
