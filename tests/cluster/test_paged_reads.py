@@ -11,6 +11,7 @@ from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.api.client import ApiClient
 from vantra.api.server import UNDO_LOG_FILE
 from vantra.cluster.local import LocalCluster
+from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.store.format import has_current_format
 from vantra.store.interface import CompactedError
 from vantra.store.receivers import RECEIVER_PREFIX, ReceiverRepository
@@ -36,7 +37,10 @@ async def save_and_compact(store, logs, receivers, version):
     revision = (await store.get_range("none")).revision
     await save_verdicts(store, receivers, version)
     keys = [RECEIVER_PREFIX + receiver for receiver in receivers]
-    await wait_until(lambda: all(len(log.read_versions(keys, revision)) == len(keys) for log in logs))
+    epoch_id = await load_epoch_id(store)
+    await wait_until(
+        lambda: all(len(log.read_versions(keys, revision, epoch_id)) == len(keys) for log in logs)
+    )
     await store.compact((await store.get_range("none")).revision)
     with pytest.raises(CompactedError):
         await store.get("none", revision=revision)
