@@ -1,0 +1,159 @@
+"""What a sweep does with an agent's own cap, its veto, and the time for which it has run unseen."""
+
+import asyncio
+
+import msgspec
+import pytest
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra import AsyncAgent
+from vantra.agent.marker import MemoryMarkerStorage
+from vantra.protocol.verdicts import UndecidedReason
+from vantra.protocol.views import PairStatus
+from vantra.simulation.virtual import loop_host
+from vantra.simulation.virtual.agent import VirtualAgent
+from vantra.simulation.virtual.network import SimulatedConnector
+
+
+def set_agent_options(monkeypatch, loop_id, **changes):
+    def create_agent(agent_loop_id, **options):
+        return VirtualAgent(agent_loop_id, **options | (changes if agent_loop_id == loop_id else {}))
+
+    monkeypatch.setattr(loop_host, "VirtualAgent", create_agent)
+
+
+@pytest.mark.xfail(strict=True, reason="local_hold_cap_voids_every_hold")
+@pytest.mark.parametrize("loop_id", ["a", "b"])
+def test_holds_fit_the_cap_of_an_agent(monkeypatch, loop_id):
+    set_agent_options(monkeypatch, loop_id, max_hold_seconds=300)
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    @harness.run_script
+    async def run_test():
+        progress = (await harness.finish_sweep()).progress
+        assert not progress.voids and not progress.receiver_voids
+        await harness.assert_complete_map()
+
+
+@pytest.mark.xfail(strict=True, reason="exclusion_groups_disconnect_agents")
+def test_configuration_of_an_agent_does_not_grow_with_the_exclusion_groups():
+    loops = [*map(build_loop, "ab"), build_loop("c", "bus-1"), build_loop("d", "bus-2")]
+    harness = SweepHarness(loops, exclusion_groups=(("bus-1", "bus-2"),))
+
+    @harness.run_script
+    async def run_test():
+        await asyncio.sleep(60)
+        settings = harness.loops["a"].marker_storage.load_marker().settings
+        assert b"bus-1" not in msgspec.json.encode(settings)
+
+
+@pytest.mark.xfail(strict=True, reason="no_retest_after_long_veto")
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_retest_starts_when_a_long_veto_ends(monkeypatch, has_restarted):
+    vetoes = {"c"}
+    set_agent_options(monkeypatch, "c", can_participate=lambda: not vetoes)
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.finish_sweep()
+        assert set((await harness.read_reasons()).values()) == {UndecidedReason.OWNER_VETO}
+        if has_restarted:
+            await harness.start_fault("crash", "tuner", "c")
+            await harness.end_fault("crash", "tuner", "c")
+        await harness.assert_no_holds(DAY)
+        vetoes.clear()
+        await asyncio.sleep(HOUR)
+        retest = await harness.read_last_sweep()
+        assert retest.id > sweep.id
+        await harness.finish_sweep(retest)
+        await harness.assert_complete_map()
+        await harness.assert_no_holds(DAY)
+
+
+def test_veto_whose_end_no_agent_reports_starts_no_retest():
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    async def abort_holds():
+        while True:
+            await asyncio.sleep(15)
+            harness.loops["b"].agent.abort_experiment()
+
+    @harness.run_script
+    async def run_test():
+        harness.loops["b"].process.start_task(abort_holds())
+        sweep = await harness.finish_sweep()
+        await asyncio.sleep(6 * HOUR)
+        assert (await harness.read_last_sweep()).id == sweep.id
+
+
+class UnseenProcess:
+    """A second process of loop "a", which cannot connect until `is_reachable`."""
+
+    def __init__(self, harness):
+        self.host, self.is_reachable = harness.loops["a"], False
+        host = self.host
+        self.connector = SimulatedConnector(harness.network, host.process, host._servers, host.rng)
+        self.agent = AsyncAgent(
+            "a", read=dict, clock=host, connector=self, marker_storage=MemoryMarkerStorage(), rng=host.rng
+        )
+
+    async def connect(self):
+        if not self.is_reachable:
+            raise ConnectionRefusedError
+        return await self.connector.connect()
+
+    async def close(self):
+        await self.connector.close()
+
+    async def run_trials(self):
+        async with self.agent:
+            while True:
+                async with self.agent.trial():
+                    await asyncio.sleep(15)
+
+
+async def finish_overwritten_sweep(harness):
+    """Return a sweep during which an unseen process has undone each push of "a", and that process."""
+    duplicate, client = UnseenProcess(harness), harness.loops["a"].plant_client
+    duplicate.task = harness.loops["a"].process.start_task(duplicate.run_trials())
+    duplicate.overwrite_push = lambda write: (
+        write.actuation.token and client.overwrite_parameters({"cap": 1.0})
+    )
+    client.write_listeners.append(duplicate.overwrite_push)
+    return await harness.finish_sweep(), duplicate
+
+
+@pytest.mark.xfail(strict=True, reason="unconnected_duplicate_clears_coupling")
+def test_pairs_are_measured_again_once_an_unseen_process_has_connected_and_gone(monkeypatch):
+    set_agent_options(monkeypatch, "a", read_parameters=None)
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await asyncio.sleep(HOUR)
+        sweep, duplicate = await finish_overwritten_sweep(harness)
+        unrelated_verdict = (await harness.read_verdicts())["bc"]
+        duplicate.is_reachable = True
+        await asyncio.sleep(600)
+        await harness.restart_coordinators(60)
+        harness.loops["a"].plant_client.write_listeners.remove(duplicate.overwrite_push)
+        duplicate.task.cancel()
+        await asyncio.sleep(HOUR)
+        retest = await harness.read_last_sweep()
+        assert retest.id > sweep.id
+        await harness.finish_sweep(retest)
+        await harness.assert_complete_map()
+        assert (await harness.read_verdicts())["bc"] == unrelated_verdict
+        await harness.assert_no_holds(DAY)
+
+
+@pytest.mark.xfail(strict=True, reason="unconnected_duplicate_clears_coupling")
+def test_process_that_never_connects_clears_no_coupling_without_a_readback(monkeypatch):
+    set_agent_options(monkeypatch, "a", read_parameters=None)
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    @harness.run_script
+    async def run_test():
+        await finish_overwritten_sweep(harness)
+        assert (await harness.read_pairs())["ab"].status is not PairStatus.UNCOUPLED
