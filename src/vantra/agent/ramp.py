@@ -40,8 +40,13 @@ class RampSchedule:
         self._write_durations.append(min(max(context.now - self._started_at, 0.0), max_seconds))
 
     def compute_next_step_time(self, remaining_seconds: float) -> float:
-        """The last step is due when the slew limit allows it, so no short remainder costs a write."""
-        is_last = remaining_seconds <= self._write_durations[-1] + self.step_seconds
+        """With slow calls, the last step is timed so that no short remainder costs another write.
+
+        Otherwise all steps are evenly spaced, which keeps the edge closer to a straight line.
+        """
+        write_seconds = self._write_durations[-1]
+        is_slow = write_seconds + self.read_seconds > self.step_seconds / 2
+        is_last = is_slow and remaining_seconds <= write_seconds + self.step_seconds
         return self._started_at + (remaining_seconds if is_last else self.step_seconds)
 
     def compute_step_seconds(self, is_continuing: bool) -> float:
