@@ -4,7 +4,7 @@
 
 **Cause.** Steps were timed from the end of the previous write, so each write's duration was lost.
 
-**Fix.** They are timed from its start. The first step allows for the duration of recent calls, and the last is timed so that no remainder costs another write.
+**Fix.** They are timed from its start. The first step allows for the duration of recent calls, and with slow calls the last is timed so that no remainder costs another write. Doing that for a fast actuator too left one pair of `test_ramped_pushes.py` undecided, whose own effect is 1,300 noise units.
 
 A seeded property test draws slew and dwell limits, steps, rounding, read-back offsets, slow calls, hold parameters, a controller, a fence, a watchdog and dated readings, with one of 11 events at any moment. It found four more defects, all fixed: a step that missed the grid by a rounding error; a fence that jumped while a replacement waited for its dwell time; a hold near its cap that was ended during the last ramp back; and [an offset in the amplitude](bug-restore_drifts_with_readback_offset.md).
 

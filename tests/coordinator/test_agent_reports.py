@@ -8,6 +8,7 @@ import pytest
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra import AsyncAgent
 from vantra.agent.marker import MemoryMarkerStorage
+from vantra.fleet.model import Channel
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 from vantra.simulation.virtual import loop_host
@@ -22,11 +23,21 @@ def set_agent_options(monkeypatch, loop_id, **changes):
     monkeypatch.setattr(loop_host, "VirtualAgent", create_agent)
 
 
-@pytest.mark.xfail(strict=True, reason="local_hold_cap_voids_every_hold")
-@pytest.mark.parametrize("loop_id", ["a", "b"])
-def test_holds_fit_the_cap_of_an_agent(monkeypatch, loop_id):
-    set_agent_options(monkeypatch, loop_id, max_hold_seconds=300)
-    harness = SweepHarness([*map(build_loop, "ab")])
+@pytest.mark.parametrize(
+    ("loop_id", "cap_seconds", "max_lag_seconds"),
+    [
+        ("a", 300, 30),
+        ("a", 600, None),
+        ("b", 300, None),
+        pytest.param(
+            "a", 300, None, marks=pytest.mark.xfail(strict=True, reason="local_hold_cap_voids_every_hold")
+        ),
+    ],
+)
+def test_holds_fit_the_cap_of_an_agent(monkeypatch, loop_id, cap_seconds, max_lag_seconds):
+    set_agent_options(monkeypatch, loop_id, max_hold_seconds=cap_seconds)
+    channels = (Channel("draw", goal="minimize", max_lag_seconds=max_lag_seconds),)
+    harness = SweepHarness([build_loop(x, channels=channels) for x in "ab"])
 
     @harness.run_script
     async def run_test():
@@ -35,7 +46,6 @@ def test_holds_fit_the_cap_of_an_agent(monkeypatch, loop_id):
         await harness.assert_complete_map()
 
 
-@pytest.mark.xfail(strict=True, reason="exclusion_groups_disconnect_agents")
 def test_configuration_of_an_agent_does_not_grow_with_the_exclusion_groups():
     loops = [*map(build_loop, "ab"), build_loop("c", "bus-1"), build_loop("d", "bus-2")]
     harness = SweepHarness(loops, exclusion_groups=(("bus-1", "bus-2"),))
@@ -47,7 +57,6 @@ def test_configuration_of_an_agent_does_not_grow_with_the_exclusion_groups():
         assert b"bus-1" not in msgspec.json.encode(settings)
 
 
-@pytest.mark.xfail(strict=True, reason="no_retest_after_long_veto")
 @pytest.mark.parametrize("has_restarted", [False, True])
 def test_retest_starts_when_a_long_veto_ends(monkeypatch, has_restarted):
     vetoes = {"c"}
@@ -124,7 +133,6 @@ async def finish_overwritten_sweep(harness):
     return await harness.finish_sweep(), duplicate
 
 
-@pytest.mark.xfail(strict=True, reason="unconnected_duplicate_clears_coupling")
 def test_pairs_are_measured_again_once_an_unseen_process_has_connected_and_gone(monkeypatch):
     set_agent_options(monkeypatch, "a", read_parameters=None)
     harness = SweepHarness()

@@ -267,6 +267,8 @@ class AsyncAgent:
             raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
         machine.tuner.running_trial_count += 1
         machine.tuner.trial_started_at = now = self._clock.get_time()
+        if now < machine.tuner.first_trial_started_at:
+            machine.tuner.first_trial_started_at = now
         return Trial(machine, self._clock, now)
 
     def end_trial(self, trial: Trial) -> None:

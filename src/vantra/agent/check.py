@@ -46,6 +46,11 @@ async def check_wiring(
     for kind in (CallKind.READ, CallKind.READ_PARAMETERS, CallKind.CAN_PARTICIPATE):
         if kind in callbacks:
             results += await _check_callback(context, kind, callbacks[kind])
+    if welcome and context.configuration.max_hold_seconds < loop.get_max_hold_seconds(settings):
+        detail = (
+            "is below the fleet's, from which the detector derives its lag bound; set it in the fleet too"
+        )
+        results.append(CheckResult("warning", "max_hold_seconds", detail))
     if loop.parameters:
         results += _check_actuator(context)
         try:

@@ -209,6 +209,8 @@ class LocalHold:
                 configuration.loop, self._tuner.hold_values or {}, {}
             )
         self._loop = configuration.center_loop(self._hold_values)
+        if self._call:
+            self._tuner.record_participation(bool(self._call.result))
         if reason := self._find_refusal():
             self.end_hold(reason)
             return

@@ -35,6 +35,8 @@ MAX_INCARNATION_COUNT = 64
 MAX_KNOWN_ROUND_COUNT = 64
 # A hold ends if a guardrail stays violated for this many trials beyond the settling time.
 MAX_VIOLATION_TRIALS = 4
+# After a veto, `can_participate` is called at this interval until it allows holds again.
+VETO_POLL_TRIALS = 20
 # A node repeats `RevokeLease` until the lease is closed, at shorter intervals than these event-loop seconds.
 REVOCATION_TIMEOUT_SECONDS = 60.0
 
@@ -84,6 +86,8 @@ class AgentMachine:
         self._monitor_origin: float | None = None
         self._veto_call: Call | None = None
         self._veto_called_at = -math.inf
+        self._reported_veto: bool | None = None
+        self._has_had_session = False
         self._violated_since = math.inf
         self._clock_sync = ClockSync(context)
         self._is_closing = False
@@ -132,6 +136,7 @@ class AgentMachine:
             tokens = dict.fromkeys(marker.incarnations, last_token) | tokens
         self._last_known_tokens = {x: tokens[x] for x in self._incarnations if x in tokens}
         self._epoch, self.stop_ids = marker.epoch, marker.stop_ids
+        self.tuner.has_veto = (marker.has_veto and self.context.has_veto) or None
         self.sender.pulse_history = PulseHistory.from_marker(marker, self.context.now)
         self.sender.highest_token = marker.highest_token
         if marker.foreign_lease_epoch is not None:
@@ -163,6 +168,10 @@ class AgentMachine:
             reports_trials=self.reports_trials,
             supports_diagnosis=True,
             feature_level=messages.FEATURE_LEVEL,
+            max_hold_seconds=self.context.configuration.owner_limits.max_hold_seconds,
+            unseen_seconds=0.0
+            if self._has_had_session
+            else max(0.0, self.context.now - self.tuner.first_trial_started_at),
         )
 
     def handle_disconnect(self) -> None:
@@ -257,7 +266,7 @@ class AgentMachine:
         context.messages.append(messages.WelcomeReceived(welcome.version))
         if welcome.version <= self._welcome_version:
             return
-        self._welcome_version = welcome.version
+        self._welcome_version, self._has_had_session = welcome.version, True
         self.sender.acquire_delay_seconds = welcome.acquire_delay_seconds
         self._node_accepts_trials = welcome.accepts_trials
         if welcome.epoch != self._epoch:
@@ -423,6 +432,7 @@ class AgentMachine:
         if context.has_controller:
             self.controller.collect_results()
         if self._veto_call and not context.poll_pending_call(self._veto_call):
+            self.tuner.record_participation(bool(self._veto_call.result))
             if not self._veto_call.result:
                 self.end_current_hold(VoidReason.OWNER_VETO)
             self._veto_call = None
@@ -439,9 +449,9 @@ class AgentMachine:
         was_blocking = self.blocks_trials
         self.blocks_trials = hold is not None or self.recovery.blocks_trials
         actuator.is_exclusive = self.blocks_trials and not writer.is_overdue
-        if not was_blocking:
+        if self.blocks_trials and not was_blocking:
             self._veto_called_at = context.now
-        if context.has_veto and self.blocks_trials:
+        if context.has_veto and (self.blocks_trials or self.tuner.has_veto):
             self._poll_veto(hold)
         self.sender.send_proven_releases()
         self._update_sampler(hold)
@@ -476,13 +486,18 @@ class AgentMachine:
         self.context.poll_pending_call(self._veto_call)
 
     def _poll_veto(self, hold: LocalHold | None) -> None:
-        """Call `can_participate` once a trial in the phases without samples, while it has an effect."""
+        """Call `can_participate` without a sample: while it can end something, or until a veto is lifted."""
         phase, context = hold.phase if hold else HoldPhase.EXITING, self.context
         has_effect = phase < HoldPhase.HELD or (
             phase > HoldPhase.HELD and self.actuator.push_token is not None
         )
-        due_time = self._veto_called_at + context.configuration.trial_seconds
-        if has_effect and self._veto_call is None and context.poll_deadline(due_time):
+        trial_count = 1 if has_effect and self.blocks_trials else VETO_POLL_TRIALS
+        due_time = self._veto_called_at + trial_count * context.configuration.trial_seconds
+        if (
+            (has_effect or self.tuner.has_veto)
+            and self._veto_call is None
+            and context.poll_deadline(due_time)
+        ):
             self._start_veto_call()
 
     def _advance_holds(self) -> LocalHold | None:
@@ -535,6 +550,7 @@ class AgentMachine:
             epoch=self._epoch,
             stop_ids=self.stop_ids,
             lock=self._lock,
+            has_veto=bool(self.tuner.has_veto),
             last_known_tokens=self._last_known_tokens,
             foreign_lease_epoch=None if self._unprovable_at is None else self._unprovable_epoch,
         )
@@ -553,8 +569,11 @@ class AgentMachine:
                 )
         if not self.is_connected:
             return
+        self._must_report_availability |= self.tuner.has_veto != self._reported_veto
         if self._must_report_availability and not self.recovery.blocks_trials:
-            self._must_report_availability = False
-            context.messages.append(messages.Availability(max(0.0, self.tuner.rest_until - context.now)))
+            self._must_report_availability, self._reported_veto = False, self.tuner.has_veto
+            context.messages.append(
+                messages.Availability(max(0.0, self.tuner.rest_until - context.now), self.tuner.has_veto)
+            )
         self.outbox.send_due_messages()
         self._clock_sync.send_due_request(self.blocks_trials or self._monitor_origin is not None)

@@ -22,6 +22,8 @@ class TunerState:
     unresolved_until: float = -math.inf  # Until then, a failed write of a trial may still take effect.
     hold_values: Values | None = None  # Replaces neutral in later holds without a push.
     rest_until: float = -math.inf
+    first_trial_started_at: float = math.inf
+    has_veto: bool | None = None  # As in `Availability`.
 
     def compute_values(self, context: Context) -> Values:
         """Return the tuner's parameters where they are known, else neutral, within the owner's limits."""
@@ -31,6 +33,10 @@ class TunerState:
         permitted = configuration.owner_limits.clamp_values(values)
         clamped = {name: value for name, value in permitted.items() if value != values[name]}
         return permitted | context.resolution.round_values(configuration.loop, clamped, {})
+
+    def record_participation(self, can_participate: bool) -> None:
+        if not can_participate or self.has_veto:
+            self.has_veto = not can_participate
 
     def record_values(self, values: Values, now: float) -> None:
         self.values, self.values_changed_at = (self.values or {}) | values, now

@@ -39,6 +39,9 @@ class Hello(Message, frozen=True):
     # Whether the agent applies `Experiment.push_values` and can decode `Recommendation`.
     supports_diagnosis: bool = False
     feature_level: int = 0
+    max_hold_seconds: float | None = None  # The agent's own cap, if it has one.
+    # In its first session: the time since its first trial, in which it may have overwritten another's pushes.
+    unseen_seconds: float = 0.0
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -60,6 +63,8 @@ class Availability(Message, frozen=True):
     """The agent refuses holds for `rest_seconds` from now, for example after a restart."""
 
     rest_seconds: float
+    # True from a veto of `can_participate` until that allows holds again, and then False. None before any.
+    has_veto: bool | None = None
 
 
 class AcquireLease(Message, frozen=True):

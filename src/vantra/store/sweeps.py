@@ -89,6 +89,8 @@ class Absence(msgspec.Struct, frozen=True):
     sweep_id: int
     # It returned during that sweep. Pairs that were open at the time may still have ended with its name.
     has_returned: bool = False
+    # A process of the loop ran trials then without a session, and may have overwritten a hold or a push.
+    unseen_span: tuple[float, float] | None = None
 
 
 class CostRecord(msgspec.Struct, frozen=True):

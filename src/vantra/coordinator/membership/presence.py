@@ -52,6 +52,9 @@ class LoopPresence(msgspec.Struct, frozen=True, array_like=True, gc=False):
     supports_diagnosis: bool = False
     # Set from a connection during a round until the next guardrail report. A later session inherits it.
     unreported_since: float | None = None
+    max_hold_seconds: float | None = None  # As in `Hello`.
+    has_veto: bool | None = None  # As in `Availability`.
+    unseen_span: tuple[float, float] | None = None  # A process ran trials then, before its first session.
 
 
 def compute_process_id(incarnation: str) -> int:
@@ -102,6 +105,17 @@ class Presence(Observable[[str]]):
 
     def get_available_at(self, loop_id: str) -> float:
         return max((entry.available_at for entry in self._entries.get(loop_id, {}).values()), default=0.0)
+
+    def get_max_hold_seconds(self, loop_id: str) -> float:
+        entries = self._entries.get(loop_id, {}).values()
+        return min((entry.max_hold_seconds or math.inf for entry in entries), default=math.inf)
+
+    def get_veto(self, loop_id: str) -> bool | None:
+        vetoes = (entry.has_veto for entry in self._entries.get(loop_id, {}).values())
+        return max((veto for veto in vetoes if veto is not None), default=None)
+
+    def list_unseen_spans(self, loop_id: str) -> list[tuple[float, float]]:
+        return [entry.unseen_span for entry in self._entries.get(loop_id, {}).values() if entry.unseen_span]
 
     def list_alarms(self, loop_id: str) -> list[GuardrailAlarm]:
         """Return the loop's alarms. Silence on one node is none if the agent has moved to another."""

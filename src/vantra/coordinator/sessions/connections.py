@@ -185,8 +185,17 @@ class Connections:
             session.configure(loop, topology, epoch.id)
             if is_new:
                 self._publish_presence(loop.id, has_guardrail(loop))
+                self._publish_unseen_span(session.hello, topology.settings.trial_seconds)
         else:
             self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
+
+    def _publish_unseen_span(self, hello: Hello, min_seconds: float) -> None:
+        if not hello.is_watchdog and min_seconds <= hello.unseen_seconds < math.inf:
+            presence, now = self._services.presence, self._services.clock.get_time()
+            entry = replace(
+                presence.get_local_presence(hello.loop), unseen_span=(now - hello.unseen_seconds, now)
+            )
+            presence.set_local_presence(hello.loop, entry)
 
     def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:
         presence = self._services.presence
@@ -196,6 +205,7 @@ class Connections:
                 presence.get_local_presence(loop_id),
                 reports_trials=hellos[-1].reports_trials,
                 supports_diagnosis=hellos[-1].supports_diagnosis,
+                max_hold_seconds=cap if (cap := hellos[-1].max_hold_seconds) and cap > 0 else None,
                 process_ids=tuple(sorted({compute_process_id(hello.incarnation) for hello in hellos})),
             )
             presence.set_local_presence(loop_id, entry, has_guardrail=has_guardrail)

@@ -118,7 +118,8 @@ class Session:
     def configure(self, loop: Loop, topology: Topology, epoch_id: int) -> None:
         """Send the loop's configuration if it is new. The first call starts the service."""
         previous, services = self.welcome, self._services
-        loop, settings = expand_probes(loop), topology.settings
+        # No agent uses the groups, whose ids can exceed the size of a frame.
+        loop, settings = expand_probes(loop), replace(topology.settings, exclusion_groups=())
         if not self.hello.feature_level:
             loop, settings = downgrade_configuration(loop, settings)
         if previous and (previous.loop, previous.settings) == (loop, settings):
@@ -278,8 +279,8 @@ class Session:
             case messages.RoundReceived(round_id, is_cancelled):
                 if isinstance(self._round_messages.get(round_id), messages.CancelRound) == is_cancelled:
                     self._round_messages.pop(round_id, None)
-            case messages.Availability(rest_seconds):
-                self._set_availability(rest_seconds, welcome)
+            case messages.Availability(rest_seconds, has_veto):
+                self._set_availability(rest_seconds, has_veto, welcome)
             case messages.GuardrailHeartbeat():
                 self._monitor.record_heartbeat(welcome.loop.get_trial_seconds(welcome.settings))
             case messages.GuardrailViolation():
@@ -287,7 +288,9 @@ class Session:
                 trial_seconds = welcome.loop.get_trial_seconds(welcome.settings)
                 self._monitor.record_violation(message, welcome.loop, trial_seconds)
 
-    def _set_availability(self, rest_seconds: float, welcome: messages.Welcome) -> None:
+    def _set_availability(
+        self, rest_seconds: float, has_veto: bool | None, welcome: messages.Welcome
+    ) -> None:
         if not math.isfinite(rest_seconds):
             raise InvalidMessageError(f"rest_seconds must be finite, got {rest_seconds!r}")
         presence, loop_id = self._services.presence, self.hello.loop
@@ -295,7 +298,8 @@ class Session:
             self._services.faults.record_fault(loop_id, f"refuses holds for rest_seconds={rest_seconds:.3g}")
         available_at = self._services.clock.get_time() + rest_seconds if rest_seconds > 0 else 0.0
         presence.set_local_presence(
-            loop_id, replace(presence.get_local_presence(loop_id), available_at=available_at)
+            loop_id,
+            replace(presence.get_local_presence(loop_id), available_at=available_at, has_veto=has_veto),
         )
 
     def _start_request(

@@ -2,7 +2,7 @@
 
 import asyncio
 from collections import Counter
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from msgspec.structs import replace
 
@@ -13,6 +13,7 @@ from vantra.coordinator.sweeps.receivers import SweepReceivers
 from vantra.planning.sweeps.blocking import TRANSIENT_TIMEOUT_SECONDS
 from vantra.planning.sweeps.ledger import SweepLedger
 from vantra.planning.sweeps.rules import GRACE_TRIALS
+from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import RETURN_ACTOR, PairScope, Sweep, SweepProgress, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.store.sweeps import Absence, require_commit
@@ -21,6 +22,10 @@ MIN_GRACE_SECONDS = 30.0  # Event-loop time.
 RETURN_CHECK_TRIALS = 4
 MIN_RETEST_ROUND_COUNT = 2  # A look and a confirmation.
 MAX_RETEST_LOOP_COUNT = 1000  # Their ids must fit the control record.
+
+
+def _merge_spans(span: tuple[float, float], other: tuple[float, float] | None) -> tuple[float, float]:
+    return (min(span[0], other[0]), max(span[1], other[1])) if other else span
 
 
 class LoopAbsences:
@@ -34,12 +39,27 @@ class LoopAbsences:
         self._disconnected_at: dict[str, float] = {}  # Of offline loops.
         self._reconnected_at: dict[str, float] = {}
         self._return_counts: Counter[str] = Counter()  # Since the last full sweep ended.
+        self._vetoing_loops: set[str] = set()
+        self._known_spans: dict[str, set[tuple[float, float]]] = {}  # By online loop.
+        self._unsaved_spans: dict[str, tuple[float, float]] = {}
+        self._has_unsaved_spans = asyncio.Event()
 
     def record_presence(self, loop_id: str) -> None:
         if not self._cluster.presence.is_online(loop_id):
             self._disconnected_at.setdefault(loop_id, self._cluster.service_clock.get_time())
         elif self._disconnected_at.pop(loop_id, None) is not None:
             self._reconnected_at[loop_id] = self._cluster.service_clock.get_time()
+        if self._cluster.presence.get_veto(loop_id):
+            self._vetoing_loops.add(loop_id)
+        elif loop_id in self._vetoing_loops:  # A veto that keeps returning must stay lifted for longer too.
+            self._vetoing_loops.remove(loop_id)
+            self._reconnected_at[loop_id] = self._cluster.service_clock.get_time()
+        known_spans = self._known_spans.pop(loop_id, set())
+        if spans := set(self._cluster.presence.list_unseen_spans(loop_id)):
+            self._known_spans[loop_id] = spans
+        for span in spans - known_spans:
+            self._unsaved_spans[loop_id] = _merge_spans(span, self._unsaved_spans.get(loop_id))
+            self._has_unsaved_spans.set()
 
     async def load_records(self) -> None:
         self._records = await self._cluster.sweeps.repository.load_absences()
@@ -71,7 +91,8 @@ class LoopAbsences:
             {
                 x: absence
                 for x in loop_ids
-                if x not in self._records or (sweep.kind == "full" and self._records[x] != absence)
+                if x not in self._records
+                or (sweep.kind == "full" and replace(self._records[x], unseen_span=None) != absence)
             },
         )
 
@@ -83,25 +104,42 @@ class LoopAbsences:
         `remaining_seconds` is the time to the sweep's deadline, which a retest must not simply extend.
         """
         settings = context.fleet.topology.settings
+        min_retest_seconds = MIN_RETEST_ROUND_COUNT * (settings.max_hold_seconds + settings.min_rest_seconds)
         if sweep.kind == "full":
             self._return_counts.clear()
         if sweep.state is SweepState.CANCELLING or sweep.has_plan:
             loop_ids = [x for x, absence in self._records.items() if absence.sweep_id == sweep.id]
             loop_ids += self._list_retested_loops(sweep)
             await self._save_records(context, dict.fromkeys(loop_ids))
-        elif sweep.kind == "full" and remaining_seconds < MIN_RETEST_ROUND_COUNT * (
-            settings.max_hold_seconds + settings.min_rest_seconds
-        ):
+        elif sweep.kind == "full" and remaining_seconds < min_retest_seconds:
             loop_ids = [x for x, absence in self._records.items() if absence.has_returned]
             await self._save_records(context, dict.fromkeys(loop_ids))
         elif sweep.kind == "full":
             # A backoff or a duplicate process has no record, but verdicts may name the loop.
             loop_ids = [x for x in ledger.list_recovered_loops() if x not in self._records]
             await self._save_records(context, dict.fromkeys(loop_ids, Absence(sweep.id, has_returned=True)))
+        if not (sweep.state is SweepState.CANCELLING or sweep.has_plan):
+            has_time = sweep.kind == "full" and remaining_seconds >= min_retest_seconds
+            await self._save_vetoes(context, sweep, ledger, includes_lifted=has_time)
+
+    async def _save_vetoes(
+        self, context: SweepContext, sweep: Sweep, ledger: SweepLedger, includes_lifted: bool
+    ) -> None:
+        """Record the loops whose last hold was vetoed, if their agents report when a veto ends."""
+        vetoes = (True, False) if includes_lifted else (True,)
+        loop_ids = [
+            loop_id
+            for loop_id, account in ledger.accounts.items()
+            if account.hold_failures.last_reason is VoidReason.OWNER_VETO
+            and self._cluster.presence.get_veto(loop_id) in vetoes
+        ]
+        await self._save_records(context, dict.fromkeys(loop_ids, Absence(sweep.id)))
 
     def list_returned_loops(self, context: SweepContext) -> list[str]:
         """Return the loops for `measure_returned_loops`. A return during a retest waits for its end."""
         sweep = context.control.active_sweep
+        if self._unsaved_spans:
+            return list(self._unsaved_spans)[:MAX_RETEST_LOOP_COUNT]
         if sweep and sweep.state is SweepState.CANCELLING:
             return []
         if sweep and sweep.kind == "retest":
@@ -114,7 +152,7 @@ class LoopAbsences:
 
     async def wait_for_return(self, context: SweepContext) -> None:
         if not (self._records or context.control.active_sweep):
-            await asyncio.Event().wait()
+            await self._has_unsaved_spans.wait()
         interval_seconds = RETURN_CHECK_TRIALS * context.fleet.topology.settings.trial_seconds
         while not self.list_returned_loops(context):
             await sleep_for(self._cluster.service_clock, interval_seconds)
@@ -122,7 +160,11 @@ class LoopAbsences:
     async def measure_returned_loops(self, context: SweepContext, loop_ids: list[str]) -> None:
         """Open the pairs that `loop_ids` concern in the active sweep, or else start a retest that will."""
         topology, sweep = context.fleet.topology, context.control.active_sweep
-        pairs = await self._receivers.load_returned_pairs(topology, loop_ids)
+        if self._unsaved_spans:
+            await self._save_spans(context)
+            return
+        spans = {x: span for x in loop_ids if (span := self._records[x].unseen_span)}
+        pairs = await self._receivers.load_returned_pairs(topology, loop_ids, spans)
         if pairs and not sweep:
             await self._start_retest(context, loop_ids, sum(map(len, pairs.values())))
             return
@@ -130,6 +172,19 @@ class LoopAbsences:
             await self._receivers.resume_pairs(topology, sweep, pairs)
         absence = Absence(sweep.id, has_returned=True) if sweep and sweep.kind == "full" else None
         await self._save_records(context, dict.fromkeys(loop_ids, absence))
+
+    async def _save_spans(self, context: SweepContext) -> None:
+        """No push follows a cancelled sweep, or one whose pushes a reviewed plan has bounded."""
+        spans, sweep = dict(self._unsaved_spans), context.control.sweep
+        if sweep and not sweep.has_plan and sweep.state is not SweepState.CANCELLED:
+            records = {
+                x: replace(self._records.get(x, Absence(sweep.id)), unseen_span=span)
+                for x, span in spans.items()
+            }
+            await self._save_records(context, records)
+        self._unsaved_spans = {x: span for x, span in self._unsaved_spans.items() if span != spans.get(x)}
+        if not self._unsaved_spans:
+            self._has_unsaved_spans.clear()
 
     async def _start_retest(self, context: SweepContext, loop_ids: list[str], pair_count: int) -> None:
         now, scope = self._cluster.service_clock.get_time(), PairScope(tuple(loop_ids))
@@ -154,6 +209,7 @@ class LoopAbsences:
             loop_id not in context.excluded_loops
             and presence.is_online(loop_id)
             and loop_id not in presence.duplicated_loops
+            and not presence.get_veto(loop_id)
             and presence.get_available_at(loop_id) <= now + context.fleet.topology.settings.min_rest_seconds
             and self._reconnected_at.get(loop_id, self._started_at) + delay_seconds <= now
         )
@@ -162,7 +218,12 @@ class LoopAbsences:
         trial_seconds = context.fleet.topology.settings.trial_seconds
         return max(GRACE_TRIALS * trial_seconds, MIN_GRACE_SECONDS * self._cluster.service_clock.speed)
 
-    async def _save_records(self, context: SweepContext, records: dict[str, Absence | None]) -> None:
+    async def _save_records(self, context: SweepContext, records: Mapping[str, Absence | None]) -> None:
+        """A record keeps its `unseen_span` until it is deleted."""
+        records = dict(records)
+        for loop_id, absence in records.items():
+            if absence and (span := self._records.get(loop_id, absence).unseen_span):
+                records[loop_id] = replace(absence, unseen_span=_merge_spans(span, absence.unseen_span))
         await self._cluster.sweeps.repository.save_absences(records, context.compares)
         for loop_id, absence in records.items():
             previous = self._records.pop(loop_id, None)

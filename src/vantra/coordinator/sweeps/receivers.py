@@ -82,9 +82,11 @@ class SweepReceivers:
                 senders[receiver] = [sender for sender, code in codes.items() if decode_pair_code(code)[1]]
         return senders
 
-    async def load_returned_pairs(self, topology: Topology, loop_ids: Collection[str]) -> dict[str, set[str]]:
+    async def load_returned_pairs(
+        self, topology: Topology, loop_ids: Collection[str], unseen_spans: Mapping[str, tuple[float, float]]
+    ) -> dict[str, set[str]]:
         """Return the senders, by receiver, of the pairs that the return of `loop_ids` concerns."""
-        returned = await self._cluster.run_blocking(ReturnedLoops, topology, loop_ids)
+        returned = await self._cluster.run_blocking(ReturnedLoops, topology, loop_ids, unseen_spans)
         pairs = {}
         for start in range(0, len(returned.receiver_ids), BATCH_SIZE):
             batch = returned.receiver_ids[start : start + BATCH_SIZE]

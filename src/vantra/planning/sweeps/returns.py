@@ -1,10 +1,10 @@
 """Which pairs are measured when loops that a sweep went without are available again."""
 
-from collections.abc import Collection
+from collections.abc import Collection, Mapping
 
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import list_guarded_resources, list_neighborhood
-from vantra.protocol.verdicts import ReceiverState, UndecidedReason
+from vantra.protocol.verdicts import ReceiverState, UndecidedReason, Verdict
 
 _UNAVAILABILITY_REASONS = frozenset(
     {UndecidedReason.LOOP_OFFLINE, UndecidedReason.LOOP_EXCLUDED, UndecidedReason.OWNER_VETO}
@@ -12,7 +12,14 @@ _UNAVAILABILITY_REASONS = frozenset(
 
 
 class ReturnedLoops:
-    def __init__(self, topology: Topology, loop_ids: Collection[str]) -> None:
+    def __init__(
+        self,
+        topology: Topology,
+        loop_ids: Collection[str],
+        unseen_spans: Mapping[str, tuple[float, float]] | None = None,
+    ) -> None:
+        """`unseen_spans` has, by loop, a time in which a process of it has run trials without a session."""
+        self._unseen_spans = unseen_spans or {}
         self._loop_ids = frozenset(topology.loops.keys() & loop_ids)
         guarded_resources = list_guarded_resources(topology.loops[x] for x in self._loop_ids)
         # The senders that could not push meanwhile.
@@ -28,4 +35,13 @@ class ReturnedLoops:
             and (sender in self._senders or state.receiver in self._loop_ids)
         }
         senders.update(x.sender for x in state.verdicts if not self._loop_ids.isdisjoint(x.unheld_loops))
+        senders.update(x.sender for x in state.verdicts if self._may_be_overwritten(x))
         return senders.difference(state.open_senders)
+
+    def _may_be_overwritten(self, verdict: Verdict) -> bool:
+        spans = filter(None, map(self._unseen_spans.get, (verdict.sender, verdict.receiver)))
+        return any(
+            start <= until and since <= end
+            for since, until in spans
+            for start, end in verdict.evidence_spans or [(verdict.decided_at, verdict.decided_at)]
+        )

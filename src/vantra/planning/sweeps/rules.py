@@ -51,6 +51,7 @@ class FleetStatus(msgspec.Struct, frozen=True):
     # By loop id: the time and description of the detector's last failure on its observation.
     analysis_errors: Mapping[str, tuple[float, str]] = {}
     skipped_seconds: float = 0.0  # Of the last day of service time, this much may not have passed.
+    hold_caps: Mapping[str, float] = {}  # Of the loops whose agents have a `max_hold_seconds` of their own.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -119,12 +120,15 @@ class SweepRules:
                     conditions.append(BlockingCondition(UndecidedReason.LOOP_OFFLINE, has_timeout=False))
             if can_send and account.send_failures.count >= MIN_REPORTED_FAILURE_COUNT:
                 result.failure_counts[loop.id] = account.send_failures.count
-            hold_cap = loop.get_max_hold_seconds(topology.settings)
+            agent_cap = status.hold_caps.get(loop.id, math.inf)
+            hold_cap = min(loop.get_max_hold_seconds(topology.settings), agent_cap)
             result.loops[loop.id] = LoopConstraint(
                 available_at,
                 can_send=can_send,
                 amplitude=status.amplitudes.get(loop.id, 1.0),
-                remaining_hold_seconds=self._limit_hold_seconds(loop, account, hold_cap, now, conditions),
+                remaining_hold_seconds=min(
+                    agent_cap, self._limit_hold_seconds(loop, account, hold_cap, now, conditions)
+                ),
                 remaining_pulses=self._limit_pulses(loop, account, now - status.skipped_seconds, conditions),
             )
             if conditions:
