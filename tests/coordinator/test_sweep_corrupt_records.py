@@ -1,0 +1,97 @@
+"""A corrupt record that can be derived, measured again or done without blocks no sweep."""
+
+import asyncio
+
+import pytest
+
+from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.protocol.diagnoses import DiagnosisRequest
+from vantra.protocol.sweeps import SweepState
+from vantra.simulation.virtual.runner import start_diagnosis
+from vantra.store.interface import Put
+
+pytestmark = pytest.mark.xfail(strict=True, reason="corrupt_archive_blocks_sweeps")
+
+
+async def corrupt_records(harness, *prefixes):
+    """Flip one bit in each value below `prefixes`, and restart the coordinators."""
+    for prefix in prefixes:
+        entries = [x for x in (await harness.store.data.get_range(prefix)).entries if x.value]
+        assert entries, prefix
+        for entry in entries:
+            value = bytearray(entry.value)
+            value[0 if len(value) < 20 else len(value) // 2] ^= 0x10
+            await harness.store.data.commit([], [Put(entry.key, bytes(value))])
+    await harness.restart_coordinators(10)
+
+
+@pytest.mark.parametrize(
+    "prefixes",
+    [
+        ["history/map/", "sweep/cost", "incarnation/", "ledger/"],
+        ["history/sweep/", "status/", "coupling/", "trace/"],
+        ["receiver/"],
+        ["verdicts/b/0", "verdicts/c/"],
+    ],
+    ids=lambda prefixes: prefixes[0],
+)
+def test_sweep_after_the_damage_completes_the_map(prefixes):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        await harness.wait_for_retests(harness.event_loop.now + DAY)
+        old_verdicts = await harness.read_verdicts()
+        await corrupt_records(harness, *prefixes)
+        sweep = await harness.start_sweep()
+        await harness.call_service("sweeps.cancel_sweep")
+        assert (await harness.finish_sweep(sweep, HOUR)).state is SweepState.CANCELLED
+        assert (await harness.read_pairs(sweep_id=sweep.id))["ab"].status == "coupled"
+        await harness.finish_sweep(timeout=2 * DAY)
+        await harness.assert_complete_map()
+        assert (await harness.read_verdicts())["ab"].version > old_verdicts["ab"].version
+
+
+@pytest.mark.parametrize("prefixes", [["receiver/"], ["status/", "ledger/"]], ids=lambda x: x[0])
+def test_sweep_continues_after_the_damage(prefixes):
+    harness = SweepHarness()
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.start_sweep()
+        while not (await harness.store.data.get_range("ledger/")).entries:
+            await asyncio.sleep(10)
+        await corrupt_records(harness, *prefixes)
+        await harness.finish_sweep(sweep, 2 * DAY)
+        await harness.assert_complete_map()
+
+
+def test_corrupt_ledger_entry_uses_up_the_daily_pushes():
+    harness = SweepHarness([build_loop(x, max_pushes_per_day=1000) for x in "ab"])
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        await corrupt_records(harness, "ledger/000000000001")
+        sweep, damaged_at = await harness.start_sweep(), harness.event_loop.now
+        await harness.finish_sweep(sweep, 3 * DAY)
+        starts = [start for x in "ab" for start, _ in harness.list_intervals(x, ["push"])]
+        assert min(start for start in starts if start > damaged_at) > damaged_at + DAY
+
+
+def test_corrupt_diagnosis_can_be_repeated():
+    harness = SweepHarness([build_loop(x) for x in "ab"])
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        request = DiagnosisRequest(senders=("a",))
+        await harness.finish_sweep(await start_diagnosis(harness, request))
+        limits = await harness.call_service("diagnoses.list_limits")
+        await corrupt_records(harness, "diagnosis/summary/")
+        assert limits
+        assert await harness.call_service("diagnoses.list_limits") == limits
+        await corrupt_records(harness, "diagnosis/result/")
+        sweep = await harness.finish_sweep(await start_diagnosis(harness, request), DAY)
+        assert [x.sweep_id for x in await harness.call_service("diagnoses.list_limits")] == [sweep.id]
