@@ -8,4 +8,6 @@ database, and that node accepted the revoked operator.
 **Fix.** The record refuses unknown fields and has a checksum, so damage refuses the name. A record of an earlier
 release has no checksum until its next revocation, and damage to the record's key is not detected.
 
+The checksum has since moved to [every record](bug-bit_flip_lifts_amplitude_reduction.md).
+
 **Test.** `test_no_flipped_bit_of_its_record_lifts_a_revocation`.

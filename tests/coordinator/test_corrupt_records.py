@@ -78,7 +78,6 @@ async def test_corrupt_amplitude_is_zero_until_it_is_reset(cluster):
     assert await amplitudes.list_amplitudes(topology) == []
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_record_disables_stop")
 @pytest.mark.parametrize(
     "key",
     [EPOCH_KEY, TIME_KEY, "fleet/head", "fleet/version/0000000001", get_header_key(1), get_plan_key(1)],
@@ -100,7 +99,6 @@ async def test_stop_works_while_a_record_needs_a_restore(cluster, key):
     assert (await cluster.store.get(key)).value == CORRUPT_VALUE
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_record_disables_stop")
 @run_on_cluster
 async def test_corrupt_heartbeat_of_a_failed_node_is_removed(cluster):
     await cluster.start_fleet()
@@ -115,7 +113,6 @@ async def start_cluster_with_lease(cluster):
     await cluster.crash_nodes()
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_incarnation_breaks_restore")
 @pytest.mark.parametrize("key", ["incarnation/a", "lease/1-0", "lease/0-a", EPOCH_KEY, TIME_KEY])
 @run_on_cluster
 async def test_backup_with_a_corrupt_record_is_restored(cluster, key, tmp_path):
@@ -131,7 +128,6 @@ async def test_backup_with_a_corrupt_record_is_restored(cluster, key, tmp_path):
     assert (await cluster.store.get_range("lock/")).entries == []
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_incarnation_breaks_restore")
 @pytest.mark.parametrize(
     "key",
     [

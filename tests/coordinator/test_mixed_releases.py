@@ -34,6 +34,7 @@ async def save_on_earlier_node(store, receiver, *new_verdicts):
     verdicts = {
         x[0]: x[:EARLIER_FIELD_COUNT] for x in (*record["verdicts"], *msgspec.to_builtins(new_verdicts))
     }
+    del record[""]  # The checksum is a later field too.
     record["verdicts"] = list(verdicts.values())
     await save_chunked(store, f"receiver/{receiver}", RAW_CODEC.encode(record))
     couplings = zlib.compress(RAW_CODEC.encode([x for x in verdicts.values() if x[2]]))

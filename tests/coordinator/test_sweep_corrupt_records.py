@@ -5,12 +5,13 @@ import asyncio
 import pytest
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.fleet.topology import Topology
+from vantra.planning.sweeps.review import build_sweep_plan
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.sweeps import SweepState
+from vantra.simulation.dry_run import estimate_sweep
 from vantra.simulation.virtual.runner import start_diagnosis
 from vantra.store.interface import Put
-
-pytestmark = pytest.mark.xfail(strict=True, reason="corrupt_archive_blocks_sweeps")
 
 
 async def corrupt_records(harness, *prefixes):
@@ -28,7 +29,7 @@ async def corrupt_records(harness, *prefixes):
 @pytest.mark.parametrize(
     "prefixes",
     [
-        ["history/map/", "sweep/cost", "incarnation/", "ledger/"],
+        ["history/map/", "incarnation/", "ledger/"],
         ["history/sweep/", "status/", "coupling/", "trace/"],
         ["receiver/"],
         ["verdicts/b/0", "verdicts/c/"],
@@ -65,6 +66,25 @@ def test_sweep_continues_after_the_damage(prefixes):
         await corrupt_records(harness, *prefixes)
         await harness.finish_sweep(sweep, 2 * DAY)
         await harness.assert_complete_map()
+
+
+@pytest.mark.xfail(strict=True, reason="corrupt_archive_blocks_sweeps")
+def test_sweep_with_corrupt_cost_progress_and_limits_ends_without_a_push():
+    harness = SweepHarness([build_loop(x) for x in "ab"])
+    topology = Topology(harness.scenario.fleet)
+    plan = build_sweep_plan(topology, estimate_sweep(topology))
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        sweep = await harness.call_service("sweeps.start_sweep", plan=plan)
+        await harness.call_service("sweeps.pause_sweep")
+        await asyncio.sleep(HOUR)
+        await harness.store.data.commit([], [Put(f"sweep/{x}/a", b"\x01") for x in ("effort", "absence")])
+        await corrupt_records(harness, "sweep/cost", "sweep/progress", "sweep/limits")
+        await harness.call_service("sweeps.resume_sweep")
+        await harness.assert_no_holds(HOUR)
+        await harness.finish_sweep(sweep, HOUR)
 
 
 def test_corrupt_ledger_entry_uses_up_the_daily_pushes():

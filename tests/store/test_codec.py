@@ -24,7 +24,6 @@ RECORDS = [
 ]
 
 
-@pytest.mark.xfail(strict=True, reason="bit_flip_lifts_amplitude_reduction")
 @pytest.mark.parametrize("record", RECORDS)
 def test_no_flipped_bit_changes_a_record(record):
     codec = Codec(type(record))

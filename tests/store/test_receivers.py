@@ -182,6 +182,18 @@ async def test_release_of_format_1_reads_all_verdicts_until_the_switch_and_then_
 async def test_record_whose_part_is_absent_is_refused():
     repository = await create_repository()
     await save_state(repository, build_state("b", [build_verdict(x, "b") for x in "ac"]))
-    await repository.store.commit([], [Delete("verdicts/b/1")])
+    revision = await repository.store.commit([], [Delete("verdicts/b/1")])
     with pytest.raises(StoredFormatError, match="verdicts of receiver 'b'"):
-        await repository.load_receiver("b")
+        await repository.load_map_states(["b"], revision=revision)
+
+
+@pytest.mark.parametrize(("key", "senders"), [("receiver/b", "acd"), ("verdicts/b/0", "ad")])
+async def test_save_replaces_a_corrupt_state_with_its_intact_verdicts(key, senders):
+    repository = await create_repository()
+    verdicts = [replace(build_verdict(x, "b"), coupled=x == "a") for x in "acd"]
+    await save_state(repository, build_state("b", verdicts))
+    await repository.store.commit([], [Put(key, b"\x01\xc1")])
+    await save_state(repository, (await repository.load_receiver("b")).state)
+    (state,) = await repository.load_map_states(["b"], revision=repository.store.revision)
+    assert list(state.verdicts) == [x for x in verdicts if x.sender in senders]
+    assert list((await repository.load_pair_codes(["b"]))[0]) == list(senders)

@@ -4,7 +4,6 @@ import asyncio
 import hashlib
 import logging
 import sys
-import zlib
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -41,14 +40,6 @@ class Revocation(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     min_generation: int = 0
     credential_ids: tuple[str, ...] = ()
-    checksum: int | None = None  # None in the records of release 0.3.0 and earlier.
-
-    def __post_init__(self) -> None:
-        if self.checksum not in (None, self.compute_checksum()):
-            raise ValueError(f"checksum={self.checksum} does not match the record")
-
-    def compute_checksum(self) -> int:
-        return zlib.crc32(msgspec.msgpack.encode([self.min_generation, self.credential_ids]))
 
     def is_revoked(self, principal: Principal) -> bool:
         return principal.generation < self.min_generation or principal.credential_id in self.credential_ids
@@ -162,7 +153,6 @@ class AccessControl:
                 new = Revocation(min_generation, old.credential_ids)
             else:
                 new = Revocation(old.min_generation, tuple(sorted({*old.credential_ids, credential_id})))
-            new = msgspec.structs.replace(new, checksum=new.compute_checksum())
             compare = Compare(key, entry.revision if entry else 0)
             if await self._store.commit([compare], [Put(key, _CODEC.encode(new)), audit_record]):
                 return

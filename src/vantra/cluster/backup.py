@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from vantra.api.signing_keys import SIGNING_KEY_PREFIX
+from vantra.cluster.backup_records import is_essential_key, verify_essential_records
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
@@ -54,7 +55,7 @@ async def write_backup(store: Store, path: Path) -> int:
         raise ClusterError(f"backup file {path} already exists")
     if not path.parent.is_dir():
         raise ClusterError(f"directory {path.parent} of the backup file does not exist")
-    key_count = 0
+    key_count, essential_puts = 0, list[Put]()
     # Level 0: the snapshot must be read before its revision is compacted, and compression is the bottleneck.
     with open_atomically(path) as file, gzip.GzipFile("", "wb", 0, file) as stream:
         await retry_read(partial(store.get_range, FORMAT_KEY))  # The pin is not retried.
@@ -69,12 +70,20 @@ async def write_backup(store: Store, path: Path) -> int:
                 frame = msgspec.msgpack.encode(pairs)
                 stream.write(len(frame).to_bytes(_LENGTH_BYTES) + frame)
                 key_count += len(pairs)
+                essential_puts += [Put(key, value) for key, value in pairs if is_essential_key(key)]
+        await verify_essential_records(essential_puts)
     return key_count
 
 
 def verify_backup(path: Path, name: Path | None = None) -> int:
     """Read the whole file and return its number of keys. Errors name `name` if the file is its copy."""
     return sum(map(len, _iterate_batches(path, name or path)))
+
+
+async def verify_backup_records(path: Path) -> None:
+    """Raise `ClusterError` if no node could use the backup. Earlier releases write such files."""
+    puts = (put for batch in _iterate_batches(path, path) for put in batch)
+    await verify_essential_records(x for x in puts if isinstance(x, Put) and is_essential_key(x.key))
 
 
 async def load_backup(

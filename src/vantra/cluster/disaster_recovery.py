@@ -10,7 +10,7 @@ from pathlib import Path
 
 from msgspec.structs import replace
 
-from vantra.cluster.backup import load_backup, verify_backup, write_backup
+from vantra.cluster.backup import load_backup, verify_backup, verify_backup_records, write_backup
 from vantra.cluster.children import create_member_process
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
@@ -88,6 +88,7 @@ async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: b
             )
         source_path = path if path.is_file() else _copy_stream(path, config.data_directory, resources)
         key_count = verify_backup(source_path, name=path)
+        await verify_backup_records(source_path)
         digest = compute_key_digest(config)
         # An earlier attempt's keys stay retired, except the current one if its replacement failed.
         retired_key_digests = set(read_staged_key_digests(config)) - {digest}

@@ -14,9 +14,10 @@ from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.views import FleetUpdate
+from vantra.store.codec import SkipCorruptRecord
 from vantra.store.fleets import FLEET_HEAD_KEY, HEAD_CODEC, FleetHead, FleetRecord, FleetRepository
 from vantra.store.interface import CompactedError, Compare, Store, StoreError
-from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.mirror import CORRUPT_RETRY_SECONDS, RETRY_SECONDS, follow_prefix
 
 ACTIVATION_TIMEOUT_SECONDS = 5.0
 
@@ -55,10 +56,12 @@ class FleetRegistry(Observable[[]]):
     async def run(self) -> None:
         while True:
             try:
-                async with aclosing(follow_prefix(self._store, FLEET_HEAD_KEY)) as updates:
-                    async for _ in updates:
-                        await self.load_current()
-                        self._is_loaded.set()
+                with SkipCorruptRecord(FLEET_HEAD_KEY):
+                    async with aclosing(follow_prefix(self._store, FLEET_HEAD_KEY)) as updates:
+                        async for _ in updates:
+                            await self.load_current()
+                            self._is_loaded.set()
+                await asyncio.sleep(CORRUPT_RETRY_SECONDS)
             except StoreError:
                 await asyncio.sleep(RETRY_SECONDS)
 

@@ -6,8 +6,9 @@ from contextlib import aclosing
 from vantra.coordinator.fleet_registry import FleetRegistry, FleetVersion
 from vantra.coordinator.tasks import Observable, RunBlocking, run_inline
 from vantra.experiment.round_index import RoundIndex
+from vantra.store.codec import SkipCorruptRecord
 from vantra.store.interface import Change, Compare, Store, StoreError
-from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.mirror import CORRUPT_RETRY_SECONDS, RETRY_SECONDS, follow_prefix
 from vantra.store.rounds import (
     HEADER_CODEC,
     ROUND_COUNTER_KEY,
@@ -56,8 +57,12 @@ class RoundFeed(Observable[[ActiveRound]]):
                 for change in update.changes:
                     while change.key != ROUND_COUNTER_KEY:
                         try:
-                            await self._apply_change(change)
-                            break
+                            with SkipCorruptRecord(change.key):
+                                await self._apply_change(change)
+                                break
+                            await asyncio.sleep(CORRUPT_RETRY_SECONDS)
+                            entry = await self._store.get(change.key)  # The round may have ended.
+                            change = Change(change.key, entry.value if entry else None, change.revision)
                         except StoreError:
                             await asyncio.sleep(RETRY_SECONDS)
                 self._revision = update.revision

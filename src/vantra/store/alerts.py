@@ -8,7 +8,7 @@ import msgspec
 from vantra.protocol.verdicts import Verdict
 from vantra.store.codec import Codec
 from vantra.store.interface import Compare, Delete, Put, Store
-from vantra.store.mirror import iterate_pages
+from vantra.store.mirror import decode_readable, iterate_pages
 
 ALERT_PREFIX = "alert/"
 
@@ -65,7 +65,9 @@ _CODEC = Codec(tuple[Alert, ...])
 
 async def load_alerts(store: Store) -> dict[Pair, tuple[Alert, ...]]:
     groups = [
-        _CODEC.decode(x.value) async for page in iterate_pages(store, ALERT_PREFIX) for x in page.entries
+        group
+        async for page in iterate_pages(store, ALERT_PREFIX)
+        for group in decode_readable(page.entries, _CODEC.decode).values()
     ]
     return {(group[0].identity.sender, group[0].identity.receiver): group for group in groups}
 

@@ -7,7 +7,8 @@ revision of the key's staging marker. The next save or deletion removes an aband
 
 import struct
 import zlib
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
+from contextlib import contextmanager
 from urllib.parse import quote
 
 from vantra.store.codec import StoredFormatError
@@ -26,6 +27,19 @@ def compress_value(value: bytes) -> bytes:
     """Small values are many, and fill etcd. For a large one, the time that it blocks its caller matters."""
     is_small = len(value) <= _MAX_SMALL_VALUE_BYTES
     return zlib.compress(value, zlib.Z_DEFAULT_COMPRESSION if is_small else zlib.Z_BEST_SPEED)
+
+
+def decompress_value(data: bytes) -> bytes:
+    with _translate_errors():
+        return zlib.decompress(data)
+
+
+@contextmanager
+def _translate_errors() -> Iterator[None]:
+    try:
+        yield
+    except (zlib.error, struct.error) as error:
+        raise StoredFormatError(f"a compressed value is corrupt: {error}") from error
 
 
 async def save_chunked(
@@ -56,7 +70,7 @@ async def save_compressed(
     marker_key = f"{prefix}staging"
     manifest, marker = await store.get_many([key, marker_key])
     old_generation = 0
-    if manifest and manifest.value.startswith(_CHUNKED_FORMAT):
+    if manifest and manifest.value.startswith(_CHUNKED_FORMAT) and len(manifest.value) == 1 + _MANIFEST.size:
         old_generation, _ = _MANIFEST.unpack(manifest.value[1:])
     abandoned = []
     if marker:
@@ -100,7 +114,10 @@ async def resolve_chunked(store: Store, key: str, manifest: bytes, revision: int
     Raises `CompactedError` if the value has since been replaced and `revision` is compacted.
     """
     decompressor = zlib.decompressobj()  # One chunk at a time, so that the event loop runs in between.
-    parts = [decompressor.decompress(chunk) async for chunk in _read_chunks(store, key, manifest, revision)]
+    with _translate_errors():
+        parts = [
+            decompressor.decompress(chunk) async for chunk in _read_chunks(store, key, manifest, revision)
+        ]
     if not decompressor.eof:
         raise StoredFormatError(f"the {len(parts)} chunks of key {key!r} are incomplete")
     return b"".join(parts)
@@ -125,12 +142,15 @@ async def _read_chunks(store: Store, key: str, manifest: bytes, revision: int) -
         return
     if not manifest.startswith(_CHUNKED_FORMAT):
         raise StoredFormatError(f"key {key!r} has the unknown manifest format {manifest[:1]!r}")
-    generation, chunk_count = _MANIFEST.unpack(manifest[1:])
+    with _translate_errors():
+        generation, chunk_count = _MANIFEST.unpack(manifest[1:])
     for index in range(chunk_count):
         chunk_key = f"{_get_chunk_prefix(key)}{generation}/{index}"
         # Chunks are immutable, so the current one is valid even if `revision` is compacted.
         chunk = await store.get(chunk_key) or await store.get(chunk_key, revision=revision)
         if chunk is None:
+            if (current := await store.get(key)) and current.value == manifest:
+                raise StoredFormatError(f"key {key!r} names the absent chunk {chunk_key!r}")
             raise CompactedError(f"chunk {chunk_key!r} does not exist at revision {revision}")
         yield chunk.value
 
@@ -140,7 +160,7 @@ def is_inline(manifest: bytes) -> bool:
 
 
 def decode_inline(manifest: bytes) -> bytes:
-    return zlib.decompress(manifest[1:])
+    return decompress_value(manifest[1:])
 
 
 def list_chunked_deletes(key: str) -> list[Delete]:

@@ -9,7 +9,6 @@ diagnosis/work/<sweep id>/     recordings, and the senders that are finished, un
 diagnosis/schedule             the `DiagnosisSchedule`
 """
 
-import zlib
 from collections.abc import AsyncIterator, Collection, Sequence
 from urllib.parse import quote
 
@@ -17,10 +16,16 @@ import msgspec
 
 from vantra.diagnosis.recordings import Recording
 from vantra.protocol.diagnoses import ChannelHarm, DiagnosisRecord, Operation, RemovedHarm
-from vantra.store.chunks import compress_value, list_chunked_deletes, load_chunked, save_chunked
-from vantra.store.codec import Codec
+from vantra.store.chunks import (
+    compress_value,
+    decompress_value,
+    list_chunked_deletes,
+    resolve_chunked,
+    save_chunked,
+)
+from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Put, Store
-from vantra.store.mirror import iterate_pages, load_prefix
+from vantra.store.mirror import decode_optional, decode_readable, iterate_pages, load_prefix, load_readable
 from vantra.store.receivers import VerdictOrderError
 
 SUMMARY_PREFIX = "diagnosis/summary/"
@@ -54,7 +59,17 @@ _SCHEDULE_CODEC = Codec(DiagnosisSchedule)
 
 
 def decode_summary(value: bytes) -> DiagnosisRecord:
-    return _DIAGNOSIS_CODEC.decode(zlib.decompress(value))
+    return _DIAGNOSIS_CODEC.decode(decompress_value(value))
+
+
+def verify_summary(value: bytes) -> bytes:
+    """Return `value`, or raise `StoredFormatError` if it is corrupt."""
+    decompress_value(value)
+    return value
+
+
+def _decode_recording(value: bytes) -> Recording:
+    return _RECORDING_CODEC.decode(decompress_value(value))
 
 
 def decode_removed_harms(value: bytes) -> list[RemovedHarm]:
@@ -81,16 +96,23 @@ class DiagnosisRepository:
         self._store = store
 
     async def load_diagnosis(self, sender: str) -> tuple[DiagnosisRecord | None, Compare]:
-        """Return the record, and a compare that is true until it changes."""
-        entry = await load_chunked(self._store, _RESULT_PREFIX + sender)
-        guard = Compare(_RESULT_PREFIX + sender, entry.revision if entry else 0)
-        return _DIAGNOSIS_CODEC.decode(entry.value) if entry else None, guard
+        """Return the record unless it is corrupt, and a compare that is true until it changes."""
+        key, record = _RESULT_PREFIX + sender, None
+        if entry := await self._store.get(key):
+            with SkipCorruptRecord(key):
+                record = _DIAGNOSIS_CODEC.decode(
+                    await resolve_chunked(self._store, key, entry.value, entry.revision)
+                )
+        return record, Compare(key, entry.revision if entry else 0)
 
     async def iterate_summaries(self) -> AsyncIterator[DiagnosisRecord]:
         """Yield one snapshot of all diagnoses, without their channels."""
         async for page in iterate_pages(self._store, SUMMARY_PREFIX, page_size=_PAGE_SIZE):
             for entry in page.entries:
-                yield decode_summary(entry.value)
+                if summary := decode_optional(entry, decode_summary):
+                    yield summary
+                elif record := (await self.load_diagnosis(entry.key.removeprefix(SUMMARY_PREFIX)))[0]:
+                    yield msgspec.structs.replace(record, channels=())
 
     async def finish_sender(
         self,
@@ -135,8 +157,10 @@ class DiagnosisRepository:
 
     async def load_finished_senders(self, sweep_id: int) -> dict[str, PairCounts]:
         prefix = _get_finished_prefix(sweep_id)
-        page = await load_prefix(self._store, prefix)
-        return {entry.key.removeprefix(prefix): _COUNTS_CODEC.decode(entry.value) for entry in page.entries}
+        return {
+            entry.key.removeprefix(prefix): decode_optional(entry, _COUNTS_CODEC.decode) or PairCounts(0, 0)
+            for entry in (await load_prefix(self._store, prefix)).entries
+        }
 
     async def save_recording(self, sweep_id: int, recording: Recording, round_guard: Compare) -> int | None:
         """The key has the experiment's token, so a repeated save never counts twice."""
@@ -145,8 +169,8 @@ class DiagnosisRepository:
         return await self._store.commit([round_guard, Compare(key, 0)], [put])
 
     async def load_recordings(self, sweep_id: int, sender: str) -> list[Recording]:
-        page = await load_prefix(self._store, _get_recording_prefix(sweep_id, sender))
-        return [_RECORDING_CODEC.decode(zlib.decompress(entry.value)) for entry in page.entries]
+        prefix = _get_recording_prefix(sweep_id, sender)
+        return list((await load_readable(self._store, prefix, _decode_recording)).values())
 
     async def delete_work(self, compares: Sequence[Compare]) -> None:
         if (await self._store.get_range(_WORK_PREFIX, limit=1)).entries:
@@ -155,12 +179,12 @@ class DiagnosisRepository:
     async def load_operation(self, sender: str) -> tuple[Operation | None, Compare]:
         entry = await self._store.get(_OPERATION_PREFIX + sender)
         guard = Compare(_OPERATION_PREFIX + sender, entry.revision if entry else 0)
-        return _OPERATION_CODEC.decode(entry.value) if entry else None, guard
+        return decode_optional(entry, _OPERATION_CODEC.decode), guard
 
     async def iterate_operations(self) -> AsyncIterator[Operation]:
         async for page in iterate_pages(self._store, _OPERATION_PREFIX, page_size=_PAGE_SIZE):
-            for entry in page.entries:
-                yield _OPERATION_CODEC.decode(entry.value)
+            for operation in decode_readable(page.entries, _OPERATION_CODEC.decode).values():
+                yield operation
 
     async def save_operation(
         self,
@@ -183,18 +207,18 @@ class DiagnosisRepository:
         """Return those of `sender`, or of all senders."""
         if sender is not None:
             entry = await self._store.get(REMOVED_PREFIX + sender)
-            return decode_removed_harms(entry.value) if entry else []
-        page = await load_prefix(self._store, REMOVED_PREFIX)
-        return [harm for entry in page.entries for harm in decode_removed_harms(entry.value)]
+            return decode_optional(entry, decode_removed_harms) or []
+        groups = await load_readable(self._store, REMOVED_PREFIX, decode_removed_harms)
+        return [harm for group in groups.values() for harm in group]
 
     async def load_drifted_harms(self) -> list[ChannelHarm]:
-        page = await load_prefix(self._store, _DRIFT_PREFIX)
-        return [harm for entry in page.entries for harm in _DRIFT_CODEC.decode(entry.value)]
+        groups = await load_readable(self._store, _DRIFT_PREFIX, _DRIFT_CODEC.decode)
+        return [harm for group in groups.values() for harm in group]
 
     async def load_schedule(self) -> tuple[DiagnosisSchedule, Compare]:
         entry = await self._store.get(_SCHEDULE_KEY)
         guard = Compare(_SCHEDULE_KEY, entry.revision if entry else 0)
-        return _SCHEDULE_CODEC.decode(entry.value) if entry else DiagnosisSchedule(), guard
+        return decode_optional(entry, _SCHEDULE_CODEC.decode) or DiagnosisSchedule(), guard
 
     async def save_schedule(
         self, schedule: DiagnosisSchedule, compares: Sequence[Compare], operations: Sequence[Put] = ()

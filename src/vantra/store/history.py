@@ -13,9 +13,9 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import Verdict
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
-from vantra.store.codec import Codec
+from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Put, Store
-from vantra.store.mirror import load_prefix
+from vantra.store.mirror import decode_readable, load_prefix, load_readable
 
 RETAINED_FULL_SWEEPS = 52
 RETAINED_OTHER_SWEEPS = 8
@@ -100,8 +100,8 @@ class HistoryRepository:
         self._store = store
 
     async def list_records(self) -> list[HistoryRecord]:
-        page = await load_prefix(self._store, _RECORD_PREFIX)
-        return [_RECORD_CODEC.decode(entry.value) for entry in page.entries]
+        """A sweep whose record is corrupt is left out."""
+        return list((await load_readable(self._store, _RECORD_PREFIX, _RECORD_CODEC.decode)).values())
 
     async def load_record(self, sweep_id: int) -> tuple[HistoryRecord, int]:
         """Return the sweep's record, and the revision at which it finished."""
@@ -121,8 +121,12 @@ class HistoryRepository:
         pairs: dict[tuple[str, str], int] = {}
         records = await self.list_records()
         for record in reversed(records):
+            own_ids, covers_earlier_maps = repeat(record.sweep.id), True
             for shard_index in range(record.shard_count):
-                shard, own_ids = await self.load_shard(record.sweep.id, shard_index), repeat(record.sweep.id)
+                shard = ArchivedMap([], [])  # The earlier maps stand in for a corrupt shard.
+                with SkipCorruptRecord(_get_shard_key(record.sweep.id, shard_index)):
+                    shard = await self.load_shard(record.sweep.id, shard_index)
+                covers_earlier_maps &= shard.unmeasured_pairs is not None
                 entries = [
                     (verdict.sender, verdict.receiver, sweep_id)
                     for verdict, sweep_id in (
@@ -133,7 +137,7 @@ class HistoryRepository:
                 for sender, receiver, sweep_id in (*entries, *(shard.unmeasured_pairs or ())):
                     if sweep_id >= records[0].sweep.id:
                         pairs[sender, receiver] = max(sweep_id, pairs.get((sender, receiver), 0))
-            if shard.unmeasured_pairs is not None:  # The map covers all earlier ones.
+            if covers_earlier_maps:
                 break
         return pairs
 
@@ -149,8 +153,13 @@ class HistoryRepository:
 
     async def delete_expired_sweeps(self, fence: Compare) -> list[HistoryRecord]:
         """Apply retention, and return the remaining records."""
-        records = await self.list_records()
+        entries = (await load_prefix(self._store, _RECORD_PREFIX)).entries
+        records = list(decode_readable(entries, _RECORD_CODEC.decode).values())
         expired = select_expired_sweeps(records)
+        # A corrupt record goes with the first later one, because another member's copy may be intact.
+        stored_ids = {int(entry.key.removeprefix(_RECORD_PREFIX)) for entry in entries}
+        last_expired_id = max(expired, default=0)
+        expired += sorted(x for x in stored_ids - {r.sweep.id for r in records} if x < last_expired_id)
         for sweep_id in expired:
             deletes = [Delete(_get_record_key(sweep_id))]
             # An interrupted save for a larger fleet may have left more shards than the record counts.

@@ -2,19 +2,20 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterable
 from contextlib import aclosing
 from typing import Generic, TypeVar
 
 import msgspec
 
-from vantra.store.codec import StoredFormatError
-from vantra.store.interface import Change, CompactedError, Page, Store, StoreError
+from vantra.store.codec import SkipCorruptRecord, StoredFormatError
+from vantra.store.interface import Change, CompactedError, Entry, Page, Store, StoreError
 
 logger = logging.getLogger(__name__)
 
 PAGE_SIZE = 2000
 RETRY_SECONDS = 0.2
+CORRUPT_RETRY_SECONDS = 10.0  # The next read may reach a member with an intact copy.
 
 Value = TypeVar("Value")
 
@@ -41,6 +42,26 @@ async def load_prefix(store: Store, prefix: str, *, page_size: int = PAGE_SIZE, 
     """Read one snapshot of `prefix`, with at most `page_size` keys per request."""
     pages = [page async for page in iterate_pages(store, prefix, page_size=page_size, revision=revision)]
     return Page([entry for page in pages for entry in page.entries], pages[0].revision, False)
+
+
+def decode_readable(entries: Iterable[Entry | None], decode: Callable[[bytes], Value]) -> dict[str, Value]:
+    """Return the decoded values by key. A corrupt one is logged and left out."""
+    values = {}
+    for entry in filter(None, entries):
+        with SkipCorruptRecord(entry.key):
+            values[entry.key] = decode(entry.value)
+    return values
+
+
+def decode_optional(entry: Entry | None, decode: Callable[[bytes], Value]) -> Value | None:
+    """Return None if `entry` is absent or corrupt."""
+    return next(iter(decode_readable([entry], decode).values()), None)
+
+
+async def load_readable(store: Store, prefix: str, decode: Callable[[bytes], Value]) -> dict[str, Value]:
+    """Like `decode_readable` for one snapshot of `prefix`, by the key without `prefix`."""
+    values = decode_readable((await load_prefix(store, prefix)).entries, decode)
+    return {key.removeprefix(prefix): value for key, value in values.items()}
 
 
 async def follow_prefix(

@@ -5,8 +5,6 @@ reads it as a state with budgets and no channel, and drops the root when it save
 In format 2 the verdicts move to `verdict_parts`.
 """
 
-import zlib
-
 import msgspec
 from msgspec.structs import asdict, replace
 
@@ -17,7 +15,7 @@ from vantra.detection.durable import (
     recover_evidence,
 )
 from vantra.protocol.verdicts import ReceiverState
-from vantra.store.chunks import compress_value
+from vantra.store.chunks import compress_value, decompress_value
 from vantra.store.codec import Codec
 from vantra.store.items import Bundle, build_bundle
 from vantra.store.verdict_parts import EMPTY_PARTS, VerdictParts, decode_record, encode_parts, encode_record
@@ -37,6 +35,7 @@ class EncodedState(msgspec.Struct, frozen=True, array_like=True):
     bundle: Bundle | None  # None if the state has no evidence, or if that is lost.
     verdict_parts: VerdictParts = EMPTY_PARTS
     has_current_format: bool = False  # Of the store.
+    is_recovered: bool = False  # A stored value is corrupt, so the next save writes all of them.
 
 
 ABSENT_STATE = EncodedState(b"", None)
@@ -68,7 +67,7 @@ def encode_state(state: ReceiverState, old: EncodedState = ABSENT_STATE) -> Enco
 
 def decode_state(encoded: EncodedState) -> ReceiverState:
     """Without the bundle that the record names, return a state whose open tests start again."""
-    data, bundle = zlib.decompress(encoded.compressed_record), encoded.bundle
+    data, bundle = decompress_value(encoded.compressed_record), encoded.bundle
     record = decode_record(_RECORD_CODEC, data, encoded.verdict_parts)
     state = ReceiverState(**{name: getattr(record, name) for name in ReceiverState.__struct_fields__})
     if bundle and bundle.root == record.evidence_root:

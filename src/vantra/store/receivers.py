@@ -8,8 +8,8 @@ The evidence is a bundle of items outside etcd. It is written before the compare
 """
 
 import asyncio
-import zlib
 from collections.abc import Sequence
+from contextlib import suppress
 
 import msgspec
 from msgspec.structs import replace
@@ -18,12 +18,13 @@ from vantra.protocol.verdicts import EvidenceTrace, ReceiverDemand, ReceiverStat
 from vantra.store.chunks import (
     CHUNK_BYTES,
     compress_value,
+    decompress_value,
     inline_chunks,
     resolve_chunked,
     resolve_compressed,
     save_compressed,
 )
-from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
 from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
@@ -35,8 +36,10 @@ from vantra.store.interface import (
     Store,
 )
 from vantra.store.items import Bundle, BundleName, BundleStore, BundleWrite
-from vantra.store.map_states import decode_map_state
+from vantra.store.map_states import decode_map_state, decode_partial_state
+from vantra.store.mirror import decode_optional, decode_readable
 from vantra.store.pair_codes import compute_pair_codes
+from vantra.store.receiver_recovery import recover_state
 from vantra.store.receiver_states import (
     ABSENT_STATE,
     EncodedState,
@@ -45,7 +48,7 @@ from vantra.store.receiver_states import (
     get_root_key,
 )
 from vantra.store.undo_log import KeyGroup, SnapshotReader
-from vantra.store.verdict_parts import EMPTY_PARTS, PART_COUNT, VerdictParts
+from vantra.store.verdict_parts import EMPTY_PARTS, PART_COUNT, VerdictParts, decode_part, verify_record
 
 RECEIVER_PREFIX = "receiver/"
 VERDICTS_PREFIX = "verdicts/"
@@ -111,15 +114,16 @@ class ReceiverWrite(msgspec.Struct, frozen=True, array_like=True):
 
 
 def decode_couplings(value: bytes) -> list[Verdict]:
-    return _COUPLINGS_CODEC.decode(zlib.decompress(value))
+    return _COUPLINGS_CODEC.decode(decompress_value(value))
 
 
 def decode_demand(value: bytes) -> ReceiverDemand:
     """Format 2 compresses a demand."""
-    try:
-        return DEMAND_CODEC.decode(zlib.decompress(value) if value.startswith(_ZLIB_HEADER) else value)
-    except zlib.error as error:
-        raise StoredFormatError(f"a stored demand is corrupt: {error}") from error
+    return DEMAND_CODEC.decode(decompress_value(value) if value.startswith(_ZLIB_HEADER) else value)
+
+
+def _decode_codes(value: bytes) -> dict[str, int]:
+    return _CODES_CODEC.decode(decompress_value(value))
 
 
 def check_verdict_order(old_verdicts: Sequence[Verdict], new_verdicts: Sequence[Verdict]) -> None:
@@ -150,12 +154,12 @@ def prepare_write(
     trace_records: dict[str, bytes | None] = {
         _get_trace_key(receiver, trace.sender): compress_value(_TRACE_CODEC.encode(trace)) for trace in traces
     }
-    has_new_verdicts = old_verdicts != state.verdicts
+    has_new_verdicts = old.is_recovered or old_verdicts != state.verdicts
     if has_new_verdicts:
         check_verdict_order(old_verdicts, state.verdicts)
         couplings = {verdict.sender: verdict for verdict in state.verdicts if verdict.coupled}
         old_couplings = {verdict.sender: verdict for verdict in old_verdicts if verdict.coupled}
-        if couplings != old_couplings:
+        if old.is_recovered or couplings != old_couplings:
             value = _COUPLINGS_CODEC.encode(list(couplings.values()))
             records[COUPLING_PREFIX + receiver] = compress_value(value) if couplings else None
             records[COUPLING_HEAD_KEY] = b""
@@ -172,7 +176,7 @@ def prepare_write(
     for key, part, old_part in zip(
         _list_part_keys(receiver), encoded.verdict_parts, old.verdict_parts, strict=True
     ):
-        if part != old_part:
+        if old.is_recovered or part != old_part:
             records[key] = part or None
     records[get_root_key(receiver)] = encoded.bundle.root if encoded.bundle else b""
     if encoded.bundle and old.bundle:
@@ -244,9 +248,16 @@ class ReceiverRepository:
         ]
 
     async def load_map_states(self, receiver_ids: Sequence[str], *, revision: int = 0) -> list[ReceiverState]:
-        """Return the states that exist, without their evidence."""
+        """Return the states that exist, without their evidence.
+
+        A snapshot must be complete, so with `revision` a corrupt state raises `StoredFormatError`.
+        The current state is what remains of it, which the next save writes.
+        """
         entries = await self.load_map_entries(receiver_ids, revision=revision)
-        return [await self.resolve_state(entry, revision or entry.record.revision) for entry in entries]
+        return [
+            await (self.resolve_state(entry, revision) if revision else self._resolve_current_state(entry))
+            for entry in entries
+        ]
 
     async def resolve_state(self, entry: MapEntry, revision: int) -> ReceiverState:
         """Decode an entry that was read at `revision`, without its evidence."""
@@ -259,11 +270,20 @@ class ReceiverRepository:
         """Return, for each receiver, the codes of `vantra.store.pair_codes` by sender."""
         keys = [_STATUS_PREFIX + receiver for receiver in receiver_ids]
         entries = map((await self._reader.read_groups([[key] for key in keys], revision)).get, keys)
-        return [_CODES_CODEC.decode(zlib.decompress(entry.value)) if entry else {} for entry in entries]
+        return [
+            await self._resolve_codes(receiver, entry, revision) if entry else {}
+            for receiver, entry in zip(receiver_ids, entries, strict=True)
+        ]
+
+    async def resolve_couplings(self, receiver: str, value: bytes) -> list[Verdict]:
+        """Decode the receiver's row of `COUPLING_PREFIX`. Its current state stands in for a corrupt row."""
+        with SkipCorruptRecord(COUPLING_PREFIX + receiver):
+            return decode_couplings(value)
+        return [x for state in await self.load_map_states([receiver]) for x in state.verdicts if x.coupled]
 
     async def load_trace(self, verdict: Verdict, *, revision: int = 0) -> EvidenceTrace | None:
         entry = await self.store.get(_get_trace_key(verdict.receiver, verdict.sender), revision=revision)
-        trace = _TRACE_CODEC.decode(zlib.decompress(entry.value)) if entry else None
+        trace = decode_optional(entry, lambda value: _TRACE_CODEC.decode(decompress_value(value)))
         return trace if trace and trace.token in verdict.tokens else None
 
     async def write_demand_barrier(self, fence: Compare) -> int | None:
@@ -319,9 +339,48 @@ class ReceiverRepository:
         self, entry: MapEntry, base: SaveBase, has_current_format: bool
     ) -> EncodedReceiver:
         revision = entry.record.revision
-        record = await resolve_compressed(self.store, entry.record.key, entry.record.value, revision)
-        state = EncodedState(record, base.bundle, entry.verdict_parts, has_current_format)
-        return EncodedReceiver(state, revision, base)
+        with SkipCorruptRecord(entry.record.key):
+            record = await resolve_compressed(self.store, entry.record.key, entry.record.value, revision)
+            verify_record(decompress_value(record), entry.verdict_parts)
+            state = EncodedState(record, base.bundle, entry.verdict_parts, has_current_format)
+            return EncodedReceiver(state, revision, base)
+        absent = replace(ABSENT_STATE, has_current_format=has_current_format)
+        state = encode_state(await self._recover_state(entry), absent)
+        return EncodedReceiver(replace(state, is_recovered=True), revision, base)
+
+    async def _resolve_current_state(self, entry: MapEntry) -> ReceiverState:
+        with SkipCorruptRecord(entry.record.key):
+            return await self.resolve_state(entry, entry.record.revision)
+        return await self._recover_state(entry)
+
+    async def _resolve_codes(self, receiver: str, entry: Entry, revision: int) -> dict[str, int]:
+        with SkipCorruptRecord(entry.key):
+            return _decode_codes(entry.value)
+        states = await self.load_map_states([receiver], revision=revision)
+        return compute_pair_codes(states[0]) if states else {}
+
+    async def _recover_state(self, entry: MapEntry) -> ReceiverState:
+        """Return what the intact values show, for an `entry` whose record or verdict part is corrupt."""
+        key, revision = entry.record.key, entry.record.revision
+        receiver = key.removeprefix(RECEIVER_PREFIX)
+        couplings, codes, demand = await self.store.get_many(
+            [prefix + receiver for prefix in (COUPLING_PREFIX, _STATUS_PREFIX, DEMAND_PREFIX)]
+        )
+        keys = _list_part_keys(receiver)
+        parts = [Entry(*x, revision) for x in zip(keys, entry.verdict_parts, strict=True)]
+        verdicts = decode_optional(couplings, decode_couplings) or []
+        verdicts += [x for part in decode_readable(parts, decode_part).values() for x in part]
+        version = 0
+        with suppress(StoredFormatError):
+            old = decode_partial_state(await resolve_chunked(self.store, key, entry.record.value, revision))
+            verdicts, version = [*old.verdicts, *verdicts], old.version
+        state = recover_state(
+            receiver,
+            verdicts,
+            decode_optional(codes, _decode_codes) or {},
+            decode_optional(demand, decode_demand),
+        )
+        return replace(state, version=max(version, state.version))
 
     async def _load_base(self, root: Entry | None) -> SaveBase:
         if root is None:

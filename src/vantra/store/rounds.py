@@ -1,16 +1,17 @@
 """Saved rounds, and the ledger of what finished rounds used."""
 
 import asyncio
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Sequence
+from contextlib import nullcontext
 
 import msgspec
 
 from vantra.planning.sweeps.ledger import RoundUsage
 from vantra.protocol.rounds import Experiment, Hold, RoundPlan
 from vantra.store.chunks import list_chunked_deletes, load_chunked, resolve_chunked, save_chunked
-from vantra.store.codec import Codec, Record
+from vantra.store.codec import Codec, Record, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
-from vantra.store.mirror import iterate_pages
+from vantra.store.mirror import iterate_pages, load_prefix
 
 ROUND_PREFIX = "round/"
 ROUND_COUNTER_KEY = f"{ROUND_PREFIX}counter"
@@ -130,13 +131,33 @@ class RoundRepository:
         entry = await load_chunked(self._store, _get_usage_key(round_id))
         return _USAGE_CODEC.decode(entry.value) if entry else None
 
-    async def iterate_usage(self) -> AsyncIterator[RoundUsage]:
-        """Yield the ledger in the order of round ids."""
+    async def iterate_usage(
+        self, build_fallback: Callable[[int], Awaitable[RoundUsage]] | None = None
+    ) -> AsyncIterator[RoundUsage]:
+        """Yield the ledger in the order of round ids, with `build_fallback(round_id)` for a corrupt entry."""
         async for page in iterate_pages(self._store, _LEDGER_PREFIX, page_size=_LEDGER_PAGE_SIZE):
             for entry in page.entries:
-                yield _USAGE_CODEC.decode(
-                    await resolve_chunked(self._store, entry.key, entry.value, page.revision)
-                )
+                usage = None
+                with SkipCorruptRecord(entry.key) if build_fallback else nullcontext():
+                    usage = _USAGE_CODEC.decode(
+                        await resolve_chunked(self._store, entry.key, entry.value, page.revision)
+                    )
+                if usage:
+                    yield usage
+                elif build_fallback:
+                    yield await build_fallback(int(entry.key.removeprefix(_LEDGER_PREFIX)))
+
+    async def verify_rounds(self) -> set[int]:
+        """Decode the counter and the unfinished rounds, and return the fleet versions that these need."""
+        versions = set()
+        for entry in (await load_prefix(self._store, ROUND_PREFIX)).entries:
+            if entry.key == ROUND_COUNTER_KEY:
+                _COUNTER_CODEC.decode(entry.value)
+                continue
+            versions.add(HEADER_CODEC.decode(entry.value).fleet_version)
+            if plan := await self.load_plan(int(entry.key.removeprefix(ROUND_PREFIX))):
+                PLAN_CODEC.decode(plan.value)
+        return versions
 
     async def delete_usage(self, round_id: int, fence: Compare) -> int | None:
         return await self._store.commit([fence], list_chunked_deletes(_get_usage_key(round_id)))

@@ -13,7 +13,7 @@ from typing import TypeVar
 from msgspec.structs import replace
 
 from vantra.protocol.verdicts import ReceiverState, Verdict
-from vantra.store.chunks import CHUNK_BYTES, compress_value
+from vantra.store.chunks import CHUNK_BYTES, compress_value, decompress_value
 from vantra.store.codec import Codec, StoredFormatError
 
 PART_COUNT = 2  # More parts compress worse, and every read requests all of them.
@@ -37,7 +37,7 @@ def encode_parts(state: ReceiverState, old_parts: VerdictParts) -> VerdictParts:
     if [verdict.sender for verdict in state.verdicts] != sorted(remaining):
         return EMPTY_PARTS
     capacity = math.ceil(len({*remaining, *state.open_senders, *state.undecided}) / PART_COUNT)
-    old_groups = list(map(_decode_part, old_parts))
+    old_groups = list(map(decode_part, old_parts))
     groups = [[remaining.pop(x.sender) for x in group if x.sender in remaining] for group in old_groups]
     for verdict in remaining.values():
         next(group for group in groups if len(group) < capacity).append(verdict)
@@ -59,14 +59,27 @@ def decode_record(codec: Codec[State], data: bytes, parts: VerdictParts) -> Stat
     """`data` and `parts` must be of one revision."""
     if not data.startswith(_RECORD_VERSION):
         state = codec.decode(data)
-        copies = [verdict for part in parts for verdict in _decode_part(part)]
+        copies = [verdict for part in parts for verdict in decode_part(part)]
         return replace(state, verdicts=tuple(restore_fields(state.verdicts, copies))) if copies else state
     header = _build_header(parts)
     state = codec.decode(data[len(header) :])
     if not data.startswith(header):
         raise StoredFormatError(f"the verdicts of receiver {state.receiver!r} are absent or corrupt")
-    verdicts = [verdict for part in parts for verdict in _decode_part(part)]
+    verdicts = [verdict for part in parts for verdict in decode_part(part)]
     return replace(state, verdicts=tuple(sorted(verdicts, key=attrgetter("sender"))))
+
+
+def verify_record(data: bytes, parts: VerdictParts) -> None:
+    """Raise `StoredFormatError` unless `parts` are intact. It decodes no verdict."""
+    if not data.startswith(_RECORD_VERSION):
+        for part in filter(None, parts):
+            decompress_value(part)
+    elif not data.startswith(_build_header(parts)):
+        raise StoredFormatError("the verdicts of a receiver are absent or corrupt")
+
+
+def decode_without_parts(codec: Codec[State], data: bytes) -> State:
+    return codec.decode(data[len(_build_header(EMPTY_PARTS)) :] if data.startswith(_RECORD_VERSION) else data)
 
 
 def restore_fields(verdicts: Iterable[Verdict], copies: Iterable[Verdict]) -> list[Verdict]:
@@ -83,5 +96,5 @@ def _encode_part(verdicts: list[Verdict]) -> bytes:
     return compress_value(_PART_CODEC.encode(verdicts)) if verdicts else b""
 
 
-def _decode_part(part: bytes) -> list[Verdict]:
-    return _PART_CODEC.decode(zlib.decompress(part)) if part else []
+def decode_part(part: bytes) -> list[Verdict]:
+    return _PART_CODEC.decode(decompress_value(part)) if part else []

@@ -22,6 +22,7 @@ from vantra.store.diagnoses import (
     DiagnosisRepository,
     decode_removed_harms,
     decode_summary,
+    verify_summary,
 )
 from vantra.store.interface import Compare, Store, StoreError, StoreUnavailableError
 from vantra.store.mirror import Mirror
@@ -50,7 +51,7 @@ class AlertTracker:
         self._rows: Mapping[str, Mapping[str, Verdict]] = {}
         self._drifted_pairs: set[Pair] = set()
         self._removed_harms = Mirror(store, REMOVED_PREFIX, decode_removed_harms, self._note_removal_change)
-        self._summaries = Mirror(store, SUMMARY_PREFIX, bytes, self._note_diagnosis_change)
+        self._summaries = Mirror(store, SUMMARY_PREFIX, verify_summary, self._note_diagnosis_change)
         self._changed_pairs: set[Pair] = set()  # Their removed harms may have changed since the last update.
         # The destinations that have accepted an alert, by identity and `resolved_at`, until that is saved.
         self._deliveries: dict[tuple[AlertIdentity, float | None], set[int]] = {}

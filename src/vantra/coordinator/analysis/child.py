@@ -27,6 +27,7 @@ from vantra.fleet.sharing import share_equal_values
 from vantra.fleet.topology import Topology
 from vantra.protocol.records import Lease, Observation, VoidReason
 from vantra.protocol.rounds import RoundPlan
+from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receiver_states import EncodedState, decode_state
 from vantra.store.receivers import ReceiverWrite, prepare_write
 
@@ -66,7 +67,9 @@ def analyze_stored_hold(
 ) -> EncodedAnalysis:
     """Like `analyze_hold`, from and to the stored form, so that the event loop handles only bytes."""
     state = decode_state(encoded)
-    analysis = analyze_hold(state, observation, context)
+    analysis = analyze_hold(
+        restart_recovered_pairs(context.round_index.topology, state), observation, context
+    )
     if analysis.state == state:
         return EncodedAnalysis(None, {}, 0)
     write = prepare_write(state, analysis.state, analysis.demand, analysis.traces, encoded)

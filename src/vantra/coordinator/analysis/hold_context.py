@@ -28,6 +28,7 @@ from vantra.store.leases import (
     LeaseRecord,
     LeaseRepository,
 )
+from vantra.store.mirror import decode_optional
 
 HOLD_PREFIX = "hold/"
 # A push that did not go as planned is reported to analyses for this long after its proof of neutral.
@@ -186,8 +187,8 @@ class HoldContextReader:
         if loop_ids:
             entries = await self._store.get_many([self._format_hold_key(loop_id) for loop_id in loop_ids])
             for loop_id, entry in zip(loop_ids, entries, strict=True):
-                if entry:
-                    self._reported_holds[loop_id] = _INTERVAL_CODEC.decode(entry.value)
+                if interval := decode_optional(entry, _INTERVAL_CODEC.decode):
+                    self._reported_holds[loop_id] = interval
         return [loop_id for loop_id in loop_ids if loop_id not in self._reported_holds]
 
     async def _read_other_leases(self, observation: Observation) -> list[Lease]:

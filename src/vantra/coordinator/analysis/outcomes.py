@@ -9,7 +9,7 @@ from vantra.protocol.records import LeaseState, VoidReason
 from vantra.store.codec import Codec
 from vantra.store.interface import Put, Store
 from vantra.store.leases import LeaseRepository
-from vantra.store.mirror import load_prefix
+from vantra.store.mirror import load_readable
 
 REPORT_PREFIX = "report/"
 
@@ -45,8 +45,7 @@ class Outcomes:
 
     async def read_outcome(self, round_index: RoundIndex) -> RoundOutcome:
         prefix = f"{REPORT_PREFIX}{round_index.plan.id}-"
-        page = await load_prefix(self._store, prefix)
-        reports = {entry.key.removeprefix(prefix): _CODEC.decode(entry.value) for entry in page.entries}
+        reports = await load_readable(self._store, prefix, _CODEC.decode)
         experiment_voids = dict.fromkeys(round_index.experiments, VoidReason.NOT_STARTED)
         pulse_counts: Counter[str] = Counter()
         for lease in await LeaseRepository(self._store).list_round_leases(round_index.plan.id):

@@ -21,7 +21,7 @@ from vantra.protocol.diagnoses import DiagnosisRecord
 from vantra.protocol.messages import Recommendation
 from vantra.protocol.records import TrialLog
 from vantra.protocol.verdicts import Verdict
-from vantra.store.diagnoses import SUMMARY_PREFIX, DiagnosisRepository, decode_summary
+from vantra.store.diagnoses import SUMMARY_PREFIX, DiagnosisRepository, decode_summary, verify_summary
 from vantra.store.interface import Store
 from vantra.store.mirror import RETRY_SECONDS, Mirror
 
@@ -42,7 +42,9 @@ class Recommendations:
         self._snapshots = snapshots
         self._clock = clock
         self._tasks = tasks
-        self._summaries = Mirror(store, SUMMARY_PREFIX, bytes, lambda x, *_: self._restart_delivery(x))
+        self._summaries = Mirror(
+            store, SUMMARY_PREFIX, verify_summary, lambda x, *_: self._restart_delivery(x)
+        )
         self._sessions: dict[str, list[Send]] = {}  # A loop has several during a reconnection or a conflict.
         self._deliveries: dict[str, asyncio.Task[None]] = {}
 

@@ -24,7 +24,7 @@ from vantra.store.history import (
     list_shard_receivers,
 )
 from vantra.store.interface import Entry, Store, StoreError, StoreUnavailableError
-from vantra.store.mirror import RETRY_SECONDS, iterate_pages, load_prefix
+from vantra.store.mirror import RETRY_SECONDS, iterate_pages, load_readable
 from vantra.store.pair_codes import NOT_MEASURED_CODE
 from vantra.store.receivers import (
     COUPLING_COPY_PREFIX,
@@ -120,8 +120,12 @@ class MapSnapshots:
                 async for changes in self._store.watch(COUPLING_PREFIX, await self._load_index()):
                     for change in changes:
                         if change.key != COUPLING_HEAD_KEY:
-                            couplings = decode_couplings(change.value) if change.value else []
                             receiver = change.key.removeprefix(COUPLING_PREFIX)
+                            couplings = (
+                                await self._receivers.resolve_couplings(receiver, change.value)
+                                if change.value
+                                else []
+                            )
                             previous = CouplingView(self._index, self._index.revision).get_row(receiver)
                             couplings = restore_fields(couplings, previous.values())
                             self._index.replace_row(receiver, couplings, change.revision)
@@ -220,9 +224,10 @@ class MapSnapshots:
                 if entry.key == COUPLING_HEAD_KEY:
                     head_revision = entry.revision
                 else:
-                    couplings += decode_couplings(entry.value)
-        copies = (await load_prefix(self._store, COUPLING_COPY_PREFIX)).entries
-        couplings = restore_fields(couplings, [x for entry in copies for x in decode_couplings(entry.value)])
+                    receiver = entry.key.removeprefix(COUPLING_PREFIX)
+                    couplings += await self._receivers.resolve_couplings(receiver, entry.value)
+        copies = await load_readable(self._store, COUPLING_COPY_PREFIX, decode_couplings)
+        couplings = restore_fields(couplings, [x for row in copies.values() for x in row])
         self._index = await self._run_blocking(CouplingIndex, couplings, head_revision)
         self._notify_readers()
         return revision

@@ -21,9 +21,9 @@ from vantra.coordinator.membership.wall_clock_vote import WallClockVote
 from vantra.coordinator.tasks import Observable
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.leasing.tokens import Epoch, create_epoch
-from vantra.store.codec import Codec
+from vantra.store.codec import Codec, Record, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Put, Store, StoreError, StoreFullError
-from vantra.store.mirror import Mirror
+from vantra.store.mirror import Mirror, decode_optional
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +67,13 @@ EPOCH_CODEC = Codec(Epoch)
 _HEARTBEAT_CODEC = Codec(Heartbeat)
 
 
+def _decode_state(key: str, value: bytes, codec: Codec[Record]) -> Record | None:
+    """Return None if `value` is corrupt. The node then never becomes ready, but accepts emergency stops."""
+    with SkipCorruptRecord(key):
+        return codec.decode(value)
+    return None
+
+
 class Election(Observable[[]]):
     """Listeners are called when the epoch, the timeline, synchronization or store access changes."""
 
@@ -106,6 +113,7 @@ class Election(Observable[[]]):
         self._receipts: dict[str, tuple[float, float]] = {}
         self._missed_counts: dict[str, int] = {}
         self._heartbeats: dict[str, Heartbeat] = {}  # By node, during a term.
+        self._corrupt_nodes: set[str] = set()  # Those whose last heartbeat is corrupt.
 
     @property
     def can_publish(self) -> bool:
@@ -152,7 +160,7 @@ class Election(Observable[[]]):
         logger.info("Node %s is the leader", self.node)
         async with asyncio.TaskGroup() as group:
             heartbeats = Mirror(self._store, NODE_PREFIX, _HEARTBEAT_CODEC.decode, self._record_heartbeat)
-            self._heartbeats = heartbeats.values
+            self._heartbeats, self._corrupt_nodes = heartbeats.values, heartbeats.corrupt_names
             group.create_task(heartbeats.run())
             await heartbeats.wait_until_loaded()
             self._receipts.clear()  # The loaded heartbeats are old, so their bounds would be loose.
@@ -171,7 +179,10 @@ class Election(Observable[[]]):
             retry_at = event_loop.time() + self._timing.retry_seconds
             # A node that knows the service time goes first, so that the timeline continues.
             limit = self._timing.failure_heartbeat_count + (0 if self._clock.is_synchronized else 2)
-            is_vacant = not self.record or not self.record.leader or self._silent_heartbeat_count >= limit
+            if self.record:
+                is_vacant = not self.record.leader or self._silent_heartbeat_count >= limit
+            else:  # Only a running leader or a restore replaces a corrupt record.
+                is_vacant = not self.get_fence(TIME_KEY).revision
             if self.leadership:
                 await self._publish_time([self.build_heartbeat(), *self._list_removals()])
             elif is_vacant and self._role is not CoordinatorRole.SERVER:
@@ -189,8 +200,8 @@ class Election(Observable[[]]):
         page = await self._store.get_range(NODE_PREFIX)
         unix_times = {}
         for entry in sorted(page.entries, key=lambda entry: entry.revision):
-            if entry.revision > self._state.revision and entry.key != NODE_PREFIX + self.node:
-                heartbeat = _HEARTBEAT_CODEC.decode(entry.value)
+            is_new = entry.revision > self._state.revision and entry.key != NODE_PREFIX + self.node
+            if is_new and (heartbeat := decode_optional(entry, _HEARTBEAT_CODEC.decode)):
                 unix_times[heartbeat.node_name or entry.key] = heartbeat.unix_time
         saved_time = self.record.service_time if self.record and self._clock.speed == 1 else None
         return self._wall_clock_vote.choose_time(self._clock.get_unix_time(), unix_times, saved_time)
@@ -222,7 +233,7 @@ class Election(Observable[[]]):
         operations = [self.build_heartbeat(), Put(LEADER_KEY, self.node.encode())]
         if record.timeline != self._clock.timeline:
             operations.append(Put(TIMELINE_KEY, b""))
-        if self.epoch is None:
+        if not self.get_fence(EPOCH_KEY).revision:
             operations.append(
                 Put(EPOCH_KEY, EPOCH_CODEC.encode(create_epoch(record.unix_time, self._state.revision)))
             )
@@ -284,9 +295,9 @@ class Election(Observable[[]]):
         if value is not self._state.values.get(name) or value is None:
             return  # A later change in the same update replaced it.
         if STATE_PREFIX + name == EPOCH_KEY:
-            self.epoch = EPOCH_CODEC.decode(value)
-        elif STATE_PREFIX + name == TIME_KEY:
-            self.record = TIME_CODEC.decode(value)
+            self.epoch = _decode_state(EPOCH_KEY, value, EPOCH_CODEC)
+        elif STATE_PREFIX + name == TIME_KEY and (record := _decode_state(TIME_KEY, value, TIME_CODEC)):
+            self.record = record
             self._silent_heartbeat_count = 0
             self._clock.apply_record(self.record, self.node)
             is_leader = self.record.leader == self.node
@@ -298,6 +309,9 @@ class Election(Observable[[]]):
             self._notify_listeners()
 
     def _record_heartbeat(self, node: str, old: Heartbeat | None, new: Heartbeat | None) -> None:
+        if node in self._corrupt_nodes:
+            self._missed_counts.setdefault(node, 0)
+            return
         if new is None:
             self._receipts.pop(node, None)
             self._missed_counts.pop(node, None)

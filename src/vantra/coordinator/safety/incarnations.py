@@ -16,8 +16,8 @@ from vantra.coordinator.tasks import RequestTasks, retry_store_errors
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.batching import BatchingStore
 from vantra.store.codec import Codec
-from vantra.store.interface import Compare, Put, Store
-from vantra.store.mirror import load_prefix
+from vantra.store.interface import Compare, Entry, Put, Store
+from vantra.store.mirror import decode_optional, load_readable
 
 INCARNATION_PREFIX = "incarnation/"
 
@@ -34,10 +34,14 @@ class _SoleWriter(msgspec.Struct, frozen=True, array_like=True):
 _CODEC = Codec(_SoleWriter)
 
 
+def _decode_entry(entry: Entry) -> _SoleWriter:
+    """A corrupt record names no process, so the connected one replaces it and counts from then on."""
+    return decode_optional(entry, _CODEC.decode) or _SoleWriter(None, math.inf)
+
+
 async def load_process_ids(store: Store) -> dict[str, tuple[int, ...]]:
     """Return, by loop, the processes that were connected last."""
-    entries = (await load_prefix(store, INCARNATION_PREFIX)).entries
-    records = {entry.key.removeprefix(INCARNATION_PREFIX): _CODEC.decode(entry.value) for entry in entries}
+    records = await load_readable(store, INCARNATION_PREFIX, _CODEC.decode)
     return {loop_id: record.list_process_ids() for loop_id, record in records.items()}
 
 
@@ -68,7 +72,7 @@ class Incarnations:
         """Return the time since which the loop has had no other process; infinite if it has one now."""
         entry = await self._store.get(INCARNATION_PREFIX + loop_id)
         process_id = compute_process_id(incarnation)
-        record = _CODEC.decode(entry.value) if entry else _SoleWriter(process_id, -math.inf)
+        record = _decode_entry(entry) if entry else _SoleWriter(process_id, -math.inf)
         known_ids = self._presence.list_process_ids(loop_id).union(*self._unsaved_ids.get(loop_id, ()))
         if known_ids - {process_id}:
             return math.inf
@@ -108,8 +112,7 @@ class Incarnations:
         key, process_id = INCARNATION_PREFIX + loop_id, min(process_ids) if len(process_ids) == 1 else None
         sorted_ids = tuple(sorted(process_ids))
         while (
-            not (entry := await self._store.get(key))
-            or _CODEC.decode(entry.value).list_process_ids() != sorted_ids
+            not (entry := await self._store.get(key)) or _decode_entry(entry).list_process_ids() != sorted_ids
         ):
             since = sum(self._clock.get_synchronized_time()) if entry else -math.inf
             put = Put(

@@ -17,6 +17,7 @@ from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Delete, Put, Stor
 from vantra.store.leases import (
     INCIDENT_PREFIX,
     LEASE_PREFIX,
+    LOCK_PREFIX,
     MAX_INCIDENT_BATCH_SIZE,
     RECORD_CODEC,
     RESTORE_ROUND_ID,
@@ -25,7 +26,7 @@ from vantra.store.leases import (
     LeaseRepository,
     format_restore_id,
 )
-from vantra.store.mirror import load_prefix
+from vantra.store.mirror import decode_optional, load_prefix, load_readable
 from vantra.store.rounds import RoundRepository
 
 
@@ -37,12 +38,15 @@ async def start_new_epoch(store: Store, unix_time: float) -> Epoch:
     Raises `ValueError` if `unix_time` is earlier than the backup.
     """
     page = await store.get_range(election.STATE_PREFIX)
-    state = {entry.key: entry.value for entry in page.entries}
-    highest_token, service_time, operations = -1, unix_time, []
-    if election.TIME_KEY in state:
-        record = election.TIME_CODEC.decode(state[election.TIME_KEY])
-        previous = election.EPOCH_CODEC.decode(state[election.EPOCH_KEY])
-        highest_token = max(previous.id, previous.token_offset + record.store_revision)
+    state = {entry.key: entry for entry in page.entries}
+    # Without one of these records, the wall clock and the senders' own highest tokens order the epochs.
+    record = decode_optional(state.get(election.TIME_KEY), election.TIME_CODEC.decode)
+    previous = decode_optional(state.get(election.EPOCH_KEY), election.EPOCH_CODEC.decode)
+    highest_token, service_time = -1, unix_time
+    operations: list[Put | Delete] = [] if record else [Delete(election.TIME_KEY)]
+    if record:
+        if previous:
+            highest_token = max(previous.id, previous.token_offset + record.store_revision)
         service_time = max(service_time, record.service_time)
         record = replace(record, leader="", receipts={}, store_revision=page.revision)
         operations.append(Put(election.TIME_KEY, election.TIME_CODEC.encode(record)))
@@ -76,10 +80,16 @@ async def _exhaust_daily_pushes(store: Store, topology: Topology, service_time: 
 
 
 async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
-    """Expire each open lease, and delete the records of all others."""
+    """Expire each open lease, and delete the records of all others.
+
+    A corrupt one is deleted with its locks, because the restore quarantines its sender anyway.
+    """
     repository = LeaseRepository(store)
-    open_ids = set(await repository.list_open_experiment_ids())
-    open_ids |= await _load_restore_quarantine_ids(store)
+    records = await load_readable(store, LEASE_PREFIX, RECORD_CODEC.decode)
+    open_ids = {name for name, record in records.items() if is_open(record.lease)}
+    owners = {name.encode() for name in open_ids}
+    locks = (await load_prefix(store, LOCK_PREFIX)).entries
+    await _commit_in_batches(store, [Delete(lock.key) for lock in locks if lock.value not in owners])
     for prefix in (LEASE_PREFIX, INCIDENT_PREFIX):
         keys = [entry.key for entry in (await load_prefix(store, prefix)).entries]
         await _commit_in_batches(
@@ -90,12 +100,6 @@ async def _quarantine_open_leases(store: Store, epoch: Epoch) -> None:
         await repository.replace_lease(
             record, replace(expire_lease(record.lease), token=epoch.id, proven_process_ids=())
         )
-
-
-async def _load_restore_quarantine_ids(store: Store) -> set[str]:
-    page = await load_prefix(store, LEASE_PREFIX + format_restore_id(""))
-    leases = (RECORD_CODEC.decode(entry.value).lease for entry in page.entries)
-    return {lease.experiment_id for lease in leases if is_open(lease)}
 
 
 async def _commit_in_batches(store: Store, operations: Sequence[Put | Delete]) -> None:

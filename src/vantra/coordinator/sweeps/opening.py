@@ -18,6 +18,7 @@ from vantra.protocol.verdicts import ReceiverState
 from vantra.store.batching import BATCH_SIZE, BatchingStore
 from vantra.store.interface import Compare, StoreError, StoreUnavailableError
 from vantra.store.mirror import RETRY_SECONDS, follow_prefix
+from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receivers import ReceiverRepository, ReceiverWrite, StoredReceiver, prepare_write
 from vantra.store.sweeps import CONTROL_KEY, SweepRepository, require_commit
 
@@ -88,7 +89,8 @@ class ReceiverUpdater:
         """
         writes: list[tuple[StoredReceiver, ReceiverWrite]] = []
         for stored in await self.receivers.load_receivers(receiver_ids):
-            if (state := transform(stored.receiver, stored.state)) is not None:
+            old_state = stored.state and restart_recovered_pairs(topology, stored.state)
+            if (state := transform(stored.receiver, old_state)) is not None:
                 demand = summarize_demand(topology, state) if stored.receiver in topology.loops else None
                 writes.append((stored, prepare_write(stored.state, state, demand, (), stored.encoded)))
                 await asyncio.sleep(0)

@@ -15,6 +15,7 @@ from vantra.detection.receiver import apply_lag_policies, summarize_demand
 from vantra.experiment.demand import LagPolicy
 from vantra.protocol.verdicts import ReceiverDemand, ReceiverState
 from vantra.store.interface import Compare, StoreError
+from vantra.store.receiver_recovery import restart_recovered_pairs
 from vantra.store.receivers import DEMAND_PREFIX, ReceiverRepository
 
 BATCH_SIZE = 16
@@ -81,6 +82,7 @@ class PolicyUpdates:
 
         def apply_policies(state: ReceiverState) -> tuple[ReceiverState, ReceiverDemand]:
             policies = request.changes[state.receiver][1]
+            state = restart_recovered_pairs(topology, state)
             state = apply_lag_policies(topology, state, policies, request.is_final, request.time)
             return state, summarize_demand(topology, state)
 

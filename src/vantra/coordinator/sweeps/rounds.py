@@ -3,6 +3,7 @@
 import asyncio
 import math
 from collections import Counter
+from functools import partial
 
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.outcomes import RoundOutcome
@@ -19,6 +20,7 @@ from vantra.planning.rounds.futility import FutilityTracker
 from vantra.planning.sweeps.ledger import (
     DAY_SECONDS,
     WEEK_SECONDS,
+    LoopUsage,
     RoundUsage,
     SweepLedger,
     summarize_loop_usage,
@@ -74,7 +76,7 @@ class SweepRounds:
                 SweepLedger(sweep_id),
                 self._cluster.service_clock.get_time() - WEEK_SECONDS - DAY_SECONDS,
             )
-            async for usage in self._repository.iterate_usage():
+            async for usage in self._repository.iterate_usage(partial(self._replace_usage, sweep_id)):
                 if usage.sweep_id != sweep_id and usage.finished_at < horizon:
                     await self._repository.delete_usage(usage.round_id, self._fence)
                 else:
@@ -85,6 +87,22 @@ class SweepRounds:
                 self.ledger.add_round(finished_usage)
         self._finishing_round_ids = set(active_rounds)
         return list(active_rounds.values())
+
+    async def _replace_usage(self, sweep_id: int, round_id: int) -> RoundUsage:
+        """Replace a corrupt entry with a round that ends now, with the longest holds and a day's pushes."""
+        topology, now = (
+            (await self._cluster.fleets.load_current()).topology,
+            self._cluster.service_clock.get_time(),
+        )
+        loops = {
+            loop.id: LoopUsage(
+                now, loop.get_max_hold_seconds(topology.settings), loop.max_pushes_per_day or 0
+            )
+            for loop in topology.loops.values()
+        }
+        usage = RoundUsage(round_id, sweep_id, now, loops=loops)
+        require_commit(await self._repository.finish_round(usage, [self._fence]))
+        return usage
 
     def allocate_round_id(self) -> int:
         self._last_round_id += 1
