@@ -14,8 +14,6 @@ from vantra.documents import loading
 from vantra.fleet.loading import parse_fleet
 from vantra.protocol.sweeps import SweepPlan
 
-pytestmark = pytest.mark.xfail(strict=True, reason="shown_fleet_exceeds_size_limit")
-
 ANCHORED_FLEET = """
 resources: [{id: feed}]
 loops:
@@ -42,7 +40,7 @@ async def test_shown_fleet_is_within_the_size_limit(server, set_size_limit, caps
     compact = capsys.readouterr().out
     assert len(compact.encode()) <= byte_count
     assert json.loads(compact) == json.loads(indented)
-    set_size_limit(byte_count - 1)
+    set_size_limit(len(compact.encode()) - 1)
     await show_fleet(session)
     assert "exceeds the size limit" in capsys.readouterr().err
 

@@ -1,5 +1,6 @@
 """`vantra fleet`."""
 
+import json
 import sys
 from pathlib import Path
 from typing import Annotated, Any
@@ -7,8 +8,9 @@ from typing import Annotated, Any
 import typer
 
 from vantra.cli.connection import Session, connect_command
+from vantra.cli.document_size import fit_size_limit
 from vantra.cli.errors import CommandError
-from vantra.cli.output import escape_text, format_sample, print_json, print_table
+from vantra.cli.output import escape_text, format_sample, print_table
 
 MAX_LISTED_RISKS = 5
 
@@ -24,12 +26,17 @@ async def apply_fleet(
     """Show the difference to the cluster's newest fleet version, and apply it."""
     import msgspec
 
+    from vantra.documents.loading import MAX_DOCUMENT_BYTES
     from vantra.fleet.loading import load_fleet
     from vantra.fleet.model import Fleet
     from vantra.fleet.risks import list_risky_changes
 
     fleet = load_fleet(path)
     body = msgspec.json.encode(fleet)
+    if (
+        len(body) > MAX_DOCUMENT_BYTES and path.is_file()
+    ):  # YAML anchors and integers are shorter in the file.
+        body = path.read_bytes()
     preview = await session.client.put("/v1/fleet", body, dry_run=True)
     if dry_run or not any(preview["difference"].values()):
         session.print_result(preview, _print_difference)
@@ -94,7 +101,8 @@ async def show_fleet(
     newest: Annotated[bool, typer.Option("--newest", help="Print the pending version, if any.")] = False,
 ) -> None:
     """Print the fleet in force as JSON, which `vantra fleet apply` accepts."""
-    print_json(await _fetch_fleet(session, newest))
+    indented = json.dumps(await _fetch_fleet(session, newest), indent=2).encode()
+    sys.stdout.buffer.write(fit_size_limit(indented, "fleet"))
 
 
 async def list_loops(

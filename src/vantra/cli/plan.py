@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from vantra.cli.document_size import fit_size_limit
 from vantra.cli.errors import CommandError
 
 if TYPE_CHECKING:
@@ -63,7 +64,7 @@ def plan_sweep(
     plan = build_sweep_plan(topology, estimate_sweep(topology, previous))
     document = msgspec.json.format(msgspec.json.encode(plan))
     if output_path:
-        output_path.write_bytes(document + b"\n")
+        output_path.write_bytes(fit_size_limit(document, "plan"))
     print(document.decode() if as_json else "\n".join(_format_summary(plan, topology, previous)))
     if plan.problems:
         problems = "".join(f"\n  {problem}" for problem in _shorten_list(plan.problems))
