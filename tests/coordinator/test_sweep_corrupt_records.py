@@ -68,7 +68,6 @@ def test_sweep_continues_after_the_damage(prefixes):
         await harness.assert_complete_map()
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_archive_blocks_sweeps")
 def test_sweep_with_corrupt_cost_progress_and_limits_ends_without_a_push():
     harness = SweepHarness([build_loop(x) for x in "ab"])
     topology = Topology(harness.scenario.fleet)

@@ -4,7 +4,6 @@ A full store accepts only deletions. So each save also writes a copy of the reco
 of the three keys that exists determines the state: a deletion pauses the sweep, and a second cancels it.
 """
 
-import zlib
 from collections.abc import Mapping, Sequence
 from typing import TypeVar
 
@@ -21,8 +20,14 @@ from vantra.protocol.sweeps import (
     SweepProgress,
     SweepState,
 )
-from vantra.store.chunks import compress_value, list_chunked_deletes, load_chunked, save_chunked
-from vantra.store.codec import Codec
+from vantra.store.chunks import (
+    compress_value,
+    decompress_value,
+    list_chunked_deletes,
+    load_chunked,
+    save_chunked,
+)
+from vantra.store.codec import Codec, SkipCorruptRecord
 from vantra.store.fleets import FleetRepository
 from vantra.store.format import has_current_format
 from vantra.store.interface import (
@@ -36,7 +41,7 @@ from vantra.store.interface import (
     StoreError,
     StoreFullError,
 )
-from vantra.store.mirror import load_prefix
+from vantra.store.mirror import decode_optional, load_prefix, load_readable
 
 CONTROL_KEY = "sweep/control"
 
@@ -122,9 +127,9 @@ class SweepRepository:
     async def load_control_with_progress(self) -> SweepControl:
         *control_entries, progress_entry = await self._store.get_many([*_CONTROL_KEYS, _PROGRESS_KEY])
         control, _ = _decode_control(control_entries)
-        if control.active_sweep is None or progress_entry is None:
+        progress = decode_optional(progress_entry, _PROGRESS_CODEC.decode)
+        if control.active_sweep is None or progress is None:
             return control
-        progress = _PROGRESS_CODEC.decode(progress_entry.value)
         sweep = msgspec.structs.replace(control.active_sweep, progress=progress)
         return msgspec.structs.replace(control, sweep=sweep)
 
@@ -151,7 +156,7 @@ class SweepRepository:
         """Pause or cancel the active sweep in a full store. Raises `StoreFullError` if that needs a write."""
         control, _, copy = await self._store.get_many(_CONTROL_KEYS)
         # A node of format 1 neither reads nor updates the copy.
-        is_usable = copy and copy.value and (not control or control.value == zlib.decompress(copy.value))
+        is_usable = copy and copy.value and (not control or control.value == decompress_value(copy.value))
         keys = {SweepState.PAUSED: _CONTROL_KEYS[:1], SweepState.CANCELLING: _CONTROL_KEYS[:2]}.get(state)
         if not (keys and is_usable and await has_current_format(self._store)):
             raise StoreFullError(f"the sweep cannot become {state} until there is space")
@@ -162,23 +167,25 @@ class SweepRepository:
         return await self._store.commit([*compares, Compare(key, 0)], [Put(key, b"")])
 
     async def load_limits(self) -> dict[str, LoopLimit]:
-        entry = await load_chunked(self._store, _LIMITS_KEY)
-        if entry is None:
-            raise CompactedError(f"key {_LIMITS_KEY!r} was deleted with its sweep")
-        return _LIMITS_CODEC.decode(entry.value)
+        """Corrupt limits admit no loop."""
+        with SkipCorruptRecord(_LIMITS_KEY):
+            entry = await load_chunked(self._store, _LIMITS_KEY)
+            if entry is None:
+                raise CompactedError(f"key {_LIMITS_KEY!r} was deleted with its sweep")
+            return _LIMITS_CODEC.decode(entry.value)
+        return {}
 
     async def load_progress(self) -> tuple[SweepProgress | None, Compare]:
         """Return the active sweep's saved progress, and a compare that is true until it changes."""
         if (entry := await self._store.get(_PROGRESS_KEY)) is None:
             return None, Compare(_PROGRESS_KEY, 0)
-        return _PROGRESS_CODEC.decode(entry.value), Compare(_PROGRESS_KEY, entry.revision)
+        return decode_optional(entry, _PROGRESS_CODEC.decode), Compare(_PROGRESS_KEY, entry.revision)
 
     async def save_progress(self, progress: SweepProgress, compares: Sequence[Compare]) -> int | None:
         return await self._store.commit(compares, [build_progress_put(progress)])
 
     async def load_efforts(self) -> dict[str, ComponentEffort]:
-        page = await load_prefix(self._store, _EFFORT_PREFIX)
-        return {e.key.removeprefix(_EFFORT_PREFIX): _EFFORT_CODEC.decode(e.value) for e in page.entries}
+        return await load_readable(self._store, _EFFORT_PREFIX, _EFFORT_CODEC.decode)
 
     async def save_effort(
         self, component_id: str, effort: ComponentEffort, compares: Sequence[Compare]
@@ -190,8 +197,10 @@ class SweepRepository:
         return await save_chunked(self._store, _COST_KEY, _COST_CODEC.encode(record), compares)
 
     async def load_cost(self) -> CostRecord | None:
-        entry = await load_chunked(self._store, _COST_KEY)
-        return _COST_CODEC.decode(entry.value) if entry else None
+        with SkipCorruptRecord(_COST_KEY):
+            if entry := await load_chunked(self._store, _COST_KEY):
+                return _COST_CODEC.decode(entry.value)
+        return None
 
     async def load_measured_sweep(self) -> MeasuredSweep:
         if (record := await self.load_cost()) is None:
@@ -201,7 +210,10 @@ class SweepRepository:
 
     async def load_absences(self) -> dict[str, Absence]:
         page = await load_prefix(self._store, _ABSENCE_PREFIX)
-        return {e.key.removeprefix(_ABSENCE_PREFIX): _ABSENCE_CODEC.decode(e.value) for e in page.entries}
+        return {
+            e.key.removeprefix(_ABSENCE_PREFIX): decode_optional(e, _ABSENCE_CODEC.decode) or Absence(0)
+            for e in page.entries
+        }
 
     async def save_absences(
         self, absences: Mapping[str, Absence | None], compares: Sequence[Compare]
@@ -235,7 +247,7 @@ def _decode_control(entries: Sequence[Entry | None]) -> tuple[SweepControl, Comp
         return CONTROL_CODEC.decode(entry.value), Compare(entry.key, entry.revision)
     if copy is None:
         return SweepControl(), Compare(CONTROL_KEY, 0)
-    control = CONTROL_CODEC.decode(zlib.decompress(copy.value))
+    control = CONTROL_CODEC.decode(decompress_value(copy.value))
     state, entry = (SweepState.PAUSED, marker) if marker else (SweepState.CANCELLING, copy)
     sweep = control.sweep and msgspec.structs.replace(control.sweep, state=state)
     return msgspec.structs.replace(control, sweep=sweep), Compare(entry.key, entry.revision)
