@@ -6,15 +6,20 @@ import shutil
 import subprocess
 import time
 import venv
+from contextlib import nullcontext
 from itertools import pairwise
 from pathlib import Path
+from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
+import msgspec
 import pytest
 import typer
 
 import vantra
 import verification
 from verification.__main__ import check_upgrade
+from verification.campaign import upgrade
 from verification.campaign.deployment import VANTRA, Deployment
 from verification.campaign.injector import CampaignError, Injector
 from verification.campaign.machines import (
@@ -28,6 +33,7 @@ from verification.campaign.upgrade import find_differences
 from verification.history import compact_logs, load_history
 from verification.plant_connection import connect_to_plant
 from verification.recorder import Recorder, Workload
+from verification.records import REQUESTS_FILE, Request
 from verification.report import check_history, format_report
 from verification.scenario import Settings, load_scenario
 
@@ -74,6 +80,18 @@ def test_upgraded_data_may_gain_fields_but_lose_nothing():
         "pair: verdict: p_value is 'absent', expected None",
         "pair: verdict: tokens is [1], expected [1, 2]",
     ]
+
+
+@pytest.mark.parametrize("refusal_count", [2, upgrade.MAX_ATTEMPT_COUNT])
+async def test_upgrade_repeats_and_records_each_refused_read(tmp_path, monkeypatch, refusal_count):
+    monkeypatch.setattr(upgrade, "RETRY_SECONDS", 0)
+    refusals = [Request(k, k + 0.5, 0, "GET /v1/fleet", 429, {}) for k in range(refusal_count)]
+    response = Request(99, 100, 0, "GET /v1/fleet", 200, {}, result={"version": 1})
+    client = SimpleNamespace(directory=tmp_path, send_request=AsyncMock(side_effect=[*refusals, response]))
+    driver = upgrade._Upgrade(SimpleNamespace(client=client, deployment=SimpleNamespace(directory=tmp_path)))
+    with pytest.raises(CampaignError) if refusal_count == upgrade.MAX_ATTEMPT_COUNT else nullcontext():
+        assert await driver._fetch_result(0, "GET /v1/fleet") == {"version": 1}
+    assert msgspec.json.Decoder(Request).decode_lines((tmp_path / REQUESTS_FILE).read_bytes()) == refusals
 
 
 def test_upgrade_refuses_an_old_installation_that_imports_the_new_release(tmp_path, monkeypatch):

@@ -549,7 +549,13 @@ def answer_with_internal_error(history):
 
 
 @expect_failures()
-def refuse_equal_reads_after_a_wait(history):
+def refuse_reads_after_a_wait(history):
+    for route in ("GET /v1/pair", "GET /v1/fleet", "GET /v1/sweep"):
+        history.add_request(700, route, seconds=history.recording.speed, status=429)
+
+
+@expect_failures("HTTP statuses")
+def refuse_read_that_joins_a_waiting_one(history):
     history.add_request(700, "GET /v1/pair", seconds=history.recording.speed, status=429)
     history.add_request(700.1, "GET /v1/pair", seconds=0, status=429)
 

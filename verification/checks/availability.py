@@ -14,7 +14,7 @@ from verification.records import Injection, Request
 # Real seconds without a lease request after which the fleet counts as idle, not as unserved.
 IDLE_SECONDS = 2
 # HTTP 429 may refuse only these routes, and only after a wait of this many real seconds.
-REFUSABLE_ROUTES = (*MAP_ROUTES, "GET /v1/verdicts", "GET /v1/audit")
+REFUSABLE_ROUTES = (*MAP_ROUTES, "GET /v1/verdicts", "GET /v1/audit", "GET /v1/fleet", "GET /v1/sweep")
 MIN_REFUSAL_WAIT_SECONDS = 0.4
 
 
@@ -118,20 +118,12 @@ def check_failovers(failovers: list[Failover], limit_seconds: float) -> Iterator
 
 
 def check_statuses(history: History) -> Iterator[str]:
-    """A fault causes only the documented errors. Equal reads share their wait, and so their refusal."""
+    """A fault causes only the documented errors."""
     min_seconds = MIN_REFUSAL_WAIT_SECONDS * history.recording.speed
-    waiting_reads: dict[tuple[int, str, str], list[tuple[float, float]]] = {}
     for x in history.requests:
-        if x.status == 429 and x.route in REFUSABLE_ROUTES and x.end - x.start >= min_seconds:
-            waiting_reads.setdefault((x.node, x.route, str(x.arguments)), []).append((x.start, x.end))
-    for request in history.requests:
-        if request.status == 429 and any(
-            start <= request.start <= end
-            for start, end in waiting_reads.get((request.node, request.route, str(request.arguments)), ())
-        ):
-            continue
-        if request.status >= 400 and request.status not in (410, 503, 507):
-            yield f"unexpected status in {request}"
+        is_refused_read = x.status == 429 and x.route in REFUSABLE_ROUTES and x.end - x.start >= min_seconds
+        if x.status >= 400 and x.status not in (410, 503, 507) and not is_refused_read:
+            yield f"unexpected status in {x}"
 
 
 def check_completion(history: History) -> Iterator[str]:
