@@ -5,7 +5,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.sweeps import build_coupling, build_scenario
+from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, Neighbor, ParameterLog, Segment
 from vantra.detection.inference.fitting import fit_channel, update_fit
 from vantra.detection.inference.neighbors import list_curves
@@ -22,7 +22,6 @@ from vantra.experiment import demand
 from vantra.experiment.lag import Lag
 from vantra.fleet.model import Settings
 from vantra.fleet.topology import Topology
-from vantra.simulation.ideal_sweep import IdealSweep
 
 pytestmark = pytest.mark.filterwarnings("error::RuntimeWarning")
 
@@ -274,7 +273,7 @@ def test_fit_from_scratch_equals_the_incremental_one():
 @pytest.mark.parametrize("is_reporting", [True, False])
 def test_coupled_neighbor_holds_for_screening_only_if_it_reports_nothing(is_reporting):
     silent = () if is_reporting else ("b",)
-    sweep = IdealSweep(build_scenario("abcdef", [build_coupling("ba", 40)], non_reporting_loops=silent), 0)
+    sweep = StrictSweep(build_scenario("abcdef", [build_coupling("ba", 40)], non_reporting_loops=silent), 0)
     sweep.run_rounds()
     sweep.states["a"] = open_pairs(sweep.topology, "a", sweep.states["a"], 2, ["c"])
     ledger = Ledger(sweep.topology, sweep.states["a"])

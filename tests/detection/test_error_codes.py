@@ -8,11 +8,10 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.sweeps import MODEL, build_coupling, build_scenario
+from tests.detection.sweeps import MODEL, StrictSweep, build_coupling, build_scenario
 from vantra.detection.evidence import decode_evidence
 from vantra.detection.signal.error_codes import Causes, mark_unusable_readings, update_isolated_values
 from vantra.detection.signal.sensor import MIN_SPONTANEOUS_COUNT, Sensor
-from vantra.simulation.ideal_sweep import IdealSweep
 
 LOOP_IDS = "abcdef"
 COUPLED_PAIRS = ["ab", "bc", "cd", "de", "ef", "fa"]
@@ -22,7 +21,7 @@ EXPECTED_MAP = {pair: "".join(pair) in COUPLED_PAIRS for pair in itertools.permu
 def run_sweep(convert_reading, model=MODEL, gain=6, **coupling_fields):
     """Return the map and the channels' models."""
     couplings = [build_coupling(pair, gain, **coupling_fields) for pair in COUPLED_PAIRS]
-    sweep = IdealSweep(build_scenario(LOOP_IDS, couplings, model=model), 0)
+    sweep = StrictSweep(build_scenario(LOOP_IDS, couplings, model=model), 0)
     while plan := sweep.plan_round():
         results = sweep.execute_round(plan)
         for observation, _ in results:

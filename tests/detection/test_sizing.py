@@ -4,11 +4,10 @@ import statistics
 
 import pytest
 
-from tests.detection.sweeps import MODEL, ChangingSweep, build_coupling, build_scenario
+from tests.detection.sweeps import MODEL, ChangingSweep, StrictSweep, build_coupling, build_scenario
 from tests.detection.test_clearance import Hold, build_channel
 from vantra.detection.requests import MAX_RELATIVE_ERROR
 from vantra.experiment.lag import Lag
-from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.scoring import exceeds_rate
 
 
@@ -32,7 +31,7 @@ def map_two_part_responses(fast_gain, slow_gain, seed):
         for x in pairs
         for gain, seconds in ((fast_gain, 0), (slow_gain, 300))
     ]
-    verdicts = IdealSweep(build_scenario("abcdef", parts), seed).run_rounds()
+    verdicts = StrictSweep(build_scenario("abcdef", parts), seed).run_rounds()
     return [verdicts[tuple(x)].effects[0] for x in pairs]
 
 
@@ -65,7 +64,7 @@ def test_response_without_a_slow_part_rarely_gets_longer_pushes():
 
 
 def test_verdicts_state_the_times_and_the_longest_pulses_of_their_pushes():
-    sweep, pulses = IdealSweep(build_scenario("abc", [build_coupling("ba", 8)]), 0), []
+    sweep, pulses = StrictSweep(build_scenario("abc", [build_coupling("ba", 8)]), 0), []
     for plan in iter(sweep.plan_round, None):
         pulses += ((x.sender, pulse) for x in plan.experiments for pulse in x.pulses)
         sweep.analyze_holds(sweep.execute_round(plan))
@@ -92,7 +91,7 @@ def test_open_pair_has_its_estimate_until_its_verdict():
 def test_baseline_excludes_the_subtracted_exploration_of_a_strong_neighbor():
     couplings = [build_coupling(pair, gain) for pair, gain in (("ab", 3), ("cd", 30), ("ef", 3000))]
     for seed in range(12):
-        verdicts = IdealSweep(build_scenario("abcdef", couplings, "xy"), seed).run_rounds()
+        verdicts = StrictSweep(build_scenario("abcdef", couplings, "xy"), seed).run_rounds()
         baselines = [verdicts[sender, "f"].baseline for sender in "abcd"]
         assert baselines == pytest.approx([MODEL.offset] * 4, abs=3)
 
