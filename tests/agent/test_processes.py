@@ -9,6 +9,7 @@ import sys
 import time
 
 import optuna
+import psutil
 import pytest
 from aiohttp import web
 from aiohttp.test_utils import TestServer
@@ -125,11 +126,18 @@ async def test_agent_trusts_only_the_authority_in_ca_file(live, tmp_path):
 
 
 async def test_disturbed_measurement_never_enters_the_study(live):
-    study, attempts = optuna.create_study(), []
+    study, attempts, event_loop = optuna.create_study(), [], asyncio.get_running_loop()
+
+    async def announce_push():
+        now = time.monotonic()
+        live.service.assign_round(hold=None, neighbors=[(now - 100, now)])
+        await wait_until(lambda: live.service.list_messages(RoundReceived))
 
     def measure_objective(trial):
         attempts.append(trial.suggest_float("setpoint", 16, 22))
-        value = 100.0 if time.monotonic() < push_end else 1.0
+        if is_disturbed := len(attempts) == 1:
+            asyncio.run_coroutine_threadsafe(announce_push(), event_loop).result()
+        value = 100.0 if is_disturbed else 1.0
         trial.report(value, step=0)
         time.sleep(0.1)
         return value
@@ -138,9 +146,6 @@ async def test_disturbed_measurement_never_enters_the_study(live):
     await asyncio.to_thread(agent.start)
     try:
         await wait_until(lambda: live.service.list_messages(ClockRequest))
-        push_end = time.monotonic() + 3
-        live.service.assign_round(hold=None, neighbors=[(push_end - 100, push_end)])
-        await wait_until(lambda: live.service.list_messages(RoundReceived))
         await asyncio.to_thread(study.optimize, wrap_objective(agent, measure_objective), n_trials=2)
     finally:
         await asyncio.to_thread(agent.close)
@@ -179,8 +184,13 @@ async def test_interrupted_tuner_ends_its_push(live):
 async def test_watchdog_ends_the_push_of_a_stopped_tuner_and_proves_it_after_its_death(live):
     await live.start_command("watchdog", TARGET)
     tuner = await live.start_process(sys.executable, "optuna_tuner.py")
-    await live.start_push(HIGH, seconds=4)
-    tuner.send_signal(signal.SIGSTOP)
+    while True:  # If this process stalls, the push may end before the signal.
+        await live.start_push(HIGH, seconds=4)
+        tuner.send_signal(signal.SIGSTOP)
+        await wait_until(lambda: psutil.Process(tuner.pid).status() == psutil.STATUS_STOPPED)
+        if live.get_value() == HIGH:
+            break
+        tuner.send_signal(signal.SIGCONT)
 
     def list_proofs():
         return [release for release in live.service.list_messages(ReleaseLease) if release.incarnation]

@@ -5,6 +5,7 @@ import contextlib
 import json
 import math
 import time
+from functools import partial
 
 import pytest
 from aiohttp import web
@@ -15,7 +16,7 @@ from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sidecar import prometheus
 from vantra.agent.sidecar.actuator import SidecarActuator
 from vantra.agent.sidecar.configuration import PrometheusSource, SidecarConfiguration, Source, Target
-from vantra.agent.sidecar.http_client import PlantError
+from vantra.agent.sidecar.http_client import PlantError, fetch_body
 from vantra.agent.sidecar.promql import Selector, list_selectors
 from vantra.fleet.model import Channel
 
@@ -39,18 +40,15 @@ def test_selectors_are_found_with_their_ranges_and_offsets(query, expected):
     assert list_selectors(query) == expected
 
 
-async def test_reading_is_missing_exactly_if_a_series_is_stale(live):
-    failed_paths, started_at = set(), time.time()
-    # Samples with their own timestamps get no staleness marker. These two are a minute apart.
-    slow_times = [started_at - 100, started_at - 40]
+async def test_reading_is_missing_exactly_if_a_series_is_stale(live, monkeypatch):
+    failed_paths, dated_samples = set(), []  # Samples with their own timestamps get no staleness marker.
 
     async def export_metrics(request):
         if request.path in failed_paths:
             raise web.HTTPServiceUnavailable
         text = f"temperature 21.5\nenergy_total {time.monotonic()}\n"
         if request.path == "/a":
-            text += f"slow 7 {1000 * (slow_times.pop(0) if slow_times[1:] else slow_times[0]):.0f}\n"
-            text += f"abandoned 7 {1000 * (started_at - 40):.0f}\n"
+            text += "".join(f"{name} 7 {1000 * sampled_at:.0f}\n" for name, sampled_at in dated_samples)
         return web.Response(text=text)
 
     application = web.Application()
@@ -62,8 +60,23 @@ async def test_reading_is_missing_exactly_if_a_series_is_stale(live):
             while await query_prometheus(url, query, **options) != expected:
                 await asyncio.sleep(0.2)
 
+    async def freeze_query_time(up_count):
+        """Evaluate all later queries at an instant at which `up_count` jobs had just been scraped."""
+        async with asyncio.timeout(60):
+            while True:
+                monkeypatch.setattr(prometheus, "fetch_body", fetch_body)
+                now = float(await query_prometheus(url, "min(timestamp(up))"))
+                monkeypatch.setattr(prometheus, "fetch_body", partial(fetch_body, time=f"{now:.3f}"))
+                if await query_prometheus(url, "sum(up)") == up_count:
+                    return now
+                await asyncio.sleep(0.2)
+
     await wait_for_value("sum(temperature offset 3s)", 43, max_age_seconds=2)
     await wait_for_value('temperature{job="a"} offset 3s', 21.5, max_age_seconds=2)
+    now = await freeze_query_time(up_count=2)
+    for count, sampled_at in enumerate((now - 100, now - 40), start=1):
+        dated_samples[:] = ("slow", sampled_at), ("abandoned", now - 40)
+        await wait_for_value("count_over_time(slow[5m])", count, max_age_seconds=200)
     for query, expected in {
         'scalar(temperature{job="a"})': 21.5,
         "sum(max_over_time(temperature[5m])) # comment": 43,
@@ -76,7 +89,7 @@ async def test_reading_is_missing_exactly_if_a_series_is_stale(live):
     }.items():
         assert await query_prometheus(url, query) == expected, query
     reading = await query_prometheus(url, "2 * max_over_time(slow[5m])")
-    assert (reading, reading.measured_at) == (14, pytest.approx(slow_times[0], abs=0.01))
+    assert (reading, reading.measured_at) == (14, pytest.approx(now - 40, abs=0.01))
     assert await query_prometheus(url, "sum(slow)", max_age_seconds=30) is None
 
     sources = {"cap": Source(prometheus=PrometheusSource("slow", max_age_seconds=200, url=url))}
@@ -87,10 +100,12 @@ async def test_reading_is_missing_exactly_if_a_series_is_stale(live):
     assert await actuator.read_parameters() == {}
 
     failed_paths.add("/b")
+    monkeypatch.setattr(prometheus, "fetch_body", fetch_body)
     await wait_for_value('up{job="b"}', 0)
     assert await query_prometheus(url, 'rate(energy_total{job="b"}[5m])') is None
     assert await query_prometheus(url, 'max_over_time(temperature{job="b"}[5m:1s]) or vector(0)') is None
     await wait_for_value("sum(rate(energy_total[5m]))", None, max_age_seconds=2)
+    await freeze_query_time(up_count=1)
     assert await query_prometheus(url, 'rate(energy_total{job="a"}[5m])') > 0
 
 

@@ -3,6 +3,8 @@
 import asyncio
 import socket
 from contextlib import AsyncExitStack
+from itertools import pairwise
+from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -50,17 +52,31 @@ async def test_full_worker_refuses_only_reads_and_exports(tmp_path, monkeypatch)
             assert response.status == 200
 
 
-async def test_client_repeats_a_refused_read_until_its_timeout(tmp_path, monkeypatch):
+async def test_client_repeats_a_refused_read_until_a_slot_is_free(tmp_path, monkeypatch):
     async with serve_api(tmp_path) as server, AsyncExitStack() as slots:
         await occupy_slots(server, slots, monkeypatch)
+        build_refusal = Mock(wraps=admission._build_refusal)
+        monkeypatch.setattr(admission, "_build_refusal", build_refusal)
         read = asyncio.create_task(server.operator.get("/v1/couplings"))
-        monkeypatch.setattr(admission, "MAX_WAIT_SECONDS", 0.0)
-        async with ApiClient([server.url], create_credential(Role.READER), timeout_seconds=3) as client:
-            with pytest.raises(ApiError, match="Retry-After") as refusal:
-                await client.get("/v1/couplings")
-        assert refusal.value.status == 429 and not read.done()
+        await wait_until(lambda: build_refusal.called)
         await slots.aclose()
         assert (await read)["items"] == []
+
+
+@use_virtual_time
+async def test_client_repeats_a_refused_read_until_its_timeout():
+    event_loop, attempt_times = asyncio.get_running_loop(), []
+
+    async def refuse_request(*arguments):
+        attempt_times.append(event_loop.time())
+        raise ApiError(429, "too_many_requests", "repeat the request after Retry-After seconds", 1)
+
+    async with ApiClient(["http://127.0.0.1:1"], "credential", timeout_seconds=30) as client:
+        client._open_response = refuse_request
+        with pytest.raises(ApiError, match="Retry-After") as refusal:
+            await client.get("/v1/couplings")
+    assert refusal.value.status == 429 and 28 <= attempt_times[-1] - attempt_times[0] <= 30
+    assert all(1 <= later - earlier <= 2 for earlier, later in pairwise(attempt_times))
 
 
 @use_virtual_time
@@ -83,7 +99,7 @@ async def test_read_limit_falls_while_grants_are_slow_and_recovers():
         control.record_latency(LEASE_GRANT, 0.2)
         await asyncio.sleep(0.01)
     assert counts["active"] <= admission.MIN_READ_COUNT and counts["refused"]
-    await asyncio.sleep(10)
+    await asyncio.sleep(5)
     assert control.read_limit >= 100
     for task in tasks:
         task.cancel()

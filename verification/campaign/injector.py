@@ -95,9 +95,20 @@ class RecordingInjector(Injector):
     async def wait_for_status(
         self, predicate: Callable[[dict[str, Any]], bool], timeout_seconds: float = WAIT_TIMEOUT_SECONDS
     ) -> Any:
+        return await self.wait_for_result(0, "GET /v1/status", predicate, timeout_seconds)
+
+    async def wait_for_result(
+        self,
+        node: int,
+        route: str,
+        predicate: Callable[[dict[str, Any]], bool],
+        timeout_seconds: float = WAIT_TIMEOUT_SECONDS,
+        **arguments: Any,
+    ) -> Any:
+        """Repeat a read, also if a busy node refuses it, until its result satisfies `predicate`."""
         async with asyncio.timeout(timeout_seconds):
             while True:
-                request = await self.client.send_request(0, "GET /v1/status")
+                request = await self.client.send_request(node, route, **arguments)
                 if request.is_successful and predicate(request.result):
                     return request.result
                 await asyncio.sleep(POLL_SECONDS)

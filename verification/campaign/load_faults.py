@@ -90,8 +90,10 @@ async def overwrite_actuators(injector: RecordingInjector, index: int) -> None:
 async def retest_pairs(injector: RecordingInjector, node: int) -> None:
     """Not a fault: it gives pairs a second version, which a stale read could revert."""
     await injector.wait_for_status(lambda status: status["sweep"]["progress"]["uncoupled_count"] > 0)
-    page = await injector.client.send_request(node, "GET /v1/verdicts", limit=RETEST_PAIR_COUNT)
-    pairs = [[row["sender"], row["receiver"]] for row in page.result["items"]]
+    page = await injector.wait_for_result(
+        node, "GET /v1/verdicts", lambda page: bool(page["items"]), limit=RETEST_PAIR_COUNT
+    )
+    pairs = [[row["sender"], row["receiver"]] for row in page["items"]]
     await injector.send_command(node, "POST /v1/sweeps/retest", pairs=pairs)
 
 
