@@ -92,7 +92,21 @@ def test_next_sweep_takes_the_unfinished_pairs_first():
         await harness.finish_sweep(retest)
         assert (await harness.read_reasons()).keys() == {"kc", "pe"}
         row_count = len(harness.actuations)
-        await harness.start_sweep()
-        await asyncio.sleep(2 * HOUR)
+        await harness.finish_sweep()
         senders = dict.fromkeys(row.loop for row in harness.actuations[row_count:] if row.mode == "push")
         assert set(list(senders)[:2]) == {"k", "p"}
+        times = {name: row.decided_at for name, row in (await harness.read_verdicts()).items()}
+        assert max(times.pop("kc"), times.pop("pe")) <= min(times.values())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="costly_carried_pairs_finish_last")
+def test_next_sweep_decides_costly_unfinished_pairs_before_all_others():
+    harness = build_harness()
+
+    @harness.run_script
+    async def run_test():
+        unfinished, _ = await run_unfinished_sweep(harness)
+        await harness.finish_sweep()
+        verdicts = await harness.read_verdicts()
+        others = verdicts.keys() - unfinished
+        assert max(verdicts[x].decided_at for x in unfinished) < min(verdicts[x].decided_at for x in others)

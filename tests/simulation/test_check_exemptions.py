@@ -84,11 +84,12 @@ def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_
 @pytest.mark.parametrize(
     ("later_writes", "is_violation"),
     [
-        pytest.param([(161, OTHER_WRITER), (165, 19), (168, NEUTRAL)], False, id="interrupted_ramp_back"),
+        pytest.param([(160.1, OTHER_WRITER), (165, 19), (168, NEUTRAL)], False, id="before_the_read_back"),
+        pytest.param([(161, OTHER_WRITER), (165, 19), (168, NEUTRAL)], True, id="ignored_read_back"),
         pytest.param([(161, OTHER_WRITER), (165, 17.8), (168, NEUTRAL)], False, id="back_from_other_values"),
         pytest.param([(161, OTHER_WRITER), (165, 17), (168, NEUTRAL)], True, id="beyond_other_values"),
         pytest.param([(161, OTHER_WRITER), (165, 17.55), (225, NEUTRAL)], True, id="stays_near_other_values"),
-        pytest.param([(161, OTHER_WRITER), (165, 19.9), (225, NEUTRAL)], True, id="stays_near_own_values"),
+        pytest.param([(160.1, OTHER_WRITER), (165, 19.9), (225, NEUTRAL)], True, id="stays_near_own_values"),
         pytest.param([(161, OTHER_WRITER), (190, 17.8), (193, NEUTRAL)], False, id="after_the_other_writer"),
         pytest.param(
             [(161, OTHER_WRITER), (190, 21), (193, NEUTRAL)], True, id="rise_after_the_other_writer"
@@ -97,8 +98,10 @@ def test_guardrail_excuses_a_short_dwell_only_if_the_push_ends(later_writes, is_
             [(161, OTHER_WRITER), (163, NEUTRAL), (190, 19), (193, NEUTRAL)], True, id="after_neutral"
         ),
         pytest.param([(161, NEUTRAL), (165, 19), (168, NEUTRAL)], True, id="no_other_writer"),
-        pytest.param([(161, OTHER_WRITER), (165, 19), (168, 22), (220, NEUTRAL)], True, id="second_pulse"),
-        pytest.param([(161, OTHER_WRITER), (165, 19), (168, 21.9), (220, NEUTRAL)], True, id="smaller_pulse"),
+        pytest.param([(160.1, OTHER_WRITER), (165, 19), (168, 22), (220, NEUTRAL)], True, id="second_pulse"),
+        pytest.param(
+            [(160.1, OTHER_WRITER), (165, 19), (168, 21.9), (220, NEUTRAL)], True, id="smaller_pulse"
+        ),
     ],
 )
 def test_only_the_remainder_of_a_ramp_back_is_no_second_push(later_writes, is_violation):

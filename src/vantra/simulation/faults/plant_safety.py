@@ -10,14 +10,15 @@ from vantra.fleet.model import Channel, Loop
 from vantra.protocol.records import VoidReason
 from vantra.simulation.faults.history import StopEpisode
 from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, READ_FAULTS, WRITE_FAULTS
-from vantra.simulation.faults.invariants import PromiseChecker, Violation
+from vantra.simulation.faults.invariants import MAX_UNREAD_TRIALS, PromiseChecker, Violation
 from vantra.simulation.faults.schedule import Kind
 from vantra.simulation.timeline import Interval, compute_peak_concurrency, has_overlap
-from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS
+from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, AppliedWrite
 
 # After a fault ends, a host may need this long to reconnect and to resolve its writes.
 RECOVERY_SECONDS = 60.0
 SECONDS_PER_DAY = 86400.0
+STEPS_PER_TRIAL = 5  # Of a ramp.
 _TOLERANCE = 1.001  # Covers the rate error of a healthy clock.
 _PROCESS_FAULTS = (Kind.PAUSE, Kind.CRASH, Kind.STATE_LOSS)
 _CLOCK_FAULTS = (Kind.CLOCK_STEP, Kind.CLOCK_RATE)
@@ -88,7 +89,7 @@ class PlantSafetyChecker:
     def _check_writes(self) -> Iterator[Violation]:
         """A ramp is a staircase, and its first step of a fifth of a trial is applied at once."""
         written_at: dict[str, float] = {}
-        step_seconds = self._settings.trial_seconds / 5
+        step_seconds = self._settings.trial_seconds / STEPS_PER_TRIAL
         for write in self._history.writes:
             loop = self._loops[write.loop]
             previous_time = written_at.get(loop.id, -math.inf)
@@ -124,16 +125,26 @@ class PlantSafetyChecker:
             for (_, interrupted_at), (start, end) in pairwise(pulses[len(targets) - 1 :]):
                 if not self._follows_other_writer(loop, interrupted_at, start):
                     continue
+                is_unseen = self._may_miss_other_writer(loop, writes, interrupted_at, start)
                 if not self._is_stalled(loop, start, end) and all(
                     write.actuation not in targets
-                    and any(
-                        _is_step_back(loop, origin, write.actuation)
-                        for origin in (previous.actuation, write.previous_values)
+                    and (
+                        _is_step_back(loop, write.previous_values, write.actuation)
+                        or (is_unseen and _is_step_back(loop, previous.actuation, write.actuation))
                     )
                     for previous, write in pairwise(writes)
                     if start <= write.time < end
                 ):
                     yield start, end
+
+    def _may_miss_other_writer(
+        self, loop: Loop, writes: list[AppliedWrite], interrupted_at: float, start: float
+    ) -> bool:
+        """Return whether another write fell between one of `writes` and its adjacent read-back."""
+        seconds = MAX_UNREAD_TRIALS * self._settings.trial_seconds / STEPS_PER_TRIAL
+        return any(abs(w.time - interrupted_at) <= seconds for w in writes) or self._promises.has_fault(
+            [loop.id], (*_PROCESS_FAULTS, *WRITE_FAULTS), interrupted_at - MAX_APPLY_SECONDS, start
+        )
 
     def _follows_other_writer(self, loop: Loop, interrupted_at: float, start: float) -> bool:
         """Another writer's values outlast its fault, until the agent applies neutral."""
