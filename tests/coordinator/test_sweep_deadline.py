@@ -7,7 +7,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from vantra.coordinator.sweeps import component_forecast
 from vantra.fleet.model import Channel
+from vantra.planning.sweeps.forecast import forecast_completion
 from vantra.protocol.sweeps import Blackout, ConflictError, PairScope, SweepPolicy
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.virtual.deployment import FIRST_UNIX_TIME
@@ -155,6 +157,31 @@ def test_sweep_that_will_miss_its_deadline_warns_early_and_names_the_channel():
         assert 1 / 2 < warning.required_deadline_seconds / unlimited.event_loop.now < 2
         sweep = await harness.finish_sweep(sweep)
         assert (sweep.outcome, sweep.progress.deadline_warning.loop) == ("unfinished", "d")
+
+
+@pytest.mark.xfail(strict=True, reason="W13")
+def test_only_consecutive_forecasts_beyond_the_deadline_raise_a_warning(monkeypatch):
+    harness = SweepHarness([*map(build_loop, "abcdefghijklmnop")], max_hold_seconds=600.0)
+    round_keys, late_rounds, warned_rounds = set(), set(), set()
+
+    def overestimate_duration(workload, effort, *arguments):
+        round_keys.add(effort.push_seconds)
+        forecast = forecast_completion(workload, effort, *arguments)
+        return forecast._replace(active_seconds=14 * DAY) if len(round_keys) in (3, 5, 6) else forecast
+
+    def record_progress(now, sweep):
+        if sweep.progress.deadline_warning:
+            warned_rounds.add(len(round_keys))
+        if (sweep.progress.expected_end_at or 0) > (sweep.progress.deadline_at or math.inf):
+            late_rounds.add(len(round_keys))
+
+    monkeypatch.setattr(component_forecast, "forecast_completion", overestimate_duration)
+
+    @harness.run_script
+    async def run_test():
+        await harness.wait_for_sweep(await harness.start_sweep(), 4 * HOUR, record_progress)
+
+    assert warned_rounds == late_rounds == {6}
 
 
 def test_expected_remaining_time_is_within_a_factor_of_two_after_a_quarter_of_the_sweep():
