@@ -1,9 +1,11 @@
 """Rounds make progress on hard channels."""
 
+import pytest
+
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import summarize_demand
 from vantra.fleet.model import Settings
-from vantra.planning.rounds.planner import RoundPlanner, RoundRequest
+from vantra.planning.rounds.planner import LoopConstraint, RoundPlanner, RoundRequest
 from vantra.simulation.ideal_sweep import IdealSweep
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 
@@ -29,3 +31,26 @@ def plan_push_seconds(experiment_count):
 def test_looks_grow_only_after_many_have_left_their_pair_open():
     assert plan_push_seconds(10) == plan_push_seconds(1)
     assert plan_push_seconds(50) > 4 * plan_push_seconds(1)
+
+
+@pytest.mark.xfail(strict=True, reason="short_cap_receiver_starves_sweep")
+@pytest.mark.parametrize("short_deficit", [20.0, 40.0])
+def test_job_that_fills_every_round_does_not_starve_shorter_ones(short_deficit):
+    """The demands never change, as if the test of "loop-0" needed many holds."""
+    settings = Settings(max_hold_seconds=480, min_rest_seconds=60)
+    sweep, demands = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["white"], settings, 4, 0, 1, 0), 0), {}
+    for receiver, sender, deficit in (("loop-0", "loop-1", 1000.0), ("loop-2", "loop-3", short_deficit)):
+        ledger = Ledger(sweep.topology, sweep.states[receiver])
+        tests = ledger.channels[0].tests
+        tests[["error", "deficit"]] = 0.3, 0.0
+        tests["deficit"][tests["sender"] == ledger.sender_indexes[sender]] = deficit
+        demands[receiver] = summarize_demand(sweep.topology, ledger.store_evidence(sweep.states[receiver]))
+    planner, constraints, now, held_loops = RoundPlanner(sweep.topology), {}, 0.0, []
+    for index in range(12):
+        fields = {"earliest_start": now, "demands": demands, "constraints": constraints, "seed": index}
+        plan = planner.plan_round(RoundRequest(round_id=index + 1, sweep_id=1, **fields))
+        constraints |= {x.loop: LoopConstraint(available_at=x.end + 60) for x in plan.holds}
+        now = plan.end
+        held_loops.append({hold.loop for hold in plan.holds})
+    for index in range(len(held_loops) - 4):
+        assert set.union(*held_loops[index : index + 5]) >= demands.keys(), held_loops
