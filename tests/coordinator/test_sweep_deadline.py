@@ -159,7 +159,6 @@ def test_sweep_that_will_miss_its_deadline_warns_early_and_names_the_channel():
         assert (sweep.outcome, sweep.progress.deadline_warning.loop) == ("unfinished", "d")
 
 
-@pytest.mark.xfail(strict=True, reason="W13")
 def test_only_consecutive_forecasts_beyond_the_deadline_raise_a_warning(monkeypatch):
     harness = SweepHarness([*map(build_loop, "abcdefghijklmnop")], max_hold_seconds=600.0)
     round_keys, late_rounds, warned_rounds = set(), set(), set()

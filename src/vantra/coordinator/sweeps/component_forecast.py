@@ -2,14 +2,19 @@
 
 import math
 from collections.abc import Mapping
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from vantra.coordinator.sweeps.component_timing import ComponentTiming
 from vantra.coordinator.sweeps.progress import ComponentProgress
 from vantra.detection.receiver import summarize_channels
 from vantra.planning.sweeps.deadline import count_active_seconds
 from vantra.planning.sweeps.effort import ComponentEffort
-from vantra.planning.sweeps.forecast import DurationBounds, compute_duration_bounds, forecast_completion
+from vantra.planning.sweeps.forecast import (
+    DurationBounds,
+    OverrunFilter,
+    compute_duration_bounds,
+    forecast_completion,
+)
 from vantra.planning.sweeps.overrun import Overrun, explain_channel, explain_limit
 from vantra.planning.sweeps.projections import (
     FOLLOWING_SWEEP_COUNT,
@@ -27,6 +32,7 @@ from vantra.protocol.verdicts import ReceiverDemand, UndecidedReason
 class ComponentForecaster:
     timing: ComponentTiming
     rules: SweepRules
+    _overruns: OverrunFilter = field(default_factory=OverrunFilter)
 
     async def update_progress(
         self, progress: ComponentProgress, workload: Workload, effort: ComponentEffort
@@ -39,13 +45,17 @@ class ComponentForecaster:
         bounds = compute_duration_bounds(workload, effort, active_seconds, topology.settings)
         forecast = forecast_completion(workload, effort, active_seconds, bounds, previous)
         progress.remaining_held_seconds = forecast.held_seconds if forecast else workload.hold_seconds
-        if forecast:
-            progress.end_seconds = active_seconds + forecast.active_seconds
-        # Without a forecast, the workload is still a lower bound.
-        required_seconds = active_seconds + (
-            forecast.active_seconds if forecast else workload.duration_seconds
-        )
         deadline_seconds, warning = publisher.sweep.deadline_seconds or math.inf, None
+        if forecast:
+            required_seconds = active_seconds + forecast.active_seconds
+            end_seconds = self._overruns.filter_end(required_seconds, effort, deadline_seconds)
+            # An end within one more round leaves no time for a second forecast.
+            round_seconds = self.timing.component.max_hold_seconds + topology.settings.min_rest_seconds
+            if end_seconds > active_seconds + round_seconds:
+                required_seconds = end_seconds
+            progress.end_seconds = required_seconds
+        else:  # The workload is still a lower bound.
+            required_seconds = active_seconds + workload.duration_seconds
         if required_seconds > deadline_seconds and workload.costliest_channels:
             means = (x / max(active_seconds, 1.0) for x in (effort.held_seconds, effort.push_seconds))
             warning = await self._explain_overrun(

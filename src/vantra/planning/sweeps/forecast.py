@@ -1,6 +1,7 @@
 """What a component of a running sweep is expected to take yet. See journal/sweep-forecast.md."""
 
 import math
+from dataclasses import dataclass
 from typing import NamedTuple
 
 from vantra.fleet.model import Settings
@@ -29,6 +30,22 @@ class DurationBounds(NamedTuple):
     resource_seconds: float  # One sender at a time pushes on the busiest resource, and not during rests.
     fleet_seconds: float  # Under a fleet-wide limit, as many senders push at a time as so far.
     daily_limit_seconds: float  # Under `max_pushes_per_day`.
+
+
+@dataclass
+class OverrunFilter:
+    """Discards a forecast beyond the deadline that lasts for one round, as an overestimated noise does."""
+
+    _push_seconds: float = -1.0  # Of the effort, which identifies the round of `_current`.
+    _current: float = math.inf
+    _previous: float = math.inf
+
+    def filter_end(self, end_seconds: float, effort: ComponentEffort, deadline_seconds: float) -> float:
+        """Return the previous round's end if only `end_seconds` exceeds `deadline_seconds`."""
+        if effort.push_seconds != self._push_seconds:
+            self._push_seconds, self._previous = effort.push_seconds, self._current
+        self._current = end_seconds
+        return self._previous if self._previous <= deadline_seconds < end_seconds else end_seconds
 
 
 def compute_duration_bounds(
