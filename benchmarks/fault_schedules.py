@@ -7,6 +7,7 @@ import sys
 import time
 import traceback
 from collections import Counter
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 
@@ -17,15 +18,20 @@ from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import compile_planner
 from vantra.simulation.faults.invariants import Violation
 from vantra.simulation.faults.runner import run_schedule
-from vantra.simulation.faults.schedule import generate_safety_schedule, generate_schedule
+from vantra.simulation.faults.schedule import (
+    FaultSchedule,
+    generate_readback_schedule,
+    generate_safety_schedule,
+    generate_schedule,
+)
 from vantra.simulation.scoring import exceeds_rate
 
 POOLED_COUNTS = ("false_detections", "uncoupled_pairs", "misses", "relevant_pairs")
 
 
-def run_seed(seed: int, *, is_safety: bool = False) -> tuple[list[Violation], Counter[str]]:
+def run_seed(generate: Callable[[int], FaultSchedule], seed: int) -> tuple[list[Violation], Counter[str]]:
     try:
-        result = run_schedule((generate_safety_schedule if is_safety else generate_schedule)(seed))
+        result = run_schedule(generate(seed))
     except Exception:
         return [Violation("exception", traceback.format_exc())], Counter()
     counts = Counter({name: getattr(result.score, name) for name in POOLED_COUNTS})
@@ -41,8 +47,12 @@ def main() -> int:
     parser.add_argument("--first-seed", type=int, default=0)
     parser.add_argument("--count", type=int, default=10_000)
     parser.add_argument("--processes", type=int, default=os.cpu_count())
-    parser.add_argument("--safety", action="store_true", help="Run the safety schedules instead.")
+    variants = parser.add_mutually_exclusive_group()
+    variants.add_argument("--safety", action="store_true", help="Run the safety schedules instead.")
+    variants.add_argument("--readback", action="store_true", help="Add slow and failing read-backs.")
     arguments = parser.parse_args()
+    generate = generate_readback_schedule if arguments.readback else generate_schedule
+    generate = generate_safety_schedule if arguments.safety else generate
     threadpool_limits(1)
     compile_detector()
     compile_planner()
@@ -50,7 +60,7 @@ def main() -> int:
     seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
     with ProcessPoolExecutor(arguments.processes) as pool:
         for seed, (violations, counts) in zip(
-            seeds, pool.map(partial(run_seed, is_safety=arguments.safety), seeds), strict=True
+            seeds, pool.map(partial(run_seed, generate), seeds), strict=True
         ):
             totals.update(counts, failed_schedules=bool(violations))
             for check, detail in {v.check: v.detail for v in reversed(violations)}.items():

@@ -3,9 +3,16 @@
 import pytest
 
 from vantra.simulation.faults.runner import run_schedule
-from vantra.simulation.faults.schedule import Kind, Target, generate_schedule
+from vantra.simulation.faults.schedule import (
+    READBACK_KINDS,
+    Kind,
+    Target,
+    generate_readback_schedule,
+    generate_schedule,
+)
 
 SEEDS = range(20)
+READBACK_SEEDS = range(100, 106)
 REGRESSION_SEEDS = (
     202122,  # A diagnosis is saved twice.
     204056,  # A cancelled first round inflates a projection.
@@ -21,7 +28,15 @@ def test_schedule_breaks_no_invariant_and_completes_its_sweep(seed):
     assert result.violations == []
 
 
+@pytest.mark.parametrize("seed", READBACK_SEEDS)
+def test_slow_and_failing_read_backs_break_no_invariant(seed):
+    result = run_schedule(generate_readback_schedule(seed))
+    assert any(fault.kind in READBACK_KINDS for fault in result.history.faults)
+    assert result.violations == []
+
+
 def test_subset_covers_every_kind_and_target():
     faults = [fault for seed in SEEDS for fault in generate_schedule(seed).faults]
+    faults += [fault for seed in READBACK_SEEDS for fault in generate_readback_schedule(seed).faults]
     assert {fault.kind for fault in faults} == set(Kind)
     assert {fault.target for fault in faults} == set(Target)

@@ -11,7 +11,7 @@ from vantra.simulation.faults.history import History, StopEpisode
 from vantra.simulation.faults.schedule import PUSH_TRIGGER, TUNER_KINDS, Fault, Kind, Target
 from vantra.simulation.faults.tuner_faults import TunerFaults
 from vantra.simulation.run_record import FaultRow
-from vantra.simulation.virtual.actuator import AppliedWrite, ReadFault, WriteFault
+from vantra.simulation.virtual.actuator import AppliedWrite, ReadbackFault, ReadFault, WriteFault
 from vantra.simulation.virtual.deployment import Deployment
 from vantra.simulation.virtual.host import Host
 from vantra.simulation.virtual.loop_host import LoopHost
@@ -33,6 +33,11 @@ WRITE_FAULTS: dict[str, WriteFault] = {
     Kind.WRITE_LATE: "late",
 }
 READ_FAULTS: dict[str, ReadFault] = {Kind.READ_FAIL: "fail", Kind.READ_HANG: "hang", Kind.READ_NAN: "nan"}
+READBACK_FAULTS: dict[str, ReadbackFault] = {
+    Kind.READBACK_FAIL: "fail",
+    Kind.READBACK_HANG: "hang",
+    Kind.READBACK_SLOW: "slow",
+}
 _SHARED_CATEGORIES = {Kind.PAUSE: "crash", Kind.DISK_LOSS: "crash", Kind.STATE_LOSS: "duplicate"}
 _INSTANT_KINDS = (Kind.CONNECTION_RESET, Kind.CLOCK_STEP, Kind.WALL_CLOCK_STEP, Kind.OWNER_ABORT)
 
@@ -177,6 +182,9 @@ class ScheduleInjector:
         elif fault.kind in READ_FAULTS:
             host.plant_client.read_fault = READ_FAULTS[fault.kind]
             undo.callback(setattr, host.plant_client, "read_fault", None)
+        elif fault.kind in READBACK_FAULTS:
+            host.plant_client.readback_fault = READBACK_FAULTS[fault.kind]
+            undo.callback(setattr, host.plant_client, "readback_fault", None)
         elif fault.kind is Kind.SLOW_TRIAL:
             host.stalled_until = self._event_loop.now + fault.duration_seconds
         elif fault.kind is Kind.OWNER_ABORT and host.agent:

@@ -11,7 +11,7 @@ from vantra.protocol.records import VoidReason
 from vantra.simulation.faults.history import StopEpisode
 from vantra.simulation.faults.injection import MAX_CLOCK_RATE_ERROR, READ_FAULTS, WRITE_FAULTS
 from vantra.simulation.faults.invariants import MAX_UNREAD_TRIALS, PromiseChecker, Violation
-from vantra.simulation.faults.schedule import Kind
+from vantra.simulation.faults.schedule import READBACK_KINDS, Kind
 from vantra.simulation.timeline import Interval, compute_peak_concurrency, has_overlap
 from vantra.simulation.virtual.actuator import MAX_APPLY_SECONDS, AppliedWrite
 
@@ -24,6 +24,7 @@ _PROCESS_FAULTS = (Kind.PAUSE, Kind.CRASH, Kind.STATE_LOSS)
 _CLOCK_FAULTS = (Kind.CLOCK_STEP, Kind.CLOCK_RATE)
 _CONNECTIVITY_FAULTS = frozenset(Kind) - {
     *READ_FAULTS,
+    *READBACK_KINDS,
     Kind.SLOW_TRIAL,
     Kind.OWNER_ABORT,
     Kind.EMERGENCY_STOP,

@@ -41,9 +41,13 @@ class Kind(StrEnum):
     STATE_LOSS = auto()  # The machine is destroyed with its watchdog, and replaced at the fault's end.
     SECOND_WRITER = auto()  # Only on a loop with read-back, since no other can notice it.
     DISK_LOSS = auto()  # A coordinator crashes, and returns without its copies of evidence.
+    READBACK_FAIL = auto()
+    READBACK_HANG = auto()
+    READBACK_SLOW = auto()
 
 
 TUNER_KINDS = (Kind.DUPLICATE_PROCESS, Kind.STATE_LOSS, Kind.SECOND_WRITER)
+READBACK_KINDS = (Kind.READBACK_FAIL, Kind.READBACK_HANG, Kind.READBACK_SLOW)
 
 
 class Target(StrEnum):
@@ -140,6 +144,16 @@ def generate_schedule(seed: int) -> FaultSchedule:
     return FaultSchedule(seed, scenario, faults, node_count, watchdog_loops, diagnosis_faults)
 
 
+def generate_readback_schedule(seed: int) -> FaultSchedule:
+    """Give every agent a read-back, and add its faults to those of `generate_schedule`."""
+    schedule, rng = generate_schedule(seed), random.Random(f"{seed}/read-backs")
+    scenario = schedule.scenario
+    plant = replace(scenario.plant, readback_loops=tuple(x.id for x in scenario.fleet.loops if x.parameters))
+    times = [fault.earliest_time for fault in rng.choices(schedule.faults, k=rng.randint(3, 8))]
+    faults = (*schedule.faults, *(_generate_fault(READBACK_KINDS, time, rng) for time in times))
+    return dataclasses.replace(schedule, scenario=dataclasses.replace(scenario, plant=plant), faults=faults)
+
+
 def generate_safety_schedule(seed: int) -> FaultSchedule:
     """At most three violations keep each amplitude above the least one."""
     rng = random.Random(f"{seed}/safety schedule")
@@ -170,7 +184,7 @@ def generate_safety_schedule(seed: int) -> FaultSchedule:
 
 def _generate_faults(settings: Settings, rng: random.Random, tuner_rng: random.Random) -> tuple[Fault, ...]:
     round_seconds = settings.max_hold_seconds + settings.min_rest_seconds
-    kinds = [kind for kind in Kind if kind not in (*TUNER_KINDS, Kind.DISK_LOSS)]
+    kinds = [kind for kind in Kind if kind not in (*TUNER_KINDS, *READBACK_KINDS, Kind.DISK_LOSS)]
     faults: list[Fault] = []
     for _ in range(rng.randint(2, 8)):  # Faults come in bursts, so that they overlap.
         time = rng.uniform(0, 3 * round_seconds)

@@ -14,9 +14,11 @@ from vantra.simulation.virtual.event_loop import VirtualEventLoop
 
 # Every write takes effect within this time of its call, or never.
 MAX_APPLY_SECONDS = 40.0
+MAX_READBACK_SECONDS = 15.0  # Of a slow one: a default trial, which is twice what an agent allows.
 
 WriteFault = Literal["reject", "fail", "hang", "late"]
 ReadFault = Literal["fail", "hang", "nan"]
+ReadbackFault = Literal["fail", "hang", "slow"]
 
 
 class AppliedWrite(msgspec.Struct, frozen=True):
@@ -33,6 +35,7 @@ class PlantClient:
     def __init__(self, plant: Plant, loop_id: str, event_loop: VirtualEventLoop, rng: random.Random) -> None:
         self.write_fault: WriteFault | None = None
         self.read_fault: ReadFault | None = None
+        self.readback_fault: ReadbackFault | None = None
         self.write_listeners: list[Callable[[AppliedWrite], object]] = []
         self.change_listeners: list[Callable[[], object]] = []  # Also called for another writer.
         self.read_listeners: list[Callable[[str, dict[str, float | None]], object]] = []
@@ -44,6 +47,20 @@ class PlantClient:
 
     def read_parameters(self) -> dict[str, float]:
         return self._plant.read_parameters(self._loop_id, self._event_loop.now)
+
+    def read_back(self) -> dict[str, float] | asyncio.Future[dict[str, float]]:
+        """The agent's `read_parameters`. A slow call returns the values from its start."""
+        if self.readback_fault is None:
+            return self.read_parameters()
+        if self.readback_fault == "fail":
+            raise ConnectionError("the simulated actuator is unreachable")
+        result: asyncio.Future[dict[str, float]] = self._event_loop.create_future()
+        if self.readback_fault == "slow":
+            values, delay = self.read_parameters(), MAX_READBACK_SECONDS * self._rng.random() ** 3
+            self._event_loop.root.schedule_call(
+                delay, lambda: None if result.done() else result.set_result(values)
+            )
+        return result
 
     def read_channels(self) -> dict[str, float | None] | asyncio.Future[dict[str, float | None]]:
         readings = self._plant.read_channels(self._loop_id, self._event_loop.now)

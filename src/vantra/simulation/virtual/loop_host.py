@@ -77,7 +77,7 @@ class LoopHost(Host):
         watchdog = Watchdog(
             self.id,
             apply=client.apply,
-            read_parameters=client.read_parameters if self.has_readback else None,
+            read_parameters=client.read_back if self.has_readback else None,
             marker_storage=self.marker_storage,
             clock=self,
             owner_limits=OwnerLimits(max_apply_seconds=MAX_APPLY_SECONDS),
@@ -122,7 +122,7 @@ class LoopHost(Host):
             self.id,
             apply=client.apply if self.loop.parameters else None,
             read=client.read_channels,
-            read_parameters=client.read_parameters if self.has_readback else None,
+            read_parameters=client.read_back if self.has_readback else None,
             max_apply_seconds=MAX_APPLY_SECONDS,
             reports_trials=self.reports_trials,
             clock=self,
