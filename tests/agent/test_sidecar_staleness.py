@@ -18,6 +18,9 @@ SAMPLE_AGES = {
     "outlet_temperature": [5, 4, 3, 2, 1],
     "inlet_flow": [4, 2],
     "outlet_flow": [3, 1],
+    **{f"power_{index}": [160, 100, 40] for index in range(300)},
+    **{f"voltage_{index}": [3, 2, 1] for index in range(20)},
+    "voltage_stale": [42, 41, 40],
 }
 
 
@@ -51,3 +54,17 @@ async def test_each_name_of_a_pattern_must_be_fresh(read_value):
     reading = await read_value('sum({__name__=~"(inlet|outlet)_flow"})')
     assert (reading, reading.age_seconds, reading.spread_seconds) == (14, 2, 1)
     assert await read_value('sum({__name__=~"absent.*"}) or vector(0)') == 0
+
+
+@pytest.mark.xfail(strict=True, reason="prometheus_name_pattern_times_out")
+async def test_request_does_not_grow_with_the_names_of_a_pattern(read_value, monkeypatch):
+    async def record_query(*arguments, **parameters):
+        query_lengths.append(len(parameters["query"]))
+        return await fetch_body(*arguments, **parameters)
+
+    query_lengths, fetch_body = [], prometheus.fetch_body
+    monkeypatch.setattr(prometheus, "fetch_body", record_query)
+    assert await read_value('sum({__name__=~"power_.*"})') == 2100
+    assert await read_value('sum({__name__=~"voltage_[0-9]+"})') == 140
+    assert await read_value('sum({__name__=~"voltage_.*"})') is None
+    assert max(query_lengths) < 4000
