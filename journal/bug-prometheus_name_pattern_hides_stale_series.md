@@ -6,6 +6,6 @@
 timestamps, because `timestamp` fails on series that differ only in name, so one sample was evidence at every read.
 
 **Fix.** The query also lists the names that each pattern matches, and each name is checked as a selector of its own. A new
-name repeats the request once. The request grows with the number of names.
+name repeats the request once. Beyond 8 names, [one query checks them all](bug-prometheus_name_pattern_times_out.md).
 
 **Test.** `test_each_name_of_a_pattern_must_be_fresh` in `tests/agent/test_sidecar_staleness.py`.

@@ -56,7 +56,6 @@ async def test_each_name_of_a_pattern_must_be_fresh(read_value):
     assert await read_value('sum({__name__=~"absent.*"}) or vector(0)') == 0
 
 
-@pytest.mark.xfail(strict=True, reason="prometheus_name_pattern_times_out")
 async def test_request_does_not_grow_with_the_names_of_a_pattern(read_value, monkeypatch):
     async def record_query(*arguments, **parameters):
         query_lengths.append(len(parameters["query"]))

@@ -24,6 +24,8 @@ DEFAULT_MAX_AGE_SCRAPES = 1.5
 PROMETHEUS_LOOKBACK_SECONDS = 300.0
 # The scrape interval is the median of this many gaps between samples, so that two outages do not change it.
 INTERVAL_GAP_COUNT = 5
+# A pattern is split into at most this many names, which keeps a request within the 8 kB that proxies allow.
+MAX_SPLIT_NAME_COUNT = 8
 
 _PART_LABEL = "vantra_part"
 _NAME_PART_PREFIX = "name:"
@@ -61,13 +63,17 @@ def _select_name(selector: Selector, name: str) -> Selector:
     return dataclasses.replace(selector, text=f"{{{matcher}, {selector.text[1:]}")
 
 
+def _build_age_error(selector: Selector, max_age_seconds: float) -> PlantError:
+    return PlantError(f"a series of {selector.text} is older than max_age_seconds={max_age_seconds:g}")
+
+
 class PrometheusReader:
     def __init__(self, source: PrometheusSource) -> None:
         self._source = source
         self._max_age_seconds = source.max_age_seconds or DEFAULT_MAX_AGE_SECONDS
         self._selectors = [s for s in list_selectors(source.query) if not s.has_fixed_time]
         self._value_query: str | None = None
-        self._names: list[tuple[int, str]] = []  # Those that the selector of each index last matched.
+        self._names: dict[int, list[str]] = {}  # Those that the selector of each index last matched, sorted.
         # By selector text: the time of its oldest sample, and the scrape interval before that.
         self._intervals: dict[str, tuple[float, float]] = {}
 
@@ -89,17 +95,36 @@ class PrometheusReader:
                 await self._check_age(selector, oldest, now)
                 if selector.offset_seconds == least_offset:
                     sample_times += oldest, parts[f"newest{index}"]
-        if not sample_times:
+        large_indexes = [index for index, names in self._names.items() if len(names) > MAX_SPLIT_NAME_COUNT]
+        for index in large_indexes:
+            first = _select_name(self._selectors[index], self._names[index][0])
+            oldest = parts.get(f"oldest{selectors.index(first)}", now)
+            await self._check_all_names(self._selectors[index], await self._find_max_age(first, oldest), now)
+        if large_indexes or not sample_times:
             return float(value)
         return DatedReading(float(value), max(sample_times), now, max(sample_times) - min(sample_times))
 
     async def _check_age(self, selector: Selector, oldest: float, now: float) -> None:
-        age_seconds, max_age_seconds = now - selector.offset_seconds - oldest, self._max_age_seconds
-        if age_seconds > max_age_seconds and self._source.max_age_seconds is None:
-            scrape_seconds = await self._measure_scrape_interval(selector, oldest)
-            max_age_seconds = max(max_age_seconds, round(DEFAULT_MAX_AGE_SCRAPES * scrape_seconds))
-        if age_seconds > max_age_seconds:
-            raise PlantError(f"a series of {selector.text} is older than max_age_seconds={max_age_seconds:g}")
+        age_seconds = now - selector.offset_seconds - oldest
+        if age_seconds > self._max_age_seconds:
+            max_age_seconds = await self._find_max_age(selector, oldest)
+            if age_seconds > max_age_seconds:
+                raise _build_age_error(selector, max_age_seconds)
+
+    async def _check_all_names(self, selector: Selector, max_age_seconds: float, now: float) -> None:
+        """Check a pattern with too many names to split. A label with the name keeps its series apart."""
+        selected, recent = (
+            f'label_replace({_format_selection(selector, x)}, "{_PART_LABEL}", "$1", "__name__", "(.*)")'
+            for x in (selector.range_seconds, max_age_seconds)
+        )
+        if await self._query_vector(f"count({selected} unless {recent})", time=str(now)):
+            raise _build_age_error(selector, max_age_seconds)
+
+    async def _find_max_age(self, selector: Selector, oldest: float) -> float:
+        if self._source.max_age_seconds is not None:
+            return self._max_age_seconds
+        scrape_seconds = await self._measure_scrape_interval(selector, oldest)
+        return max(self._max_age_seconds, round(DEFAULT_MAX_AGE_SCRAPES * scrape_seconds))
 
     async def _measure_scrape_interval(self, selector: Selector, oldest: float) -> float:
         """Return the usual gap between the samples up to the time `oldest`, or 0 if there is only one."""
@@ -119,14 +144,22 @@ class PrometheusReader:
         """Return selectors of one name each, and one response with the value and their parts."""
         self._value_query = self._value_query or await self._build_value_query()
         while True:  # It is repeated if the response has a new name.
-            selectors = [x for x in self._selectors if x.has_one_name]
-            selectors += (_select_name(self._selectors[index], name) for index, name in self._names)
+            selectors = self._split_selectors()
             series = await self._query_vector(self._build_combined_query(self._value_query, selectors))
-            parts = (entry.metric.get(_PART_LABEL, "") for entry in series)
-            matches = (x.split(":", 2)[1:] for x in parts if x.startswith(_NAME_PART_PREFIX))
-            previous_names, self._names = self._names, [(int(index), name) for index, name in matches]
-            if set(self._names) <= set(previous_names):
+            self._names = {}
+            for part in sorted(entry.metric.get(_PART_LABEL, "") for entry in series):
+                if part.startswith(_NAME_PART_PREFIX):
+                    _, index, name = part.split(":", 2)
+                    self._names.setdefault(int(index), []).append(name)
+            if all(selector in selectors for selector in self._split_selectors()):
                 return selectors, series
+
+    def _split_selectors(self) -> list[Selector]:
+        return [x for x in self._selectors if x.has_one_name] + [
+            _select_name(self._selectors[index], name)
+            for index, names in self._names.items()
+            for name in names[:MAX_SPLIT_NAME_COUNT]
+        ]
 
     async def _build_value_query(self) -> str:
         query = self._source.query
