@@ -48,3 +48,17 @@ def test_disturbed_trial_is_not_repeated_outside_a_new_range(agent, machine):
     applied = []
     optuna.create_study().optimize(wrap_objective(agent, measure_cost), 2)
     assert applied[0] > 20 and applied[1:] == [20]
+
+
+@pytest.mark.xfail(strict=True, reason="partial_fixed_brute_force_raises")
+def test_wrapped_sampler_enumerates_the_narrowed_range(agent, machine):
+    def measure_cost(trial):
+        trial.suggest_int("mode", 0, 1)
+        applied.append(trial.suggest_float("setpoint", *agent.narrow_range("setpoint", 16.0, 22.0), step=0.5))
+        return applied[-1]
+
+    applied, samplers = [], optuna.samplers
+    sampler = samplers.PartialFixedSampler({"mode": 1}, samplers.BruteForceSampler(seed=1))
+    recommend_range(machine, 17.5, 19.0)
+    optuna.create_study(sampler=sampler).optimize(wrap_objective(agent, measure_cost), 13)
+    assert sorted(applied) == [17.5, 18.0, 18.5, 19.0]
