@@ -50,7 +50,6 @@ def test_disturbed_trial_is_not_repeated_outside_a_new_range(agent, machine):
     assert applied[0] > 20 and applied[1:] == [20]
 
 
-@pytest.mark.xfail(strict=True, reason="partial_fixed_brute_force_raises")
 def test_wrapped_sampler_enumerates_the_narrowed_range(agent, machine):
     def measure_cost(trial):
         trial.suggest_int("mode", 0, 1)

@@ -176,7 +176,10 @@ class _Suggestion:
     def __call__(self, name: str, distribution: BaseDistribution) -> Any:
         agent, trial = self._agent, self._trial
         request = agent and _find_narrowing(agent, name, distribution)
-        if request and isinstance(trial.study.sampler, _ENUMERATING_SAMPLERS):
+        sampler = trial.study.sampler
+        while isinstance(sampler, optuna.samplers.PartialFixedSampler):
+            sampler = sampler._base_sampler
+        if request and isinstance(sampler, _ENUMERATING_SAMPLERS):
             distribution = _replace_bounds(distribution, request.full_range)
         elif request:
             distribution = _narrow_distribution(distribution, request)
