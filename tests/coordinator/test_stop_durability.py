@@ -199,7 +199,6 @@ async def test_refused_stop_with_a_released_id_does_not_come_into_force(cluster)
     assert await read_scopes_after_recovery(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="stop_misses_reconnecting_agents")
 def test_node_that_lost_its_quorum_delivers_a_stop_while_its_agents_look_for_another(monkeypatch):
     harness = SweepHarness(node_count=1)
 

@@ -167,6 +167,7 @@ class AgentMachine:
             stop_ids=self.stop_ids,
             reports_trials=self.reports_trials,
             supports_diagnosis=True,
+            keeps_stop_session=True,
             feature_level=messages.FEATURE_LEVEL,
             max_hold_seconds=self.context.configuration.owner_limits.max_hold_seconds,
             unseen_seconds=0.0

@@ -136,6 +136,12 @@ class SessionRunner:
             self._not_ready_count = 0
             self._cancel_connect()
             self._cancel_hello_timer()
+        elif isinstance(message, NotReady) and message.ends_session:
+            if self._machine.is_connected:
+                self._backoff_seconds = MIN_BACKOFF_SECONDS
+                self._handle_failure(ConnectionError(NOT_READY_REASON))
+                self._machine.context.now = self._clock.get_time()
+                self._machine.handle_disconnect()
         elif isinstance(message, NotReady) and not self._machine.is_connected:
             self._driver.log_warning(f"no session with a coordinator: {NOT_READY_REASON}")
             # The first retry is immediate. If no node is ready, further handshakes only delay their recovery.

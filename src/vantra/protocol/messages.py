@@ -42,6 +42,7 @@ class Hello(Message, frozen=True):
     max_hold_seconds: float | None = None  # The agent's own cap, if it has one.
     # In its first session: the time since its first trial, in which it may have overwritten another's pushes.
     unseen_seconds: float = 0.0
+    keeps_stop_session: bool = False  # Whether the agent applies `NotReady.ends_session`.
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -167,6 +168,9 @@ class Welcome(Message, frozen=True):
 
 class NotReady(Message, frozen=True):
     """The reply to `Hello` of a node that can only deliver stops. `Welcome` follows when it is ready."""
+
+    # The node has lost its quorum after `Welcome`. It delivers stops until it is ready, and then disconnects.
+    ends_session: bool = False
 
 
 class Rebalance(Message, frozen=True):

@@ -173,9 +173,12 @@ class Connections:
     def refresh_sessions(self) -> None:
         """Apply a change of the fleet or of this node's readiness."""
         for session, connection in list(self._connections.items()):
-            if self._is_ready():
+            if self._is_ready() and not session.has_ended:
                 self._configure_session(session)
-            elif session.welcome:  # The agent moves to another node; here it could only get stops.
+            elif session.welcome and session.hello.keeps_stop_session:
+                session.end_service()
+                self._publish_presence(session.hello.loop)
+            elif session.welcome or self._is_ready():  # The agent needs a new session.
                 connection.disconnect()
 
     def _configure_session(self, session: Session) -> None:

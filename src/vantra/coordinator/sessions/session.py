@@ -99,6 +99,7 @@ class Session:
     ) -> None:
         self.hello = hello
         self.welcome: messages.Welcome | None = None
+        self.has_ended = False  # It had a `Welcome`, and only delivers stops.
         self._send = send
         self._services = services
         self._monitor = services.monitors.setdefault(
@@ -182,6 +183,13 @@ class Session:
         for message in outgoing:
             self._send(message)
 
+    def end_service(self) -> None:
+        """Send the agent to another node. If none answers, a stop through this one still reaches it."""
+        self.close()
+        self.welcome, self.has_ended = None, True
+        self._send(messages.NotReady(ends_session=True))
+        self.send_unacknowledged()
+
     def close(self) -> None:
         self._services.recommendations.remove_session(self.hello.loop, self._send)
         for cancellable in (*self._tasks, self._timer):
@@ -199,6 +207,8 @@ class Session:
                     self.hello.loop, self.hello.incarnation, message.stop_ids
                 )
                 self._restart_timer()
+        elif self.has_ended:
+            self._send(messages.NotReady(ends_session=True))
         elif self.welcome:
             if not self.hello.is_watchdog:
                 self._monitor.record_activity()
