@@ -10,7 +10,12 @@ from aiohttp.test_utils import RawTestServer
 
 from tests.agent.harness import LOOP, Harness, ScriptedService, use_virtual_time
 from vantra.agent.session import open_passive_session
-from vantra.agent.websocket import EndpointQueue, WebSocketConnection, WebSocketConnector
+from vantra.agent.websocket import (
+    FREQUENT_PONG_PAYLOAD,
+    EndpointQueue,
+    WebSocketConnection,
+    WebSocketConnector,
+)
 from vantra.protocol.messages import (
     Hello,
     NotReady,
@@ -179,3 +184,13 @@ async def test_only_an_agent_that_needs_the_service_leaves_a_briefly_stalled_nod
         connection.is_urgent = lambda result=is_urgent: result
         with pytest.raises(TimeoutError) if leaves else nullcontext():
             assert await connection.receive() == Rebalance()
+
+
+@pytest.mark.parametrize(("payload", "hedge_seconds"), [(b"", 3.0), (FREQUENT_PONG_PAYLOAD, 1.0)])
+@use_virtual_time
+async def test_only_the_agents_of_a_small_silent_worker_hedge_early(payload, hedge_seconds):
+    socket, queue = StalledSocket(100), EndpointQueue(["a"])
+    socket.frames.put_nowait(WSMessage(WSMsgType.PONG, payload, None))
+    with pytest.raises(TimeoutError):
+        await WebSocketConnection(socket, "a", queue, 1.6).receive()
+    assert queue.hedge_seconds == hedge_seconds

@@ -95,6 +95,9 @@ class WebSocketConnection:
                     raise ConnectionError(self._socket.exception() or "the connection closed")
         except (OSError, aiohttp.ClientError) as error:
             self._queue.move_to_end(self.endpoint)
+            # A worker with frequent pongs has too few agents to overload another, which may be silent too.
+            if isinstance(error, TimeoutError) and self._has_frequent_pongs:
+                self._queue.hedge_seconds = REBALANCE_HEDGE_SECONDS
             error_type = TimeoutError if isinstance(error, TimeoutError) else ConnectionError
             raise error_type(f"{self.endpoint}: {str(error) or 'the node is silent'}") from error
         try:
