@@ -1,12 +1,17 @@
 """A quarantined push counts against `max_concurrent_pushes`, and takes no more than its own share."""
 
 import asyncio
+from itertools import pairwise
 
 import pytest
 
+from tests.coordinator import sweep_harness
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from tests.coordinator.test_leases import start_push
+from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.fleet.topology import Topology
+from vantra.planning.rounds.planner import RoundPlanner, RoundRequest
 from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.messages import LeaseGranted
 from vantra.protocol.records import VoidReason
@@ -65,3 +70,20 @@ def test_retest_and_diagnosis_use_the_share_that_a_quarantine_leaves():
             await start_diagnosis(harness, DiagnosisRequest(senders=("a",)))
         )
         assert diagnosis.progress.experiment_count and VoidReason.LEASE_DENIED not in diagnosis.progress.voids
+
+
+@pytest.mark.xfail(strict=True, reason="quarantine_blocks_other_resources")
+def test_round_has_no_more_pushes_at_once_than_a_quarantine_leaves():
+    loops = [build_loop(f"{resource}-{index}", resource) for resource in "xyz" for index in range(3)]
+    topology = Topology(sweep_harness.build_fleet(loops, max_concurrent_pushes=2))
+    demands = {x: summarize_demand(topology, open_pairs(topology, x, None, 1)) for x in topology.loops}
+    request = RoundRequest(
+        round_id=1,
+        sweep_id=1,
+        earliest_start=0.0,
+        demands=demands,
+        blocked_resources=frozenset({"concurrency:0"}),
+    )
+    experiments = RoundPlanner(topology).plan_round(request).experiments
+    assert {experiment.concurrency_index for experiment in experiments} == {1}
+    assert all(first.lease_end <= second.lease_start for first, second in pairwise(experiments))
