@@ -9,7 +9,6 @@ from tests.detection.response_plant import Response, ResponseSweep
 SEEDS = range(4)
 
 
-@pytest.mark.xfail(strict=True, reason="stale_own_lag_clears_slow_coupling")
 @pytest.mark.parametrize("loop_ids", ["ab", "abcde"])
 def test_own_lag_of_an_earlier_sweep_is_measured_again(loop_ids):
     for seed in SEEDS:

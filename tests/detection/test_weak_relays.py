@@ -17,18 +17,16 @@ def run_retest(seed, **scenario):
     plant.choose_values = lambda x, now: {
         "x": -0.78 * plant.read_parameters("a", now + 1)["x"] if x in RELAYS else 0.0
     }
-    sweep.run_to_deadline()
+    assert not sweep.run_to_deadline()["ab"].coupled
     sweep.start_retest("b", ["a"])
     return sweep.run_to_deadline()
 
 
-@pytest.mark.xfail(strict=True, reason="weak_relays_false_coupling")
 def test_cleared_loops_hold_for_a_confirmation():
     for seed in range(4):
         assert not run_retest(seed)["ab"].coupled
 
 
-@pytest.mark.xfail(strict=True, reason="weak_relays_false_coupling")
 def test_verdict_names_the_loops_that_exceed_the_held_limit():
     sweep = ResponseSweep("ab" + RELAYS, [Response("ab", 10)], 0, settings=Settings(max_held_fraction=0.5))
     verdict = sweep.run_to_deadline()["ab"]

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from vantra.detection.channel import ChannelState
+from vantra.detection.channel import REFUTING_FAILURE_COUNT, ChannelState
 from vantra.detection.decisions import Decisions, merge_spans
 from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, Segment
 from vantra.detection.inference import budget, phases
@@ -36,7 +36,6 @@ SELECTIVE_VOID_REASONS = frozenset(
         VoidReason.OWNER_VETO,
     }
 )
-REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
 MIN_LAG_CHANGE = 1 / 12  # A larger relative change of the own lag outdates every test.
 # An experiment on a coarse sensor that can show less of an effect than this counts as empty.
 MIN_VISIBLE_FRACTION = 0.1
@@ -225,33 +224,39 @@ class _HoldAnalyzer:
                 continue
             if push.experiment.amplitude < pair.amplitude or not channel.tests["score"][suspect.test]:
                 continue
-            if not self._are_required_loops_held(channel, push, train):
+            unheld = self._list_unheld_loops(channel, push, train)
+            is_required = ledger.mark_required_senders(channel)
+            if any(is_required[ledger.sender_indexes[x]] for x in unheld):
                 self.voids[push.experiment.id] = VoidReason.REQUIRED_LOOP_NOT_HELD
                 continue
+            if pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe):
+                unheld.update(pair.attempt.unheld_loops)
             if result := confirm_suspect(
                 ledger, suspect, self._cut_later_trains(validated, train), look, push, train
             ):
                 earlier = pair.unheld_loops if len(result[1]) > 1 else ()  # Of the attempt's other trains.
-                pair.unheld_loops = sorted({*earlier, *self._list_unavailable_loops(channel)})
+                pair.unheld_loops = sorted({*earlier, *unheld, *self._list_unavailable_loops(channel)})
                 channel.model.neighbors.setdefault(sender, Neighbor()).is_confirmed = True
                 self.decisions.add_coupling(suspect, *result)
-            if pair.attempt is None:
+            if pair.attempt:
+                pair.attempt.unheld_loops = sorted(unheld)
+            else:
                 del self.suspects[sender]
                 self._discard_refuted_looks(channel, suspect)
 
     def _discard_refuted_looks(self, channel: ChannelState, suspect: Suspect) -> None:
         """Measure a sender again if trains keep failing, as its looks then show something else.
 
-        The looks stay if their response may be one that is not always active.
+        If their response may be one that is not always active, its times stay, and so do the looks that no
+        other loop can have relayed.
         """
         sender, failure_count = channel.tests[["sender", "failure_count"]][suspect.test].item()
         pair, neighbor = self.ledger.pairs[sender], channel.model.neighbors.get(sender, Neighbor())
-        if (
-            pair.is_confirmed
-            or pair.observed_responses
-            or not failure_count
-            or failure_count % REFUTING_FAILURE_COUNT
-        ):
+        if pair.is_confirmed or not failure_count:
+            return
+        if channel.count_failures()[sender] == REFUTING_FAILURE_COUNT:
+            channel.discard_exposed_looks(sender)
+        if pair.observed_responses or failure_count % REFUTING_FAILURE_COUNT:
             return
         is_selected = (channel.tests["sender"] == sender) & channel.mark_uncleared(channel.planned_ranges)
         spent = channel.tests[["failure_count", "first_deflection"]][is_selected]
@@ -271,19 +276,18 @@ class _HoldAnalyzer:
         segment = validated.segment
         return segment.select_readings(segment.get_readings()[0] < end - segment.start)
 
-    def _are_required_loops_held(
-        self, channel: ChannelState, push: CompletedPush, train: TrainDesign
-    ) -> bool:
-        """Return whether every available loop that could relay the push to the channel held throughout."""
-        train_end = train.end + self.ledger.settings.trial_seconds / 2
-        for sender in self.ledger.mark_required_senders(channel).nonzero()[0].tolist():
-            loop_id = self.ledger.pairs[sender].sender
-            start, end = self.context.reported_holds.get(loop_id, (math.inf, -math.inf))
-            if loop_id not in (push.sender, *self.hold.unavailable_loops) and (
-                start > train.start or end < train_end
-            ):
-                return False
-        return True
+    def _list_unheld_loops(self, channel: ChannelState, push: CompletedPush, train: TrainDesign) -> set[str]:
+        """Return the available loops on the channel's resources that did not hold throughout `train`."""
+        ledger, holds = self.ledger, self.context.reported_holds
+        train_end = train.end + ledger.settings.trial_seconds / 2
+        resources = ledger.loop.get_channel_resources(channel.configuration)
+        loop_ids = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
+        loop_ids -= {ledger.loop.id, push.sender, *self.hold.unavailable_loops}
+        return {
+            x
+            for x in loop_ids & ledger.sender_indexes.keys()
+            if x not in holds or holds[x][0] > train.start or holds[x][1] < train_end
+        }
 
 
 def analyze_hold(state: ReceiverState, observation: Observation, context: HoldContext) -> HoldAnalysis:

@@ -6,7 +6,15 @@ from collections.abc import Callable
 import numpy as np
 from numpy.typing import NDArray
 
-from vantra.detection.evidence import LOOK_DTYPE, TEST_DTYPE, ChannelModel, Segment, Table
+from vantra.detection.evidence import (
+    EXPLORER_DTYPE,
+    LOOK_DTYPE,
+    PULSE_DTYPE,
+    TEST_DTYPE,
+    ChannelModel,
+    Segment,
+    Table,
+)
 from vantra.detection.signal.design import Design, SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.responses import LagFamily, LagRange, build_lag_family
@@ -25,6 +33,7 @@ DEFAULT_BOUND_RANGE_SECONDS = (120.0, 300.0)
 # Responses that make up a noise unit are at least this multiple of it: a pulse at every second reading adds
 # 0.71 of its size, and a lag halves that. Testing for them gets them fitted, which corrects the unit.
 MAX_UNSETTLED_MULTIPLE = 2.0
+REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
 
 
 class ChannelState:
@@ -92,7 +101,8 @@ class ChannelState:
     def is_lag_known(self) -> bool:
         """Whether the lag is measured or bounded, as an uncoupled verdict requires."""
         own = self.model.own_lag
-        return own.is_verified or own.is_absent or self.configuration.max_lag_seconds is not None
+        is_current = own.is_verified and (own.is_assumed or not own.is_outdated)
+        return is_current or own.is_absent or self.configuration.max_lag_seconds is not None
 
     @property
     def is_waiting_for_lag(self) -> bool:
@@ -191,6 +201,24 @@ class ChannelState:
                 mark_live_readings(self.model.sensor, segment.get_readings()[1])
             )
         return build_design(segment, model, effects - spreads, spreads)
+
+    def count_failures(self) -> FloatArray:
+        """Return the failed confirmations by sender index."""
+        return np.asarray(np.bincount(self.tests["sender"], self.tests["failure_count"]), float)
+
+    def discard_exposed_looks(self, sender: int) -> None:
+        """Invalidate the looks at `sender` whose pulses another available loop could have relayed."""
+        for segment in self.model.segments:
+            looks = np.frombuffer(bytearray(segment.looks), LOOK_DTYPE)
+            pulses, explorers = (
+                np.frombuffer(segment.pulses, PULSE_DTYPE),
+                np.frombuffer(segment.explorers, EXPLORER_DTYPE),
+            )
+            explorers = explorers[~explorers["is_unavailable"] & (explorers["sender"] != sender), None]
+            is_exposed = (explorers["start"] > pulses["start"]) | (explorers["end"] < pulses["end"])
+            indexes = pulses["look"][is_exposed.any(axis=0)]
+            looks["is_valid"][indexes] &= looks["sender"][indexes] != sender
+            segment.looks = looks.tobytes()
 
     def reset_tests(self, selection: NDArray[np.bool_]) -> None:
         """Forget the selected tests' evidence. Their looks remain as nuisance terms."""

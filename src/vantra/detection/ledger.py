@@ -71,7 +71,7 @@ class Ledger:
         return marks
 
     def mark_required_senders(self, channel: ChannelState) -> NDArray[np.bool_]:
-        """Mark the senders that could relay a push to `channel`, and so hold for its confirmations."""
+        """Mark the senders that may move `channel` by `min_effect`. No train counts unless they hold."""
         marks = self.mark_senders(channel, channel.mark_uncleared(channel.planned_ranges))
         marks[[sender for sender, x in channel.model.neighbors.items() if x.largest_size]] = True
         return marks

@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from vantra.detection.channel import CERTAIN_SCORE, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, REFUTING_FAILURE_COUNT, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.budget import compute_next_level
 from vantra.detection.inference.bursts import list_burst_senders
@@ -181,12 +181,16 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     # The members of one resource hold together as its receivers, which usually calibrates their channels.
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
     is_exposed = channel.is_calibrated and is_survey_due(channel)
-    if is_uncalibrated or is_exposed or model.noise.is_unexplained:
+    # A response that trains keep refuting may be one that other loops relay.
+    refuted = (channel.count_failures() >= REFUTING_FAILURE_COUNT).nonzero()[0].tolist()
+    may_be_relayed = any(ledger.is_open[x] and not ledger.pairs[x].is_confirmed for x in refuted)
+    if is_uncalibrated or is_exposed or model.noise.is_unexplained or may_be_relayed:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
         for sender, pair in enumerate(ledger.pairs):
             if pair.sender in members:
                 rows["is_surveyed"][sender] = True
                 rows["is_noisy"][sender] = pair.is_silent and (is_uncalibrated or model.noise.is_unexplained)
+                rows["is_noisy"][sender] |= may_be_relayed
                 rows["is_covariate"][sender] = model.noise.is_unexplained
         # The planner holds none of them if they exceed the limit together with the receiver and a sender.
         if ledger.settings.max_held_fraction < 1:

@@ -13,7 +13,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from vantra.detection.channel import ChannelState
-from vantra.detection.evidence import LOOK_DTYPE, ChannelModel, Segment
+from vantra.detection.evidence import ChannelModel, Segment
 from vantra.detection.inference import calibration, neighbors, noise_unit
 from vantra.detection.inference.raw_scale import is_unsettled, measure_raw_scale
 from vantra.detection.signal.design import subtract_curves
@@ -33,10 +33,6 @@ class ChannelFit(NamedTuple):
     segment_fits: list[SegmentFit]  # Of every segment with a valid look at one of `senders`, oldest first.
     senders: list[int]  # Sorted. Their tests are outdated.
     is_refit: bool  # The noise model has changed.
-
-
-def _list_senders(segment: Segment) -> set[int]:
-    return {sender for sender, _, is_valid in np.frombuffer(segment.looks, LOOK_DTYPE).tolist() if is_valid}
 
 
 class _Fitter:
@@ -152,7 +148,7 @@ def fit_channel(
         fitter.add_segment(segment)
     if segments and not fitter.model.noise.fitted_count:
         fitter.fit_noise()
-    looks = [_list_senders(segment) for segment in fitter.model.segments]
+    looks = [segment.list_measured_senders() for segment in fitter.model.segments]
     selected = set().union(*looks) if senders is None or fitter.is_refit else set(senders)
     selected.intersection_update(prior.tests["sender"].tolist())
     fits = fitter.fit_segments([x for x, y in zip(fitter.model.segments, looks, strict=True) if y & selected])

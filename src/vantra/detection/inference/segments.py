@@ -133,8 +133,9 @@ class SegmentBuilder:
         values = readings.values[is_live] - self._predict_exploration(channel, times)
         hold, quantum = (times, values, *pulses, channel.trial_seconds), channel.model.sensor.quantum
         ramp_seconds = _list_ramp_seconds(own)
-        if not known.shape:
-            known = learn_own_lag(known, *hold, channel.model.noise.unit or math.inf, quantum, ramp_seconds)
+        if not known.shape or known.is_outdated:
+            lag = learn_own_lag(known, *hold, channel.model.noise.unit or math.inf, quantum, ramp_seconds)
+            known = lag if lag.was_missed or not known.shape else known
         # The response to a ramp has the shape of the ramp, which is not that of the channel.
         if known.shape or (ramp_seconds <= MIN_RAMP_TRIALS * channel.trial_seconds).all():
             known = learn_own_shape(known, *hold, quantum)

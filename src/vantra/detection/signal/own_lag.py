@@ -44,6 +44,8 @@ class OwnLag(msgspec.Struct, array_like=True, frozen=True):
     was_missed: bool = False  # An experiment showed none.
     is_outdated: bool = False  # It is from an earlier sweep.
     shape: StepResponse | None = None  # If it is not of first order. `lag` then approximates it.
+    is_assumed: bool = False  # It is outdated, and applies because its loop does not push in this sweep.
+    assumed_since: float | None = None  # The service time at which a sweep first assumed it.
 
     @property
     def is_final(self) -> bool:
@@ -299,7 +301,10 @@ def learn_own_lag(
     if fit.lag.delay > trial_seconds / 2 and _is_imitated(transients, fit, neighbor_pulses):
         fit = fit._replace(quality=0.0)
     if not fit.quality >= MIN_QUALITY:
-        if known.is_verified or not len(pulses) or fit.residuals.std() * size > 2 * noise_unit:
+        is_conclusive = fit.residuals.std() * size <= 2 * noise_unit
+        if known.is_verified and known.is_outdated and len(pulses):  # The plant may have changed.
+            return OwnLag(known.lag, known.error, was_missed=bool(is_conclusive))
+        if known.is_verified or not len(pulses) or not is_conclusive:
             return known
         # One experiment may have met a stuck sensor.
         return OwnLag(is_absent=known.is_absent or known.was_missed, was_missed=True)

@@ -20,6 +20,7 @@ from vantra.planning.rounds.arrays import (
     iterate_row_slices,
     reduce_groups,
     round_nearest,
+    sort_distinct,
 )
 from vantra.planning.rounds.fleet import FleetArrays
 from vantra.planning.rounds.request import LoopConstraint, RoundRequest
@@ -137,6 +138,18 @@ class RoundDemand:
         cells = np.bincount(requests.channels, requests.cells, len(loops))
         restricted.hold_shares = cells / np.bincount(loops, cells + 1e-9)[loops]
         return restricted
+
+    def list_possible_relays(self, requests: Requests) -> tuple[IntArray, IntArray]:
+        """Return (request index, loop) for each train and each loop on its channel that can hold.
+
+        A clearance bounds the effect of one loop, but a train detects the sum of all that react to it.
+        """
+        fleet, trains = self._fleet, np.flatnonzero(requests.cell_counts)
+        owners, resources = gather_rows(fleet.channel_resources, requests.channels[trains])
+        entries, loops = gather_rows(fleet.senders_by_lock, resources)
+        rows = trains[owners[entries]]
+        is_kept = (self.cap_cells[loops] > 0) & (loops != requests.receivers[rows])
+        return np.divmod(sort_distinct((rows * len(fleet.loop_ids) + loops)[is_kept]), len(fleet.loop_ids))
 
     def list_unavailable_neighbors(self, loops: IntArray) -> dict[int, tuple[str, ...]]:
         """Return `Hold.unavailable_loops` by loop index, for those of `loops` that have any."""

@@ -8,6 +8,7 @@ from vantra.planning.rounds.arrays import (
     build_ragged_array,
     compute_offsets,
     gather_rows,
+    group_values,
     reduce_groups,
     round_up,
 )
@@ -32,6 +33,8 @@ class FleetArrays:
         self.largest_member_counts = reduce_groups(  # By loop, over its locks.
             np.maximum, members, self.member_counts[member_locks], np.zeros(len(loops), np.int64)
         )
+        can_push = np.array([bool(loop.parameters) for loop in loops], bool)[members]
+        self.senders_by_lock = group_values(member_locks[can_push], members[can_push], len(self.lock_indexes))
         senders = [topology.list_senders(loop.id) for loop in loops]
         self.senders = build_ragged_array([[self.loop_indexes[s] for s in row] for row in senders])
         self.checksums = [

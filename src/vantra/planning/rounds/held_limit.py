@@ -11,16 +11,18 @@ from vantra.planning.rounds.fleet import FleetArrays
 def _list_needed_loops(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests
 ) -> tuple[IntArray, IntArray]:
-    """Return (request index, loop) for each loop that a request needs, except noisy ones past the limit."""
+    """Return (request index, loop) for each loop that a request needs, except optional ones past the limit."""
     indexes, trains = np.arange(len(requests.senders)), np.flatnonzero(requests.cell_counts)
     owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
     counts = np.diff(demand.noisy_neighbors.offsets)[requests.channels] + 2
     counts[trains] += np.diff(demand.required_neighbors.offsets)[requests.channels[trains]]
     quiet = np.flatnonzero(counts <= fleet.held_limit)
     rows, noisy = gather_rows(demand.noisy_neighbors, requests.channels[quiet])
+    relay_rows, relays = demand.list_possible_relays(requests)
+    is_fitting = np.bincount(relay_rows)[relay_rows] < fleet.held_limit
     return (
-        np.concatenate([indexes, indexes, trains[owners], quiet[rows]]),
-        np.concatenate([requests.senders, requests.receivers, required, noisy]),
+        np.concatenate([indexes, indexes, trains[owners], quiet[rows], relay_rows[is_fitting]]),
+        np.concatenate([requests.senders, requests.receivers, required, noisy, relays[is_fitting]]),
     )
 
 

@@ -118,7 +118,9 @@ def list_participants(
     is_served &= is_feasible[request_jobs]
 
     noisy_rows, noisy = gather_rows(demand.noisy_neighbors, requests.channels)
-    rows, loops = np.concatenate([required_rows, noisy_rows]), np.concatenate([required, noisy])
+    relay_rows, relays = demand.list_possible_relays(requests)
+    rows = np.concatenate([required_rows, noisy_rows, relay_rows])
+    loops = np.concatenate([required, noisy, relays])
     afters = np.minimum(receivers.afters[rows], caps[loops] - 1)
     # A neighbor's exploration is far smaller than the receiver's own, so it needs less settling.
     references = receivers._replace(befores=receivers.befores - settling * 2 // 3)

@@ -4,6 +4,7 @@ from collections import defaultdict
 from collections.abc import Mapping
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
@@ -76,7 +77,7 @@ class RoundPlanner:
         # The holds are fixed here, before any train is drawn.
         experiment_ids = assign_experiment_ids(request.round_id, jobs, schedule.starts)
         confirmations, required_loops = self._list_confirmations(
-            experiment_ids, demand, requests, request_jobs
+            experiment_ids, demand, requests, request_jobs, hold_cells[:, 0] != NO_HOLD
         )
         unavailable_loops = demand.list_unavailable_neighbors(loops)
         covariates = self._list_covariates(demand, requests, hold_cells)
@@ -119,19 +120,21 @@ class RoundPlanner:
         demand: RoundDemand,
         requests: Requests,
         request_jobs: IntArray,
+        is_held: NDArray[np.bool_],
     ) -> tuple[dict[int, tuple[str, ...]], dict[int, tuple[str, ...]]]:
         """Return `Hold.confirmations` and `Hold.required_loops` by loop index."""
         confirmations: dict[int, tuple[str, ...]] = {}
-        required_loops: dict[int, tuple[str, ...]] = {}
-
+        required_loops: dict[int, set[str]] = defaultdict(set)
+        loop_ids, (rows, relays) = self._fleet.loop_ids, demand.list_possible_relays(requests)
+        for receiver, loop in np.column_stack([requests.receivers[rows], relays])[is_held[relays]].tolist():
+            required_loops[receiver].add(loop_ids[loop])
         rows = np.column_stack([requests.receivers, requests.channels, request_jobs])[
             requests.cell_counts > 0
         ]
         for receiver, channel, job in rows.tolist():
             confirmations[receiver] = (*confirmations.get(receiver, ()), *experiment_ids[job])
-            loops = {self._fleet.loop_ids[index] for index in demand.required_neighbors.list_row(channel)}
-            required_loops[receiver] = tuple(sorted(loops.union(required_loops.get(receiver, ()))))
-        return confirmations, required_loops
+            required_loops[receiver].update(loop_ids[x] for x in demand.required_neighbors.list_row(channel))
+        return confirmations, {receiver: tuple(sorted(x)) for receiver, x in required_loops.items()}
 
 
 def compile_planner() -> None:
