@@ -10,6 +10,7 @@ from numpy.typing import NDArray
 from vantra.experiment import demand
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
+from vantra.fleet.probes import MAX_DEFAULT_PROBE_COUNT
 from vantra.fleet.validation import MAX_PROBES_PER_LOOP
 from vantra.planning.rounds.arrays import (
     IntArray,
@@ -38,7 +39,7 @@ MAX_WAITING_LATENESS = 0.45
 SHARED_DEADLINE_FRACTION = 1 / 4
 # A round is at most this long unless a job needs more, so that results guide the next one.
 MAX_ROUND_CELLS = 480
-PROBE_KEY_COUNT = MAX_PROBES_PER_LOOP
+PROBE_KEY_COUNT = max(MAX_PROBES_PER_LOOP, MAX_DEFAULT_PROBE_COUNT)
 # A response is within 5% of its end after this many lags, and a wider pulse then mainly averages noise.
 SATURATING_LAG_COUNT = 3
 AVERAGING_CELLS = 8  # About as long as that pays under drift.
