@@ -29,9 +29,12 @@ def record_test_inputs(token, state, observation, context):
     """Return the inputs of the test of the train with `token`, apart from its schedule, in one array."""
     with patch.object(cfar, "evaluate_edges", wraps=cfar.evaluate_edges) as evaluate_edges:
         analyze_hold(state, observation, context)
-    for _, steps, effect, level, rng, train_count in (call.args for call in evaluate_edges.call_args_list):
+    for schedule, steps, effect, level, rng, train_count in (
+        call.args for call in evaluate_edges.call_args_list
+    ):
         if rng.bit_generator.seed_seq.entropy[0] == token:
-            return np.concatenate([*map(np.ravel, steps), [effect, level, train_count]])
+            changes = steps.compute_changes(np.eye(len(schedule), dtype=bool))
+            return np.concatenate([*map(np.ravel, (*steps[:-1], changes)), [effect, level, train_count]])
     return None
 
 

@@ -5,13 +5,12 @@ import math
 import pytest
 
 from tests.detection.response_plant import TIMEOUT_VALUE, Response, ResponseSweep, find_effect
+from vantra.fleet.model import Channel
+from vantra.fleet.probes import MAX_DEFAULT_PROBE_COUNT, list_default_probes
+from vantra.fleet.validation import MAX_PARAMETERS_PER_LOOP
 
 LINEAR = {"knee": 0.0, "saturation": 1.0}
 SEEDS = range(4)
-
-
-def mark_bug(name):
-    return pytest.mark.xfail(strict=True, reason=name)
 
 
 def map_pair(loop_ids, responses, seed, **options):
@@ -34,12 +33,12 @@ def assert_effect(verdict, probe_index, expected, moment="mean", max_relative_er
 @pytest.mark.parametrize(
     ("loop_ids", "response"),
     [
-        pytest.param("ab", Response("ab", 50, release=8), marks=mark_bug("slow_release_cleared")),
-        pytest.param("abcdef", Response("ab", 12, release=20), marks=mark_bug("slow_release_cleared")),
-        pytest.param("abc", Response("ab", -20, release=8, **LINEAR), marks=mark_bug("slow_release_cleared")),
-        pytest.param("ab", Response("ab", 30, rise=0.1, fall=100), marks=mark_bug("slow_decay_cleared")),
-        pytest.param("abcd", Response("ab", 12, fall=20), marks=mark_bug("slow_decay_cleared")),
-        pytest.param("abc", Response("ab", 30, rise=10), marks=mark_bug("slow_decay_cleared")),
+        ("ab", Response("ab", 50, release=8)),
+        ("abcdef", Response("ab", 12, release=20)),
+        ("abc", Response("ab", -20, release=8, **LINEAR)),
+        ("ab", Response("ab", 30, rise=0.1, fall=100)),
+        ("abcd", Response("ab", 12, fall=20)),
+        ("abc", Response("ab", 30, rise=10)),
     ],
 )
 def test_asymmetric_response_is_confirmed_and_sized(loop_ids, response):
@@ -49,7 +48,6 @@ def test_asymmetric_response_is_confirmed_and_sized(loop_ids, response):
         assert all(x.moment == "mean" for x in verdict.effects)
 
 
-@mark_bug("frequent_timeouts_cleared")
 @pytest.mark.parametrize(("neutral_rate", "added_rate"), [(0.003, 0.4), (0.02, 0.6), (0.1, 0.6)])
 def test_more_frequent_timeouts_are_a_coupling(neutral_rate, added_rate):
     for seed in SEEDS:
@@ -57,14 +55,12 @@ def test_more_frequent_timeouts_are_a_coupling(neutral_rate, added_rate):
         assert_effect(verdict, 0, added_rate * (TIMEOUT_VALUE - 100), max_relative_error=0.4)
 
 
-@mark_bug("frequent_timeouts_cleared")
 def test_more_frequent_spikes_are_a_coupling():
     for seed in SEEDS:
         verdict = map_pair("abcd", [Response("ab", outlier_rate=0.5, outlier_size=100)], seed)
         assert_effect(verdict, 0, 50, max_relative_error=0.4)
 
 
-@mark_bug("variance_coupling_cleared_in_small_fleet")
 @pytest.mark.parametrize(("loop_ids", "saturation"), [("ab", 0.2), ("ab", 1.0), ("abc", 1.0)])
 def test_spread_that_dominates_the_first_hold_stays_out_of_the_noise_unit(loop_ids, saturation):
     responses = [Response("ab", spread=15, side=x, knee=0, saturation=saturation) for x in (1, -1)]
@@ -74,7 +70,6 @@ def test_spread_that_dominates_the_first_hold_stays_out_of_the_noise_unit(loop_i
             assert_effect(verdict, probe_index, 15, "variance", max_relative_error=0.4)
 
 
-@mark_bug("variance_harm_hidden_by_mean")
 def test_helpful_mean_does_not_hide_a_harmful_spread():
     for seed in SEEDS:
         verdict = map_pair("ab", [Response("ab", -60, 15, **LINEAR)], seed)
@@ -82,7 +77,6 @@ def test_helpful_mean_does_not_hide_a_harmful_spread():
         assert_effect(verdict, 0, 15, "variance")
 
 
-@mark_bug("mean_harm_hidden_by_variance")
 def test_spread_does_not_hide_a_smaller_harm_of_the_mean():
     for seed in SEEDS:
         verdict = map_pair("ab", [Response("ab", 10, 20)], seed)
@@ -90,7 +84,6 @@ def test_spread_does_not_hide_a_smaller_harm_of_the_mean():
         assert_effect(verdict, 0, 20, "variance")
 
 
-@mark_bug("second_lag_harm_dropped")
 @pytest.mark.parametrize(
     ("parameters", "harm"),
     [
@@ -106,7 +99,6 @@ def test_fast_effect_does_not_hide_a_harm_with_another_lag(parameters, harm):
         assert_effect(verdict, 1, harm.mean, max_relative_error=0.5)
 
 
-@mark_bug("slow_neighbor_inflates_noise_unit")
 def test_neighbor_with_two_lags_hides_no_other_sender():
     responses = [
         Response("ab", 5),
@@ -117,12 +109,11 @@ def test_neighbor_with_two_lags_hides_no_other_sender():
         assert_effect(map_pair("abc", responses, seed), 0, 5)
 
 
-@mark_bug("strong_neighbor_inflates_noise_unit")
 @pytest.mark.parametrize(("neighbor_effect", "offset"), [(5e5, 0.0), (10, 1e13)])
 def test_large_readings_do_not_raise_the_noise_unit(neighbor_effect, offset):
     for seed in SEEDS:
         sweep = ResponseSweep("abc", [Response("ab", 8), Response("cb", neighbor_effect)], seed)
-        sweep.plant.convert_reading = lambda loop_id, value: value + offset
+        sweep.plant.convert_reading = lambda _, value: value + offset
         assert_effect(sweep.run_to_deadline()["ab"], 0, 8)
 
 
@@ -130,3 +121,29 @@ def test_plain_response_lists_no_spread():
     for seed, size in enumerate([5, 50, 500, 5000]):
         verdict = map_pair("abc", [Response("ab", size, rise=seed, fall=seed, **LINEAR)], seed)
         assert all(x.moment == "mean" and math.isfinite(x.effect_error) for x in verdict.effects)
+
+
+@pytest.mark.parametrize("parameters", ["qrstuvwx", "mnopqrstuvwx"])
+def test_four_effects_that_cancel_under_every_binary_subset_are_found(parameters):
+    gains = zip(parameters, (20, -20, -20, 20), strict=False)
+    responses = [
+        Response("ab", gain * side, side=side, parameter=name, **LINEAR)
+        for name, gain in gains
+        for side in (1, -1)
+    ]
+    sweep = ResponseSweep("ab", responses, 0, parameters)
+    assert sweep.run_until(lambda: any(x.coupled for x in sweep.states["b"].verdicts))
+
+
+def test_default_probes_fit_the_keys_of_the_planner():
+    parameters = tuple((f"p{index}", True, True) for index in range(MAX_PARAMETERS_PER_LOOP))
+    counts = [len(list_default_probes(parameters[: x + 1])) for x in range(len(parameters))]
+    assert max(counts) == MAX_DEFAULT_PROBE_COUNT
+
+
+def test_estimate_of_a_suspect_is_its_harm():
+    responses = [Response("ab", -60), Response("ab", 20, side=-1)]
+    sweep = ResponseSweep("ab", responses, 0, channels=(Channel("load", goal="minimize"),))
+    sweep.run_rounds(1)
+    estimate = sweep.states["b"].estimates["a"]
+    assert estimate.is_suspect and estimate.effect == pytest.approx(20, abs=3)

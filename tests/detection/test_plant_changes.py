@@ -21,7 +21,6 @@ def test_own_lag_of_an_earlier_sweep_is_measured_again(loop_ids):
         assert verdicts["ba"].ruled_out_lag_seconds == 200
 
 
-@pytest.mark.xfail(strict=True, reason="stale_quantum_after_sensor_change")
 def test_quantum_of_an_earlier_sweep_is_dropped():
     for seed in SEEDS:
         sweep = ResponseSweep("ab", [], seed)
@@ -36,7 +35,6 @@ def test_quantum_of_an_earlier_sweep_is_dropped():
         assert verdicts["ba"].ruled_out_effect < 0.003
 
 
-@pytest.mark.xfail(strict=True, reason="gain_change_clears_coupling")
 @pytest.mark.parametrize(("first_gain", "reading_count"), [(1000, 30), (1000, 20), (0.001, 30)])
 def test_change_of_the_gain_in_a_sweep_clears_no_coupling(first_gain, reading_count):
     for seed in SEEDS:

@@ -12,7 +12,9 @@ from vantra.detection.evidence import LOOK_DTYPE, MIN_READING_COUNT, Neighbor, S
 from vantra.detection.inference import budget, phases
 from vantra.detection.inference.confirmation import confirm_suspect
 from vantra.detection.inference.estimation import PairContext, update_tests
+from vantra.detection.inference.exact_values import restore_caused_values
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
+from vantra.detection.inference.raw_scale import has_gain_changed
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
@@ -36,6 +38,7 @@ SELECTIVE_VOID_REASONS = frozenset(
         VoidReason.OWNER_VETO,
     }
 )
+MAX_GAIN_CHANGE_COUNT = 2  # In one sweep. With more, the changes are a part of the channel's noise.
 MIN_LAG_CHANGE = 1 / 12  # A larger relative change of the own lag outdates every test.
 # An experiment on a coarse sensor that can show less of an effect than this counts as empty.
 MIN_VISIBLE_FRACTION = 0.1
@@ -67,6 +70,9 @@ class _HoldAnalyzer:
         train_ids = (context.round_index.experiments[x].sender for x in self.hold.confirmations)
         self.train_senders = {ledger.sender_indexes[x] for x in train_ids if x in ledger.sender_indexes}
         verdicts = {verdict.sender: verdict for verdict in state.verdicts}
+        self.cleared_senders = {
+            x for x in (~ledger.is_open).nonzero()[0].tolist() if self.decisions.find_clearance(x)
+        }
         self.pair_context = PairContext(
             ledger.pairs, verdicts, self.measured_senders, self.train_senders, ledger.topology.loops
         )
@@ -145,7 +151,9 @@ class _HoldAnalyzer:
             return
         isolated_values = dict(model.sensor.isolated_values)
         readings = builder.ingest_readings(channel, pushes)
-        validated = builder.build_segment(channel, pushes, readings)
+        validated = builder.build_segment(channel, pushes, readings, self.cleared_senders)
+        # The pulses of a cleared pair, which serve other receivers, may show that it is not always inactive.
+        shown = validated.segment.list_measured_senders() & self.cleared_senders
         for push, reason in validated.voids:
             if (sender := ledger.sender_indexes[push.sender]) in senders:
                 self.voids[push.experiment.id] = reason
@@ -170,9 +178,13 @@ class _HoldAnalyzer:
             self._record_looks(channel, validated, senders)
             model.segments.append(validated.segment)
             model.baseline = validated.segment.baseline
-        is_outdated = has_new_lag or model.sensor.isolated_values != isolated_values
+        is_outdated = (
+            restore_caused_values(channel) or has_new_lag or model.sensor.isolated_values != isolated_values
+        )
         if model.segments and (is_stored or is_outdated):
-            update_tests(channel, None if is_outdated else senders, self.pair_context)
+            update_tests(channel, None if is_outdated else senders | shown, self.pair_context)
+        if is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT and has_gain_changed(channel):
+            channel.restart_measurement()
 
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment
@@ -254,7 +266,7 @@ class _HoldAnalyzer:
         pair, neighbor = self.ledger.pairs[sender], channel.model.neighbors.get(sender, Neighbor())
         if pair.is_confirmed or not failure_count:
             return
-        if channel.count_failures()[sender] == REFUTING_FAILURE_COUNT:
+        if sender in channel.list_refuted_senders():
             channel.discard_exposed_looks(sender)
         if pair.observed_responses or failure_count % REFUTING_FAILURE_COUNT:
             return
@@ -263,6 +275,7 @@ class _HoldAnalyzer:
         channel.reset_tests(is_selected)
         channel.tests[["failure_count", "first_deflection"]][is_selected] = spent
         neighbor.lag, neighbor.size = None, 0.0
+        neighbor.shapes, neighbor.spreads, neighbor.means = {}, {}, {}
         # The refuted response may have hidden slow noise from the spectrum.
         noise = channel.model.noise
         noise.spectrum_count, noise.fitted_count = 0, 0

@@ -12,13 +12,16 @@ from vantra.detection.evidence import (
     PULSE_DTYPE,
     TEST_DTYPE,
     ChannelModel,
+    Estimate,
+    Neighbor,
+    NoiseModel,
     Segment,
     Table,
 )
 from vantra.detection.signal.design import Design, SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.responses import LagFamily, LagRange, build_lag_family
-from vantra.detection.signal.sensor import mark_live_readings
+from vantra.detection.signal.sensor import Sensor, mark_live_readings
 from vantra.experiment.demand import LagPolicy
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.fleet.model import Channel, Loop, Settings
@@ -33,6 +36,7 @@ DEFAULT_BOUND_RANGE_SECONDS = (120.0, 300.0)
 # Responses that make up a noise unit are at least this multiple of it: a pulse at every second reading adds
 # 0.71 of its size, and a lag halves that. Testing for them gets them fitted, which corrects the unit.
 MAX_UNSETTLED_MULTIPLE = 2.0
+HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
 REFUTING_FAILURE_COUNT = 3  # Failed confirmations after which a suspect's looks are discarded.
 
 
@@ -76,6 +80,12 @@ class ChannelState:
         noise, multiple = self.model.noise, self.settings.min_effect
         multiple = min(multiple, MAX_UNSETTLED_MULTIPLE) if noise.is_unsettled else multiple
         return self.configuration.min_effect_absolute or multiple * noise.unit
+
+    @property
+    def quiet_scale(self) -> float:
+        """The noise between spikes, as far as readings that no push reached bound it."""
+        noise = self.model.noise
+        return min(noise.scale, noise.quiet_scale or math.inf)
 
     @property
     def needs_settled_readings(self) -> bool:
@@ -126,6 +136,12 @@ class ChannelState:
         """The `LagRange` flags that an uncoupled verdict covers."""
         return self._select_ranges(self.policy.are_neighbors_slower is not False)
 
+    def is_harmful(self, row: int) -> bool:
+        """Return whether the test at `row` may oppose the channel's goal by `min_effect`."""
+        effect, error, is_variance = self.tests[["effect", "error", "is_variance"]][row].item()
+        sign = 1.0 if is_variance else HARMFUL_SIGNS[self.configuration.goal]
+        return bool(sign * effect > max(self.min_effect - error, 0.0))
+
     def mark_uncleared(self, ranges: int) -> NDArray[np.bool_]:
         return np.asarray(self.tests["cleared"] & ranges != ranges)
 
@@ -133,6 +149,9 @@ class ChannelState:
         """Mark the uncleared tests, except those of senders in `is_coupled` whose effect is known."""
         tests = self.tests
         is_known = (tests["score"] > VISIBLE_SCORE) | ((tests["deficit"] == 0) & np.isfinite(tests["error"]))
+        for sender, neighbor in self.model.neighbors.items():
+            if neighbor.unfinished_probes:
+                is_known &= (tests["sender"] != sender) | ~np.isin(tests["probe"], neighbor.unfinished_probes)
         return np.asarray(self.mark_uncleared(ranges) & ~(is_coupled[tests["sender"]] & is_known))
 
     def mark_waiting(self, is_coupled: NDArray[np.bool_]) -> NDArray[np.bool_]:
@@ -186,6 +205,11 @@ class ChannelState:
             model.own_lag.shape,
         )
 
+    def get_other_moment(self, sender: int, probe: int, is_variance: bool) -> Estimate | None:
+        """Return a test's visible effect on the moment that its row does not have."""
+        neighbor = self.model.neighbors.get(sender, Neighbor())
+        return (neighbor.means if is_variance else neighbor.spreads).get(probe)
+
     def build_design(
         self, segment: Segment, model: SignalModel, hidden_look: int | None = None
     ) -> Design | None:
@@ -193,18 +217,29 @@ class ChannelState:
         indexes, is_found = self.find_tests(np.frombuffer(segment.looks, LOOK_DTYPE))
         is_visible = is_found & (self.tests["score"][indexes] > VISIBLE_SCORE)
         effects = (self.tests["effect"][indexes] * is_visible).astype(float)
+        is_variance = self.tests["is_variance"][indexes]
+        moments = np.array([effects * ~is_variance, effects * is_variance])
+        if any(x.spreads or x.means for x in model.neighbors.values()):
+            for look, (sender, probe, _) in enumerate(np.frombuffer(segment.looks, LOOK_DTYPE).tolist()):
+                if other := self.get_other_moment(sender, probe, bool(is_variance[look])):
+                    moments[int(not is_variance[look]), look] = other.effect
         if hidden_look is not None:
-            effects[hidden_look] = 0.0
-        spreads = effects * self.tests["is_variance"][indexes]
+            moments[:, hidden_look] = 0.0
         if self.model.sensor.is_often_stuck:
             segment = segment.select_readings(
                 mark_live_readings(self.model.sensor, segment.get_readings()[1])
             )
-        return build_design(segment, model, effects - spreads, spreads)
+        return build_design(segment, model, moments[0], moments[1], hidden_look)
 
-    def count_failures(self) -> FloatArray:
-        """Return the failed confirmations by sender index."""
-        return np.asarray(np.bincount(self.tests["sender"], self.tests["failure_count"]), float)
+    def list_refuted_senders(self) -> list[int]:
+        """Return the senders whose responses keep vanishing while all other loops hold.
+
+        A coarse sensor has none, because it may show an effect only while others move its level.
+        """
+        counts = np.bincount(self.tests["sender"], self.tests["failure_count"])
+        return (
+            [] if self.model.sensor.is_coarse else np.flatnonzero(counts >= REFUTING_FAILURE_COUNT).tolist()
+        )
 
     def discard_exposed_looks(self, sender: int) -> None:
         """Invalidate the looks at `sender` whose pulses another available loop could have relayed."""
@@ -219,6 +254,20 @@ class ChannelState:
             indexes = pulses["look"][is_exposed.any(axis=0)]
             looks["is_valid"][indexes] &= looks["sender"][indexes] != sender
             segment.looks = looks.tobytes()
+
+    def restart_measurement(self) -> None:
+        """Forget the readings, and all that was learned from them in the channel's unit."""
+        model, sensor = self.model, self.model.sensor
+        senders = {sender for segment in model.segments for sender in segment.list_measured_senders()}
+        self.reset_tests(np.isin(self.tests["sender"], list(senders)))
+        model.segments, model.noise, model.gains, model.survey = [], NoiseModel(), b"", b""
+        model.sensor = Sensor(
+            period_seconds=sensor.period_seconds, gain_change_count=sensor.gain_change_count + 1
+        )
+        model.neighbors = {
+            sender: Neighbor(x.lag, is_confirmed=x.is_confirmed, previous_effects=x.previous_effects)
+            for sender, x in model.neighbors.items()
+        }
 
     def reset_tests(self, selection: NDArray[np.bool_]) -> None:
         """Forget the selected tests' evidence. Their looks remain as nuisance terms."""

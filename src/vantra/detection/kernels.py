@@ -7,6 +7,7 @@ from vantra.detection.signal.curve_search import fit_curves
 from vantra.detection.signal.design import SignalModel, build_design
 from vantra.detection.signal.noise import INITIAL_SPECTRUM
 from vantra.detection.signal.pooling import LookEquations
+from vantra.detection.signal.probe_shape import compute_shape_responses
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.spread import measure_spreads
 from vantra.detection.signal.stacking import StackedReadings
@@ -28,5 +29,6 @@ def compile_detector() -> None:
         readings = StackedReadings([fit])
         fit_curves(readings, {}, {log.key: survey_logs(readings, {log.key: model.own_lag})[log.key][1]})
         measure_spreads(fit, 1.0)
+        compute_shape_responses(design.times, design.pulses[:, 1:3], np.zeros(4))
         equations = LookEquations([fit], [0], np.zeros((1, 1, 1, 2)), 1)
         equations.estimate_effects(equations.sum_equations(np.ones((1, 1))), np.ones((1, 1, 1)))

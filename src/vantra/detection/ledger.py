@@ -16,8 +16,6 @@ from vantra.fleet.topology import Topology
 from vantra.protocol.reasons import UNFINISHED_REASONS
 from vantra.protocol.verdicts import ReceiverState
 
-HARMFUL_SIGNS = {"minimize": 1.0, "maximize": -1.0, None: 0.0}
-
 
 class Suspect(NamedTuple):
     channel: int
@@ -82,18 +80,18 @@ class Ledger:
         for channel in self.channels:
             has_suspect |= self.mark_senders(channel, channel.tests["is_suspect"]) & self.is_open
         for index, channel in enumerate(self.channels if has_suspect.any() else ()):
-            tests, sign = channel.tests, HARMFUL_SIGNS[channel.configuration.goal]
+            tests = channel.tests
             is_candidate = tests["is_suspect"] | (tests["score"] > VISIBLE_SCORE)
             for row in (is_candidate & has_suspect[tests["sender"]]).nonzero()[0].tolist():
                 test = tests[row]
-                sender, probe, effect, error, score = test.item()[:5]
+                sender, probe, _, _, score = test.item()[:5]
                 pair, failure_count = self.pairs[sender], int(test["failure_count"])
                 if not pair.is_confirmed:
                     is_started = bool(
                         pair.attempt and (pair.attempt.channel, pair.attempt.probe) == (index, probe)
                     )
                     # A monotonic coupling helps at one extreme and harms at the other, and the harm is shown.
-                    is_harmful = sign * effect > max(channel.min_effect - error, 0.0) and failure_count < 2
+                    is_harmful = channel.is_harmful(row) and failure_count < 2
                     score /= (1 + failure_count) * channel.list_probe_factors(sender)[probe]
                     ranked.append((is_started, is_harmful, score, sender, Suspect(index, row)))
         return {sender: suspect for *_, sender, suspect in sorted(ranked)}

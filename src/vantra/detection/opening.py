@@ -53,7 +53,8 @@ def _build_tests(topology: Topology, loop: Loop, channel: Channel, senders: Mapp
 
 def _start_sweep(model: ChannelModel) -> ChannelModel:
     """Keep the channel's model for sizing pulses. Its noise unit and its lag are measured again."""
-    own_lag = replace(model.own_lag, is_outdated=True) if model.own_lag.is_verified else OwnLag()
+    own_lag = replace(model.own_lag, is_outdated=True, is_assumed=False)
+    own_lag = own_lag if own_lag.is_verified else OwnLag()
     return replace(
         model,
         segments=[],
@@ -80,6 +81,7 @@ def _expect_effects(
     neighbor = neighbors.pop(sender, Neighbor())
     if not effects:
         neighbor = replace(neighbor, lag=None, is_slower=None, is_confirmed=False)
+    effects.reverse()  # Of a probe's two moments, the first is the stronger evidence.
     neighbor.previous_effects = {x.probe_index: x.effect for x in effects}
     neighbor.size = max((abs(x.effect) for x in effects), default=0.0)
     if neighbor.largest_size:

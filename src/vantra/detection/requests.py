@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 from scipy.special import ndtri
 
-from vantra.detection.channel import CERTAIN_SCORE, REFUTING_FAILURE_COUNT, ChannelState
+from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Table
 from vantra.detection.inference.budget import compute_next_level
 from vantra.detection.inference.bursts import list_burst_senders
@@ -20,7 +20,7 @@ from vantra.detection.signal import kalman
 from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.experiment import demand
-from vantra.experiment.demand import PULSE_CELLS, LagPolicy, LagReport
+from vantra.experiment.demand import MIN_REFERENCE_COUNT, PULSE_CELLS, LagPolicy, LagReport
 from vantra.experiment.lag import FloatArray, Lag
 from vantra.experiment.trains import MAX_CELL_COUNT, MIN_CELL_COUNT, count_schedules
 
@@ -38,6 +38,7 @@ SETTLING_TIME_CONSTANTS = 1.5
 MAX_RELATIVE_ERROR = 0.125
 MAX_SIZING_COUNT = 3
 MAX_UNCONFIRMED_SPREAD_COUNT = 2  # Senders that hold for a channel because they seem to raise its spread.
+LATE_READING_COUNT = 2  # After the expected fall of a response with its own shape.
 MAX_CELLS = np.iinfo(np.uint16).max
 
 
@@ -87,9 +88,14 @@ def select_unsized_tests(ledger: Ledger) -> dict[int, Suspect]:
         for sender, neighbor in channel.model.neighbors.items():
             pair, tests = ledger.pairs[sender], channel.tests
             is_due = pair.is_confirmed and ledger.is_open[sender] and pair.sizing_count < MAX_SIZING_COUNT
-            if not (is_due and neighbor.sizing_seconds):
+            if not (is_due and (neighbor.sizing_seconds or neighbor.shapes)):
                 continue
             rows = ((tests["sender"] == sender) & (tests["score"] > CERTAIN_SCORE)).nonzero()[0]
+            has_shape = np.isin(tests["probe"][rows], list(neighbor.shapes))
+            for row in rows[has_shape & ~tests["is_variance"][rows]].tolist():
+                if tests["error"][row] > MAX_RELATIVE_ERROR * abs(tests["effect"][row]):
+                    unsized[sender] = Suspect(index, row)
+            rows = rows[~has_shape & bool(neighbor.sizing_seconds)]
             errors = tests["error"][rows] / np.abs(tests["effect"][rows])
             if len(rows):
                 # The clearest probe shows the lag of all, but each has its own rounding error.
@@ -106,8 +112,14 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
     sender, probe, effect, _, score = test.item()[:5]
     pair, lag = ledger.pairs[sender], channel.build_signal_model().get_lag(sender)
     min_count = count = MIN_CELL_COUNT
+    if shape := channel.build_signal_model().get_shape(sender, probe):
+        lag = shape.rise
     if pair.is_confirmed:
-        seconds = channel.model.neighbors[sender].sizing_seconds
+        seconds = (
+            lag.total_seconds + channel.period_seconds
+            if shape
+            else channel.model.neighbors[sender].sizing_seconds
+        )
         width = math.ceil((1 + pair.sizing_count) * seconds / cell_seconds)
     else:
         level = max(compute_next_level(ledger.evidence, pair, ledger.settings.false_alarm_rate), 1e-12)
@@ -124,7 +136,20 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         counts = np.maximum(needed / gains + 2, min_count)  # A level and two edges are fitted.
         best = int((counts * PULSE_CELLS * np.maximum(counts / MAX_CELL_COUNT, 1) ** 0.25).argmin())
         count, width = min(math.ceil(counts[best]), MAX_CELL_COUNT), int(PULSE_CELLS[best])
-    lag_cells = round(min(lag.total_seconds, channel.max_hold_seconds / 4 + lag.delay) / cell_seconds)
+    lag_seconds = min(lag.total_seconds, channel.max_hold_seconds / 4 + lag.delay)
+    if shape:
+        # A cell must outlast the difference of the delays, or its pulse or its gap does not show.
+        seconds = abs(shape.fall.delay - shape.rise.delay) + min(
+            shape.fall.time_constant / 4, lag_seconds + 4 * cell_seconds
+        )
+        width, count = (
+            width + round(seconds / cell_seconds),
+            min_count if seconds > width * cell_seconds else count,
+        )
+        lag_seconds = max(
+            lag_seconds, 1.25 * shape.fall.total_seconds + LATE_READING_COUNT * channel.period_seconds
+        )
+    lag_cells = round(lag_seconds / cell_seconds)
     return (
         sender,
         suspect.channel,
@@ -165,6 +190,11 @@ def _request_screening(
     # The shortest look cannot refute a slow or late response, so a stalled pair's looks grow by a trial each.
     experiment_counts = np.array([pair.experiment_count for pair in ledger.pairs])[tests["sender"]]
     min_seconds = (experiment_counts - STALLED_EXPERIMENT_COUNT) * channel.trial_seconds
+    if not channel.model.sensor.is_coarse:  # So do looks whose readings all lay too near an edge.
+        empty_counts = np.array([pair.empty_count for pair in ledger.pairs])[tests["sender"]]
+        min_seconds = np.maximum(
+            min_seconds, (empty_counts - 1) * MIN_REFERENCE_COUNT * channel.period_seconds
+        )
     deficits = np.maximum(tests["deficit"], _compute_gain_rate(channel) * min_seconds)
     requests["deficit"] = np.where(is_first, first_deficits, deficits.clip(0.1, 1e3))
     delays = np.where(is_first, _compute_max_delay(channel) * (factors == 1), tests["delay"])
@@ -182,7 +212,7 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     is_uncalibrated = not channel.is_calibrated and (len(resources) > 1 or len(model.segments) > 0)
     is_exposed = channel.is_calibrated and is_survey_due(channel)
     # A response that trains keep refuting may be one that other loops relay.
-    refuted = (channel.count_failures() >= REFUTING_FAILURE_COUNT).nonzero()[0].tolist()
+    refuted = channel.list_refuted_senders()
     may_be_relayed = any(ledger.is_open[x] and not ledger.pairs[x].is_confirmed for x in refuted)
     if is_uncalibrated or is_exposed or model.noise.is_unexplained or may_be_relayed:
         members = {x for resource in resources for x in ledger.topology.senders_by_resource[resource]}
@@ -199,7 +229,9 @@ def _list_neighbors(ledger: Ledger, channel: ChannelState, index: int) -> Table:
     reference_senders = model.neighbors.keys() - list_burst_senders(channel) if is_calibrating else ()
     for sender, neighbor in model.neighbors.items():
         if neighbor.largest_size:
-            must_hold = neighbor.must_hold or sender in reference_senders
+            must_hold = (
+                neighbor.must_hold or sender in reference_senders or bool(neighbor.shapes or neighbor.spreads)
+            )
             rows["is_noisy"][sender] |= must_hold or ledger.pairs[sender].is_silent
             rows["is_covariate"][sender] = True
     # No curve subtracts a rise of the spread. If many senders seem to cause one, the channel is bursty.

@@ -92,6 +92,10 @@ def list_targets(
                 and effect.probe_index < topology.loops[verdict.sender].probe_count
             ):
                 moments.setdefault(effect.moment, []).append(effect)
+        if (
+            "variance" in moments
+        ):  # The added noise may hide a harm of the mean, which a smaller push has too.
+            moments.setdefault("mean", [])
         targets += [
             Target(
                 receiver.id,

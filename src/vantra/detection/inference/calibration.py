@@ -38,7 +38,9 @@ def reset_inflated_noise(channel: ChannelState, raw_scale: RawScale) -> None:
 def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: RawScale) -> None:
     """Estimate the channel's spectrum, scale and noise unit."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
-    update_unit(channel, fits, raw_scale.upper_bound)
+    has_noise = raw_scale.quiet_scale < math.inf
+    noise.quiet_scale = raw_scale.quiet_scale if has_noise and not sensor_model.is_event_count else 0.0
+    update_unit(channel, fits, raw_scale)
     if not channel.is_calibrated:  # The unit then includes disturbed changes.
         noise.unit = min(noise.unit, raw_scale.upper_bound)
     holds = [fit.get_residuals() for fit in fits]
@@ -63,10 +65,7 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: R
     # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
     ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
     sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
-    # Only a channel with noise has isolated values, and any of those can pass for a response.
-    floor = max(
-        compute_min_scale(channel), 0.0 if sensor_model.isolated_values else MIN_RELATIVE_NOISE * max(sizes)
-    )
+    floor = max(compute_min_scale(channel), 0.0 if has_noise else MIN_RELATIVE_NOISE * max(sizes))
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))
     if sensor_model.is_event_count:

@@ -9,6 +9,7 @@ by their likelihood, and the drawn schedule's part is the level of the next trai
 """
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -29,12 +30,18 @@ MAX_CARRIED_LEVEL = 0.6
 MIN_RESIDUAL_FRACTION = 0.02
 
 
+def _compute_cell_changes(schedules: NDArray[np.bool_]) -> FloatArray:
+    return np.diff(schedules.astype(float), prepend=0, append=0)
+
+
 class Steps(NamedTuple):
-    """Normal equations for a step at each cell boundary of a train, with all other terms projected out."""
+    """Normal equations for a step at each of a train's possible edges, with all other terms projected out."""
 
     information: FloatArray
     scores: FloatArray
     residuals: FloatArray  # The whitened readings during the train.
+    # Returns each schedule's steps for an effect of 1. By default, the edges are the cell boundaries.
+    compute_changes: Callable[[NDArray[np.bool_]], FloatArray] = _compute_cell_changes
 
 
 class EdgeResult(NamedTuple):
@@ -48,8 +55,8 @@ class EdgeResult(NamedTuple):
 
 def compute_edges(schedules: NDArray[np.bool_], steps: Steps) -> tuple[FloatArray, FloatArray, FloatArray]:
     """Return each schedule's rise, fall, and the root of the sum of their variances."""
-    changes = np.diff(schedules.astype(np.int8), prepend=0, append=0)
-    rises, falls = (changes > 0).astype(float), (changes < 0).astype(float)
+    changes = steps.compute_changes(schedules)
+    rises, falls = np.maximum(changes, 0.0), np.maximum(-changes, 0.0)
     ridge = 1e-9 * (1 + abs(steps.information).max())
     weighted_rises = rises @ steps.information
     rise_information = np.einsum("ij,ij->i", weighted_rises, rises) + ridge
@@ -66,7 +73,7 @@ def compute_edges(schedules: NDArray[np.bool_], steps: Steps) -> tuple[FloatArra
 
 def _compute_log_likelihoods(schedules: NDArray[np.bool_], steps: Steps, effect: float) -> FloatArray:
     """Return how well each schedule explains the readings if a push has `effect`, at any noise level."""
-    changes = effect * np.diff(schedules.astype(float), prepend=0, append=0)
+    changes = effect * steps.compute_changes(schedules)
     energies = np.einsum("ij,ij->i", changes @ steps.information, changes)
     gains, total = 2 * changes @ steps.scores - energies, steps.residuals @ steps.residuals
     least_sum = max(total - gains.max(), MIN_RESIDUAL_FRACTION * (total + effect**2))

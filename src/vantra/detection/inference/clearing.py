@@ -7,8 +7,10 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE
 from vantra.detection.inference import screening
+from vantra.detection.inference.coincidence import Coincidences
 from vantra.detection.inference.looks import BoolArray, History
 from vantra.detection.inference.measurement import Measurement
+from vantra.detection.signal.events import SIGNIFICANT_SCORE
 from vantra.detection.signal.responses import LagRange
 from vantra.experiment.lag import FloatArray
 from vantra.protocol.verdicts import TimeSpan
@@ -23,6 +25,7 @@ MAX_PURSUIT_COUNT = 4  # A late response that this many looks at a sender do not
 # A certain response at a lag beyond the bound counts from this part of the size to exclude there.
 MIN_CERTAIN_FRACTION = 0.25
 MAX_DOUBLING_COUNT = 4  # Of the length of the looks for an absent response.
+MAX_COINCIDENCE_SCORE = 1.0  # Any event within a pulse on a calm channel exceeds it.
 MIN_DEFICIT_FRACTION = 0.25  # Of a first look's deficit.
 
 
@@ -77,7 +80,9 @@ def _compute_refit_margins(fit: Measurement, history: History) -> FloatArray:
     return np.asarray(margins * (history.tests["first_deflection"] > 0))
 
 
-def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Clearances:
+def decide_tests(
+    fit: Measurement, coincidences: Coincidences, history: History, rules: ClearingRules
+) -> Clearances:
     """A range is cleared when each of its members is excluded, and the test shows no response."""
     family, sizes, miss_rate, planned = fit.family, fit.sizes, rules.miss_rate, rules.planned_ranges
     is_bounded = family.factors == 1
@@ -103,9 +108,14 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
 
     is_unexplained = _mark_unexplained(fit, scores, deflections) & ~is_excluded
     has_spread, is_certain = (fit.spreads.log_likelihoods > 0) & ~fit.is_partial, _mark_certain(fit, rules)
-    cleared = ~_combine_ranges(ranges, ~is_excluded) * ~(is_unexplained.any(axis=1) | has_spread)
+    is_coincident = (
+        coincidences.scores > MAX_COINCIDENCE_SCORE
+    ) | coincidences.is_rate_open & ~fit.is_partial
+    cleared = ~_combine_ranges(ranges, ~is_excluded) * ~(
+        is_unexplained.any(axis=1) | has_spread | is_coincident
+    )
     cleared |= history.tests["cleared"] & ~_combine_ranges(ranges, ~is_retained)
-    cleared *= ~is_certain.any(axis=1)
+    cleared *= ~is_certain.any(axis=1) & (coincidences.scores < SIGNIFICANT_SCORE)
     recurrent = {test: x for test, x in fit.assessments.items() if x.is_recurrent}
     absent = {
         test: x for test, x in recurrent.items() if x.is_contradicted or cleared[test] & planned == planned
@@ -119,12 +129,16 @@ def decide_tests(fit: Measurement, history: History, rules: ClearingRules) -> Cl
         scores[is_pending], deflections[is_pending], first[is_pending.nonzero()[0]], miss_rate
     )
     # A shorter pulse than a first one is not told from spikes.
-    min_deficits = first_deficit * np.where(is_unexplained.any(axis=1), 1.0, MIN_DEFICIT_FRACTION)
+    min_deficits = first_deficit * np.where(
+        is_unexplained.any(axis=1) | is_coincident, 1.0, MIN_DEFICIT_FRACTION
+    )
     deficits = np.maximum(member_deficits.max(axis=1), min_deficits)
     # Each look for an absent response is longer, or a periodic load could be in step with equal ones.
     for test, assessment in absent.items():
         deficits[test] = first_deficit * 2 ** min(max(assessment.absence_count - 1, 0.0), MAX_DOUBLING_COUNT)
     delays = ((is_pending | is_unexplained | is_certain) * family.lags[:, 1]).max(axis=1)
+    # The fall that belongs to a coincident rise may be at any delay.
+    delays = np.maximum(delays, (coincidences.scores > MAX_COINCIDENCE_SCORE) * family.lags[:, 1].max())
     for test, assessment in recurrent.items():
         delays[test] = max(delays[test], assessment.delay)
     bounds = (np.clip(scores + margins, 1e-9, 1e30) * errors)[:, is_stated].max(axis=1)

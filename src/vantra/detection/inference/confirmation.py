@@ -6,6 +6,7 @@ disturbances are selected with a free amplitude for every cell of the train.
 
 import math
 import zlib
+from collections.abc import Callable
 
 import numpy as np
 from msgspec.structs import replace
@@ -13,11 +14,13 @@ from numpy.typing import NDArray
 from scipy.ndimage import median_filter
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
-from vantra.detection.evidence import EXPLORER_DTYPE, Segment
+from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
 from vantra.detection.inference import budget, cfar
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal.design import NO_INDEX, Design, compute_median
+from vantra.detection.signal.events import list_edges
+from vantra.detection.signal.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.signal.regression import SegmentFit, share_lines
 from vantra.detection.signal.sensor import BLOCK_LENGTH
 from vantra.detection.signal.survey import build_survey_columns
@@ -54,8 +57,11 @@ def _replace_columns(
 def _fit_without_draw(
     channel: ChannelState, segment: Segment, look: int, test: int, boundaries: FloatArray
 ) -> tuple[SegmentFit, FloatArray] | None:
-    """Return a fit of everything but the train, and the response to a step at each of its `boundaries`."""
-    sender, _, effect = channel.tests[test].item()[:3]
+    """Return a fit of everything but the train, and the response to a step at each of its `boundaries`.
+
+    For a probe with its own shape, the steps are at the readings instead.
+    """
+    sender, probe, effect = channel.tests[test].item()[:3]
     explorers, model = np.frombuffer(segment.explorers, EXPLORER_DTYPE), channel.build_signal_model()
     # A covariate can react to the draw, so only loops that the verdict names as possible relays are
     # subtracted. If their parameters follow the draw and explain the response, nothing is left to detect.
@@ -67,6 +73,9 @@ def _fit_without_draw(
     if model.own_shape and model.get_lag(sender) == model.own_lag:
         steps = model.own_shape.compute_values(design.times[:, None] - boundaries)
     cells = steps[:, :-1] - steps[:, 1:]
+    if model.get_shape(sender, probe):  # Its response may change at any later reading.
+        is_later = design.times > boundaries[0]
+        steps, cells = np.tri(len(is_later))[:, is_later], np.eye(len(is_later))[:, is_later]
     fit = SegmentFit(
         segment, _replace_columns(design, design.sources != look, cells, abs(effect) / design.scale), model
     )
@@ -89,6 +98,25 @@ def _measure_steps(fit: SegmentFit, steps: FloatArray, window: slice, is_varianc
         tested, residuals = fit.project_series(steps)
     products = tested.T @ residuals
     return cfar.Steps(products[:-1, :-1], products[:-1, -1], residuals[window, -1])
+
+
+def _bind_shape(
+    fit: SegmentFit, look: int, shape: ProbeShape, boundaries: FloatArray
+) -> Callable[[NDArray[np.bool_]], FloatArray]:
+    """Return `Steps.compute_changes`. The response continues from the probe's earlier pulses in the hold."""
+    times, row = fit.design.times[fit.design.times > boundaries[0]], shape.build_row()
+    earlier = list_edges(fit.segment, *np.frombuffer(fit.segment.looks, LOOK_DTYPE)[look].item()[:2])
+    earlier = earlier[earlier[:, 1] < boundaries[0]]
+    edges = np.vstack([earlier, np.column_stack([boundaries[:-1], boundaries[1:]])])
+
+    def compute_changes(schedules: NDArray[np.bool_]) -> FloatArray:
+        is_pushed = np.vstack([np.zeros(schedules.shape[1], bool), schedules])  # The first has no train.
+        is_pushed = np.pad(is_pushed, ((0, 0), (len(earlier), 0)), constant_values=True)
+        responses, remainders = compute_shape_responses(times, edges, row, is_pushed)
+        levels = np.minimum(responses + shape.initial_fraction * remainders, 1.0).T
+        return np.asarray(np.diff(levels[1:] - levels[0], prepend=0.0))
+
+    return compute_changes
 
 
 def _is_relayed(fit: SegmentFit, response: FloatArray, window: slice, effect: float) -> bool:
@@ -164,21 +192,24 @@ def confirm_suspect(
     if attempt is None or (attempt.channel, attempt.probe) != (suspect.channel, probe):
         sign, rate = math.copysign(1.0, effect), ledger.settings.false_alarm_rate
         attempt = budget.start_attempt(evidence, pair, suspect.channel, probe, sign, rate)
-    first, last = fit.design.times.searchsorted(
-        [boundaries[0], boundaries[-1] + fit.model.get_lag(sender).total_seconds]
-    )
+    shape = fit.model.get_shape(sender, probe)
+    end = boundaries[-1] + fit.model.get_lag(sender).total_seconds
+    first, last = fit.design.times.searchsorted([boundaries[0], math.inf if shape else end])
     window, scale = slice(max(first - 2, 0), last + 2), fit.design.scale
     rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
     schedule = recover_schedule(train, push.experiment.pulses)
+    equations = _measure_steps(fit, steps, window, is_variance)
+    if shape:
+        equations = equations._replace(compute_changes=_bind_shape(fit, look, shape, boundaries))
     edges = cfar.evaluate_edges(
         schedule,
-        _measure_steps(fit, steps, window, is_variance),
+        equations,
         attempt.sign * abs(effect) / scale,
         attempt.level,
         rng,
         len(attempt.traces) + 1,
     )
-    response = steps @ np.diff(schedule.astype(float), prepend=0, append=0) * (not is_variance)
+    response = steps @ equations.compute_changes(schedule[None])[0] * (not is_variance)
     attempt.traces.append(_build_trace(ledger, channel, push, fit, response, window))
     if edges.is_detection and not _is_relayed(fit, response, window, (edges.rise - edges.fall) / 2):
         budget.refund_attempt(evidence, attempt)

@@ -24,6 +24,7 @@ from vantra.detection.inference.recurrence import (
     assess_looks,
 )
 from vantra.detection.inference.screening import MIN_MARGIN_FRACTION
+from vantra.detection.signal.design import NO_INDEX
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.spread import VARIANCE_FACTOR, measure_spreads
 from vantra.experiment.lag import FloatArray, Lag
@@ -46,7 +47,7 @@ class History(NamedTuple):
 
 
 class LookTable(NamedTuple):
-    """One row per valid look at a measured test."""
+    """One row per valid look at a measured test that has no shape of its own."""
 
     fits: Sequence[SegmentFit]
     tests: IndexArray
@@ -85,7 +86,7 @@ def list_looks(channel: ChannelState, fits: Sequence[SegmentFit], indexes: Index
     for fit_index, fit in enumerate(fits):
         design = fit.design
         tests, is_found = channel.find_tests(design.looks)
-        looks = (is_found & design.looks["is_valid"] & (positions[tests] >= 0)).nonzero()[0]
+        looks = (is_found & (design.owners[: len(tests)] != NO_INDEX) & (positions[tests] >= 0)).nonzero()[0]
         tails = np.zeros(len(design.looks))
         tails[design.pulses[::-1, 0].astype(int)] = design.times[-1] - design.pulses[::-1, 2]
         spreads = measure_spreads(fit, channel.model.noise.unit)

@@ -28,7 +28,8 @@ from vantra.detection.inference.recurrence import (
     LookAssessment,
 )
 from vantra.detection.signal.competition import fit_competing_responses
-from vantra.detection.signal.pooling import Estimates, LookEquations
+from vantra.detection.signal.design import NO_INDEX
+from vantra.detection.signal.pooling import ANY_LOOK, Estimates, LookEquations
 from vantra.detection.signal.regression import SegmentFit, share_lines
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, LagFamily, LagRange
 from vantra.detection.signal.sensor import compute_visible_fraction
@@ -211,6 +212,41 @@ def _compute_placebo_factor(scores: FloatArray) -> float:
         return 1.0
     standard_error = math.sqrt(2 * PLACEBO_OVERLAP / len(scores))
     return max(1.0, float(np.minimum(scores**2, VISIBLE_SCORE**2).mean()) - standard_error)
+
+
+def isolate_probes(channel: ChannelState, fit: Measurement, history: History) -> Measurement:
+    """Measure a sender's other probes with its visible responses as nuisance terms, at their own lag.
+
+    Under a common lag, such a response leaks into the other probes at every member but its own.
+    """
+    tests, effects, errors = history.tests, fit.effects.copy(), fit.errors.copy()
+    is_visible = (tests["score"] > CERTAIN_SCORE) & ~tests["is_variance"] & np.isfinite(errors[:, 0])
+    is_other = np.isin(fit.rows, fit.rows[is_visible]) & ~is_visible
+    if not is_other.any():
+        return fit
+    rows, positions = np.unique(fit.rows[is_other], return_index=True)
+    senders, keys = (
+        tests["sender"][is_other][positions].tolist(),
+        tests[["sender", "probe"]][is_other].tolist(),
+    )
+    fits = [copy.copy(x) for x in fit.fits]
+    for segment_fit in fits:
+        design = segment_fit.design
+        looks = [x for x, key in enumerate(design.looks[["sender", "probe"]].tolist()) if key in keys]
+        is_kept = np.isin(design.sources, [*looks, ANY_LOOK])
+        segment_fit.design = design._replace(owners=np.where(is_kept, design.owners, NO_INDEX))
+    probes, family = tests["probe"][is_other], fit.family
+    lags = np.tile(family.lags[:, None], (len(senders), 1, 1, 1))
+    equations = LookEquations(fits, senders, lags, 1 + int(probes.max()), channel.model.own_lag.shape)
+    deviations = np.tile(
+        channel.min_effect * family.factors[:, None], (len(senders), 1, 1 + int(probes.max()))
+    )
+    estimates = equations.estimate_effects(equations.sum_equations(fit.weights[:, rows]), deviations)
+    selection = rows.searchsorted(fit.rows[is_other]), slice(None), probes
+    variances = fit.placebo_factor * estimates.errors[selection] ** 2
+    effects[is_other] = estimates.effects[selection]
+    errors[is_other] = np.sqrt(variances + fit.spreads.compute_mean_variances()[is_other, None])
+    return fit._replace(effects=effects, errors=errors)
 
 
 def measure_tests(

@@ -13,10 +13,13 @@ from scipy.ndimage import maximum_filter1d
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.inference.bursts import list_burst_senders
+from vantra.detection.inference.coincidence import mark_abrupt_changes
 from vantra.detection.inference.exact_values import mark_isolated_readings
+from vantra.detection.inference.imitation import is_replicated
 from vantra.detection.inference.neighbors import list_curves
+from vantra.detection.inference.raw_scale import RawScale
 from vantra.detection.signal import sensor, survey
-from vantra.detection.signal.design import EXPLORATION_VARIANCE, compute_median
+from vantra.detection.signal.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.noise import estimate_unit
 from vantra.detection.signal.regression import SegmentFit
@@ -40,6 +43,8 @@ MAX_MISFIT_FRACTION = 0.25  # Of a response. A burst that passes for one is abou
 BOUND_SCORE = 1.5  # Standard errors in an upper bound that fails about as often as a test misses.
 MAX_CYCLE_READING_COUNT = 6  # A longer cycle adds little to the changes between readings.
 CYCLE_SCORE = 3.0  # Standard errors by which the changes over a cycle are smaller than consecutive ones.
+# Noise of more than this multiple of the calmest readings' may be a response, whose sender must be found.
+MAX_CALM_RATIO = 5.0
 MAX_UNIT_RATIO = 1.15  # One standard error of the ratio of two units from `MIN_PRECISE_COUNT` changes.
 
 
@@ -59,6 +64,8 @@ def _mark_quiet_readings(channel: ChannelState, fit: SegmentFit, unscreened: set
         if neighbor and neighbor.largest_size and variance > limit:
             is_subtracted = subtracted.count(sender) == len(neighbor.curves)
             count = 3 if not (has_log and is_subtracted) else 1 if neighbor.curves else 2
+        if neighbor and (neighbor.spreads or neighbor.shapes) and not is_unavailable:
+            count = 3  # No curve describes its trials.
         for row in bounds[:count]:
             row[0], row[1] = max(row[0], start + channel.own_lag.total_seconds), min(row[1], end)
     limits, design = np.array(bounds), fit.design
@@ -76,7 +83,7 @@ def _mark_spread_changes(channel: ChannelState, fit: SegmentFit) -> NDArray[np.b
     is_spread = is_found & channel.mark_uncleared(channel.planned_ranges)[indexes]
     if is_spread.any():
         # A single spike of heavy-tailed noise rarely gains this much.
-        is_spread &= measure_spreads(fit, channel.model.noise.scale)[:, 0] > VISIBLE_SCORE**2 / 2
+        is_spread &= measure_spreads(fit, channel.quiet_scale)[:, 0] > VISIBLE_SCORE**2 / 2
     is_pushed = fit.design.own_lag_responses @ is_spread > NEUTRAL_FRACTION
     return np.asarray(is_pushed[1:] | is_pushed[:-1])
 
@@ -214,6 +221,15 @@ def _estimate_acyclic_fraction(differences: FloatArray, indexes: FloatArray) -> 
     return min(fractions)
 
 
+def _has_irregular_response(channel: ChannelState) -> bool:
+    """Return whether an abrupt change at any time may be a part of a response, or its misfit."""
+    min_size = channel.quiet_scale / MIN_CURVE_ERROR * MAX_EXACT_ACTIVITY
+    return channel.model.noise.has_coincidence or any(
+        x.shapes or x.spreads or (x.size > min_size and is_replicated(channel, sender))
+        for sender, x in channel.model.neighbors.items()
+    )
+
+
 def _collect_differences(
     channel: ChannelState, fits: Sequence[SegmentFit], max_scale: float
 ) -> tuple[FloatArray, list[FloatArray], bool]:
@@ -229,6 +245,7 @@ def _collect_differences(
     has_reference = sum(int(is_quiet[1].sum()) for is_quiet in quiet_marks) >= MIN_PRECISE_COUNT
     bounds = {} if has_reference else _bound_exploration_variances(channel)
     changes, marks, series, index_offset = [], [], [], 0
+    has_irregular_response = _has_irregular_response(channel)
     for fit, is_quiet in zip(fits, quiet_marks, strict=True):
         design, count = fit.design, len(fit.design.looks)
         responses = design.columns[:, :count] @ (fit.coefficients * fit.is_selected)[:count]
@@ -242,6 +259,8 @@ def _collect_differences(
             is_usable &= ~(is_isolated[1:] | is_isolated[:-1])
         activities = _compute_activity(channel, fit)[1:]
         is_usable &= ~_mark_outlying_misfits(fit, activities, max_scale) & ~_mark_spread_changes(channel, fit)
+        if has_irregular_response:
+            is_usable &= ~mark_abrupt_changes(channel, fit)[1:]
         residuals = (fit.residuals + fit.compute_lines()) * design.scale  # Lines are part of the noise unit.
         hidden = _compute_hidden_variances(fit, variances, bounds)[1:]
         indexes = np.arange(len(hidden)) + index_offset
@@ -317,10 +336,13 @@ def _limit_unit(channel: ChannelState, fits: Sequence[SegmentFit]) -> None:
         noise.reference_unit = min(noise.reference_unit or math.inf, noise.unit)
 
 
-def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], max_scale: float) -> None:
-    """Estimate the noise unit, and the dither of a quantized sensor. `max_scale` bounds the noise's scale."""
+def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: RawScale) -> None:
+    """Estimate the noise unit, and the dither of a quantized sensor."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
-    differences, series, is_calibrated = _collect_differences(channel, fits, max_scale)
+    differences, series, is_calibrated = _collect_differences(channel, fits, raw_scale.upper_bound)
+    if estimate_unit(differences) > MAX_CALM_RATIO * raw_scale.calm_scale:
+        is_calm = np.abs(differences) < OUTLIER_SCORE * math.sqrt(2) * raw_scale.calm_scale
+        differences = differences[is_calm] if is_calm.any() else np.array([raw_scale.calm_scale])
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
     if is_calibrated:
         _limit_unit(channel, fits)

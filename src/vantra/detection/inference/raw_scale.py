@@ -7,6 +7,7 @@ import math
 from typing import NamedTuple
 
 import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
@@ -19,18 +20,31 @@ MIN_CHANGE_COUNT = 3
 # The true scale may exceed that of `PRECISE_COUNT` changes by this factor, and that of fewer by more.
 MAX_SCALE_RATIO = 2.0
 PRECISE_COUNT = 24
+MIN_RELATIVE_SCALE = 1e-14  # Of the level. Sums of 64-bit numbers have rounding errors of a tenth of that.
+# The relative standard error of a scale from the median of n changes is this over the root of n.
+MEDIAN_ERROR = 1.3
+MIN_REVERSAL_COUNT = 4
+# Among `PRECISE_COUNT` normal changes, a run of this length is this much calmer about once in 20 times.
+CALM_RUN_LENGTH, CALM_RUN_RATIO = 8, 2.5
+# The medians of two sets of this many normal changes differ by this factor less than once in a million.
+MIN_GAIN_CHANGE_COUNT = 8
+MIN_GAIN_RATIO = 20.0
 _DECAYS = np.linspace(0, 1, 11).tolist()
 
 
 class RawScale(NamedTuple):
     upper_bound: float
     estimate: float
+    # The least scale that the changes between edges, or those that no push reached, make plausible.
+    # It is infinite for a channel without noise.
+    quiet_scale: float = math.inf
+    calm_scale: float = math.inf  # The same for the calmest run of changes, wherever it lies.
 
 
 def compute_min_scale(channel: ChannelState) -> float:
     """A change of one quantum must not pass for a spike, nor a rounding error for a response."""
     segment = channel.model.segments[-1]
-    return max(channel.model.sensor.quantum / 3, 1e-12 * abs(segment.baseline), 1e-15)
+    return max(channel.model.sensor.quantum / 3, MIN_RELATIVE_SCALE * abs(segment.baseline), 1e-15)
 
 
 def estimate_scale(channel: ChannelState, changes: FloatArray) -> float:
@@ -38,14 +52,15 @@ def estimate_scale(channel: ChannelState, changes: FloatArray) -> float:
 
 
 def _mark_undisturbed_changes(segment: Segment) -> tuple[FloatArray, NDArray[np.bool_]]:
-    """Return the changes, and two rows of marks: it spans no edge of a pulse; every neighbor held too."""
+    """Return the changes, and rows of marks: no edge; all neighbors held too; both outside pulses."""
     times, values = segment.get_readings()
     pulses = np.frombuffer(segment.pulses, PULSE_DTYPE)
     edges = np.sort(np.concatenate([pulses["start"], pulses["end"]]))
     changes, is_steady = np.diff(values), np.diff(edges.searchsorted(times)) == 0
     explorers = np.frombuffer(segment.explorers, EXPLORER_DTYPE)
     start, end = explorers["start"].max(initial=-np.inf), explorers["end"].min(initial=np.inf)
-    return changes, np.array([is_steady, is_steady & (times[:-1] > start) & (times[1:] <= end)])
+    marks = np.array([is_steady, is_steady & (times[:-1] > start) & (times[1:] <= end)])
+    return changes, np.vstack([marks, marks & (edges.searchsorted(times[1:]) % 2 == 0)])
 
 
 def _list_undisturbed_changes(segment: Segment) -> list[FloatArray]:
@@ -59,16 +74,86 @@ def _list_undisturbed_pairs(segment: Segment) -> list[FloatArray]:
     return [np.array([changes[:-1], changes[1:]])[:, x[:-1] & x[1:]] for x in marks]
 
 
+def _list_pairs(channel: ChannelState) -> list[FloatArray]:
+    return [np.hstack(x) for x in zip(*map(_list_undisturbed_pairs, channel.model.segments), strict=True)]
+
+
+def _has_noise(channel: ChannelState) -> bool:
+    """Return whether the readings reverse their direction while nothing moves, which no decay does."""
+    pairs = _list_pairs(channel)
+    held = pairs[1] if pairs[1].shape[1] >= 2 * MIN_REVERSAL_COUNT else pairs[0]
+    return bool((held[0] * held[1] < 0).sum() >= min(MIN_REVERSAL_COUNT, max(held.shape[1] / 4, 1)))
+
+
+def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
+    """Return the scale of what a decay leaves of the changes; infinite with fewer than `min_count`."""
+    scales = (
+        estimate_scale(channel, pairs[1] - decay * pairs[0])
+        for pairs in _list_pairs(channel)[:2]
+        if pairs.shape[1] >= min_count
+        for decay in _DECAYS
+    )
+    return min(scales, default=math.inf)
+
+
+def _bound_calm_scale(channel: ChannelState) -> float:
+    """Return an upper bound on the noise of the calmest run. A push's noise may outlast it by any time."""
+    changes = np.concatenate([_list_undisturbed_changes(x)[0] for x in channel.model.segments])
+    if len(changes := changes[changes != 0]) < CALM_RUN_LENGTH:
+        return math.inf
+    variances = sliding_window_view(changes**2, CALM_RUN_LENGTH).mean(axis=1) / 2
+    # The lower tail of a run's deviation is a power of its degrees of freedom, which is 3/4 of its length.
+    ratio = CALM_RUN_RATIO * (len(changes) / PRECISE_COUNT) ** (4 / 3 / CALM_RUN_LENGTH)
+    return float(ratio * math.sqrt(variances.min()))
+
+
 def measure_raw_scale(channel: ChannelState) -> RawScale:
     """Return the scale of the changes that no immediate response can reach; infinite if they are too few."""
-    scales = [RawScale(math.inf, math.inf)]
+    scales, quiet_scale = [RawScale(math.inf, math.inf)], math.inf
     parts = map(_list_undisturbed_changes, channel.model.segments)
     for changes in map(np.concatenate, zip(*parts, strict=True)):
         if len(changes) >= MIN_CHANGE_COUNT:
             scale = estimate_scale(channel, changes)
             ratio = MAX_SCALE_RATIO ** math.sqrt(max(1.0, PRECISE_COUNT / len(changes)))
             scales.append(RawScale(ratio * scale, scale))
-    return min(scales)
+            quiet_scale = min(quiet_scale, scale * math.exp(1.5 * MEDIAN_ERROR / math.sqrt(len(changes))))
+    if not _has_noise(channel):
+        return min(scales)
+    decay_scale = _estimate_decay_scale(channel, PRECISE_COUNT // 2)
+    calm_scale = _bound_calm_scale(channel)
+    quiet_scale = min(quiet_scale, MAX_SCALE_RATIO * decay_scale, calm_scale)
+    return min(scales)._replace(quiet_scale=quiet_scale, calm_scale=calm_scale)
+
+
+def _find_scale_change(sizes: FloatArray) -> int:
+    """Return the index at which the mean logarithm of `sizes` changes most clearly."""
+    logarithms = np.log(sizes)
+    counts = np.arange(MIN_GAIN_CHANGE_COUNT, len(sizes) - MIN_GAIN_CHANGE_COUNT + 1)
+    sums = (logarithms - logarithms.mean()).cumsum()[counts - 1]
+    return int(counts[(sums**2 / counts / (len(sizes) - counts)).argmax()])
+
+
+def has_gain_changed(channel: ChannelState) -> bool:
+    """Return whether the noise and the level have changed by one large factor, as after a change of unit.
+
+    A push can cause the newer noise, so a rise counts only once it has lasted for a whole hold.
+    """
+    parts = [
+        (*_mark_undisturbed_changes(x), x.baseline + x.get_readings()[1][1:]) for x in channel.model.segments
+    ]
+    changes, marks, levels = map(np.hstack, zip(*parts, strict=True))
+    table = np.abs([changes, levels])[:, marks[0] & (changes != 0)]
+    if table.shape[1] < 2 * MIN_GAIN_CHANGE_COUNT or not _has_noise(channel):
+        return False
+    index = _find_scale_change(table[0])
+    older, newer = (np.median(x, axis=1) + 1e-300 for x in np.hsplit(table, [index]))
+    noise_change, level_change = np.log(newer) - np.log(older)
+    if (
+        abs(noise_change) < math.log(MIN_GAIN_RATIO)
+        or abs(level_change - noise_change) > abs(noise_change) / 3
+    ):
+        return False
+    return bool(noise_change < 0 or table.shape[1] - index >= parts[-1][1][0].sum())
 
 
 def is_unsettled(channel: ChannelState) -> bool:
@@ -79,11 +164,5 @@ def is_unsettled(channel: ChannelState) -> bool:
     """
     if not channel.needs_settled_readings:
         return False
-    parts = map(_list_undisturbed_pairs, channel.model.segments)
-    scales = [
-        estimate_scale(channel, pairs[1] - decay * pairs[0])
-        for pairs in map(np.hstack, zip(*parts, strict=True))
-        if pairs.shape[1] >= MIN_CHANGE_COUNT
-        for decay in _DECAYS
-    ]
-    return channel.model.noise.scale > MAX_SCALE_RATIO * min(scales, default=0.0)
+    scale = _estimate_decay_scale(channel, MIN_CHANGE_COUNT)
+    return scale == math.inf or channel.model.noise.scale > MAX_SCALE_RATIO * scale

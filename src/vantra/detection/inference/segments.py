@@ -1,7 +1,7 @@
 """Turn one channel's part of an observation into a segment, and validate its experiments (P5)."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Collection, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -10,12 +10,14 @@ from numpy.typing import NDArray
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, PULSE_DTYPE, ParameterLog, Segment
 from vantra.detection.inference import phases
-from vantra.detection.inference.exact_values import ingest_exact_values
+from vantra.detection.inference.coincidence import EVENT_SCORE
+from vantra.detection.inference.exact_values import add_codes, ingest_exact_values
 from vantra.detection.inference.neighbors import apply_own_shape
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.ledger import Ledger
 from vantra.detection.signal import sensor
 from vantra.detection.signal.design import compute_median
+from vantra.detection.signal.kalman import MEDIAN_DEVIATION
 from vantra.detection.signal.own_lag import MIN_RAMP_TRIALS, learn_own_lag
 from vantra.detection.signal.own_shape import learn_own_shape
 from vantra.experiment.lag import FloatArray, Lag
@@ -31,6 +33,7 @@ class Readings(NamedTuple):
     times: FloatArray
     values: FloatArray
     is_stuck: bool  # Some readings were removed as stuck.
+    codes: FloatArray  # The times and the values of the error codes, as two rows.
 
 
 class ValidatedSegment(NamedTuple):
@@ -78,6 +81,21 @@ def _list_ramp_seconds(pushes: Sequence[Push]) -> FloatArray:
     return np.concatenate([np.empty(0), *parts])
 
 
+def _has_abrupt_changes(
+    channel: ChannelState, push: CompletedPush, times: FloatArray, values: FloatArray
+) -> bool:
+    """Return whether the readings jump both ways from the start of one of the pulses to its end."""
+    if not (len(changes := np.diff(values)) and channel.is_calibrated):
+        return False
+    deviation = max(
+        math.sqrt(2) * channel.model.noise.unit, compute_median(np.abs(changes)) / MEDIAN_DEVIATION
+    )
+    bounds = times.searchsorted(push.edges + channel.own_lag.delay).tolist()
+    windows = (changes[max(start - 1, 0) : end] for start, end in bounds)
+    limit = max(EVENT_SCORE * deviation, channel.min_effect)
+    return any(min(x.max(initial=0.0), -x.min(initial=0.0)) > limit for x in windows)
+
+
 class SegmentBuilder:
     def __init__(self, ledger: Ledger, observation: Observation, context: HoldContext) -> None:
         self._ledger, self._observation, self._context = ledger, observation, context
@@ -108,6 +126,7 @@ class SegmentBuilder:
                 lambda: self._list_explorers(channel)[0],
             )
         ]
+        codes = np.array([times, values])[:, self._is_timely & np.isin(values, model.list_error_codes())]
         sensor.update_resolution(model, values[indexes])
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
         indexes = indexes[~is_stuck]
@@ -119,7 +138,7 @@ class SegmentBuilder:
         model.sampled_seconds += max(self._observation.end - self._hold.start, 0.0)
         if incomplete := [push for push in pushes if type(push) is Push]:
             indexes = indexes[~_mark_intervals(times[indexes], incomplete)]
-        return Readings(times[indexes], values[indexes], bool(is_stuck.any()))
+        return Readings(times[indexes], values[indexes], bool(is_stuck.any()), codes)
 
     def update_own_lag(self, channel: ChannelState, pushes: Sequence[Push], readings: Readings) -> None:
         own = [push for push in pushes if push.sender == self._observation.loop]
@@ -153,15 +172,19 @@ class SegmentBuilder:
         return responses
 
     def build_segment(
-        self, channel: ChannelState, pushes: Sequence[Push], readings: Readings
+        self, channel: ChannelState, pushes: Sequence[Push], readings: Readings, cleared: Collection[int]
     ) -> ValidatedSegment:
-        """`pushes` are those that reach the channel."""
+        """`pushes` are those that reach the channel. Those of `cleared` senders count if they show."""
         ledger, origin = self._ledger, self._observation.start
         unmodelled = [x for x in pushes if type(x) is Push or x.sender not in ledger.sender_indexes]
-        times, values, _ = readings
+        times, values, _, codes = readings
         if unmodelled:
             is_kept = ~_mark_intervals(times, unmodelled)
-            times, values = times[is_kept], values[is_kept]
+            times, values, codes = (
+                times[is_kept],
+                values[is_kept],
+                codes[:, ~_mark_intervals(codes[0], unmodelled)],
+            )
         neutral_times = times[~_mark_intervals(times, pushes)]
         looks: list[tuple[int, int, bool]] = []
         pulses, look_pushes, voids = [], [], []
@@ -169,9 +192,10 @@ class SegmentBuilder:
             sender = ledger.sender_indexes.get(push.sender)
             if sender is None or not isinstance(push, CompletedPush):
                 continue
-            is_valid = ledger.is_open[sender] and phases.is_covered(
-                push, self._observation, channel.trial_seconds
+            is_valid = ledger.is_open[sender] or (
+                sender in cleared and _has_abrupt_changes(channel, push, times, values)
             )
+            is_valid = is_valid and phases.is_covered(push, self._observation, channel.trial_seconds)
             probes = [pulse.probe_index for pulse in push.experiment.pulses]
             indexes = {probe: index for index, probe in enumerate(sorted(set(probes)), len(looks))}
             margin = phases.MIN_PHASE_TRIALS * channel.trial_seconds
@@ -202,7 +226,7 @@ class SegmentBuilder:
             explorers,
             logs,
         )
-        return ValidatedSegment(segment, look_pushes, voids)
+        return ValidatedSegment(add_codes(segment, codes[0] - origin, codes[1]), look_pushes, voids)
 
     def _list_explorers(self, channel: ChannelState) -> tuple[bytes, list[ParameterLog]]:
         ledger, hold, origin = self._ledger, self._hold, self._observation.start

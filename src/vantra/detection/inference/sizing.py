@@ -204,7 +204,7 @@ def _compute_quantile(values: FloatArray, weights: FloatArray, level: float) -> 
     )
 
 
-def _summarize_mixture(
+def summarize_mixture(
     probabilities: FloatArray,
     error_probabilities: FloatArray,
     effects: FloatArray,
@@ -221,6 +221,11 @@ def _summarize_mixture(
     median = _compute_quantile(values[is_used], weights[is_used], 0.5)
     weights = np.repeat(error_probabilities, len(_QUANTILES))
     return median, _compute_quantile(np.abs(values - median), weights, 2 * ndtr(2) - 1) / 2
+
+
+def compute_error_factor(time_constant: float, trial_seconds: float) -> float:
+    slowness = time_constant / (time_constant + SLOW_TRIALS * trial_seconds)
+    return float(np.interp(slowness, (0, 1), NOISE_ERROR_FACTORS))
 
 
 def size_response(
@@ -265,7 +270,7 @@ def size_response(
     scores = np.abs(single.effects[best]) / np.sqrt(single.variances[best])
     signs = np.sign(single.effects[best]) * (scores > CERTAIN_SCORE)
     summaries = [
-        _summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
+        summarize_mixture(probabilities[is_kept], error_probabilities[is_kept], *x)
         for x in zip(means, variances, signs, strict=True)
     ]
     effects, errors = np.transpose(summaries)
@@ -287,12 +292,11 @@ def size_response(
     ):  # The mixture has no neighboring shapes that represent its error.
         errors = np.hypot(errors, probabilities[0] * channel.model.own_lag.error * effects)
         slow_seconds = slow_seconds or shape.window_seconds + shape.time_constant
-    slowness = lag.time_constant / (lag.time_constant + push_seconds)
     return SizedResponse(
         lag,
         float(single.log_likelihoods[best] - single.log_likelihoods[0]),
         slow_seconds,
         effects,
-        errors * np.interp(slowness, (0, 1), NOISE_ERROR_FACTORS),
+        errors * compute_error_factor(lag.time_constant, channel.trial_seconds),
         scores,
     )

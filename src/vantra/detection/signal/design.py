@@ -18,6 +18,7 @@ from vantra.detection.evidence import (
     Table,
 )
 from vantra.detection.signal.curves import Curve
+from vantra.detection.signal.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.signal.responses import compute_responses
 from vantra.detection.signal.step_response import StepResponse
 from vantra.experiment.lag import FloatArray, Lag
@@ -32,6 +33,7 @@ EXPLORATION_VARIANCE = 5 / 48
 # The size of a response that nothing has shown yet, as a fraction of `min_effect`.
 UNSEEN_SIZE_FRACTION = 1 / 60
 LINE_COUNT = 6
+MAX_OVERLAP = 0.5  # Of a response. A lag leaves less of it in the next pulse; a late release does not.
 # The least relative deviation of a subtracted response's amplitude from one hold to the next.
 MIN_CURVE_ERROR = 0.05
 
@@ -55,6 +57,9 @@ class SignalModel(NamedTuple):
         neighbor = self.neighbors.get(sender)
         return (neighbor and neighbor.lag) or self.own_lag
 
+    def get_shape(self, sender: int, probe: int) -> ProbeShape | None:
+        return self.neighbors[sender].shapes.get(probe) if sender in self.neighbors else None
+
     def mark_own_lags(self, lags: FloatArray) -> NDArray[np.bool_]:
         return np.asarray((lags == (self.own_lag.time_constant, self.own_lag.delay)).all(axis=-1))
 
@@ -72,7 +77,7 @@ class Design(NamedTuple):
     pulses: FloatArray  # For `compute_responses`, with the looks as inputs.
     explorers: Table
     columns: FloatArray
-    own_lag_responses: FloatArray  # To each look, with the channel's own lag.
+    own_lag_responses: FloatArray  # To each look, with the channel's own lag or its probe's shape.
     deviations: FloatArray  # Of each coefficient's prior; 0 for a response that has not shown yet.
     owners: NDArray[np.int64]  # The sender whose effect a column describes, or `NO_INDEX`.
     sources: NDArray[np.int64]  # The look from whose pulses it is computed, or `NO_INDEX`.
@@ -80,6 +85,16 @@ class Design(NamedTuple):
     is_curve_error: NDArray[np.bool_]  # By column: a correct curve makes it unnecessary.
     added_variances: FloatArray  # By reading: of the own transients' errors, and of known spreads.
     explorer_variances: FloatArray  # By explorer: about the variance that it adds.
+
+    def mark_other_spreads(self, responses: FloatArray) -> NDArray[np.bool_]:
+        """Mark where `responses`, one series or several as rows, overlap another one with a known spread."""
+        overlaps = self.own_lag_responses.sum(axis=1) - responses
+        return np.asarray((self.added_variances > 1) & (overlaps > MAX_OVERLAP))
+
+    def mark_probe_columns(self, sender: int, probe: int) -> NDArray[np.bool_]:
+        return np.isin(
+            self.sources, np.flatnonzero((self.looks["sender"] == sender) & (self.looks["probe"] == probe))
+        )
 
 
 class _Terms:
@@ -123,9 +138,11 @@ def _add_look_terms(
     for look, start, end in pulses.tolist():
         edges[look].append((start, end))
     known, own_lag_columns = [], list(range(len(looks)))
-    for index, (sender, _, is_valid) in enumerate(looks.tolist()):
+    for index, (sender, probe, is_valid) in enumerate(looks.tolist()):
         lag, owner = model.own_lag, sender if is_valid else NO_INDEX
-        if sender in model.neighbors:
+        if model.get_shape(sender, probe):  # It is only a nuisance term for the tests at the family of lags.
+            owner = NO_INDEX
+        elif sender in model.neighbors:
             known.append((index, lag := model.get_lag(sender), owner, model.neighbors[sender].sizing_seconds))
         terms.add_term(edges[index], lag, deviations[index], owner, index)
     for index, lag, owner, slow_seconds in known:
@@ -142,6 +159,44 @@ def _add_look_terms(
             ):
                 terms.add_term(edges[index], other, deviations[index] / 2, owner, index, index)
     return own_lag_columns
+
+
+def _add_shape_terms(
+    terms: _Terms,
+    model: SignalModel,
+    segment: Segment,
+    times: FloatArray,
+    deviations: FloatArray,
+    hidden_look: int | None,
+) -> dict[int, FloatArray]:
+    """Return the columns of the probes with their own shapes, by index.
+
+    A look's column is what it adds to the earlier ones. Three terms allow for the level at the start of
+    the hold, and for errors of the time constants.
+    """
+    looks, pulses = np.frombuffer(segment.looks, LOOK_DTYPE), np.frombuffer(segment.pulses, PULSE_DTYPE)
+    columns, pulses = dict[int, FloatArray](), pulses[pulses["look"] != hidden_look]
+    for sender, neighbor in model.neighbors.items():
+        for probe, shape in neighbor.shapes.items():
+            indexes = ((looks["sender"] == sender) & (looks["probe"] == probe)).nonzero()[0]
+            own, row = pulses[np.isin(pulses["look"], indexes)], shape.build_row()
+            edges = np.column_stack([own["start"], own["end"]]).astype(float)
+            shapes = row * (1 + np.array([(0, 0, 0, 0), (0.1, 0, 0, 0), (0, 0, 0.1, 0)]))
+            responses, remainders = compute_shape_responses(times, edges, shapes)
+            source, extras = NO_INDEX, [(remainders[:, 0], neighbor.size / model.scale)]
+            if len(indexes):
+                totals = compute_shape_responses(times, edges, row, own["look"] <= indexes[:, None])[0]
+                columns.update(zip(indexes.tolist(), np.diff(totals, prepend=0.0).T, strict=True))
+                source = int(indexes[0])
+                extras += [(x - responses[:, 0], deviations[indexes].max() / 2) for x in responses.T[1:]]
+            for column, deviation in extras:
+                if column.any() and deviation:
+                    columns[terms.count] = column
+                    # The level at the start stays in the design when the hidden look's columns are removed.
+                    terms.add_term(
+                        [], Lag(0.0), deviation, source=NO_INDEX if source == hidden_look else source
+                    )
+    return columns
 
 
 def _compute_exploration_variance(model: SignalModel, sender: int, size: float) -> float:
@@ -267,9 +322,16 @@ def subtract_curves(segment: Segment, neighbors: Mapping[int, Neighbor]) -> Segm
 
 
 def build_design(
-    segment: Segment, model: SignalModel, look_effects: FloatArray, look_spreads: FloatArray
+    segment: Segment,
+    model: SignalModel,
+    look_effects: FloatArray,
+    look_spreads: FloatArray,
+    hidden_look: int | None = None,
 ) -> Design | None:
-    """Return None if too few readings remain. The effects and spreads are 0 unless they are visible."""
+    """Return None if too few readings remain. The effects and spreads are 0 unless they are visible.
+
+    No column of another look depends on the pulses of `hidden_look`.
+    """
     times, values = _select_settled_readings(segment, model)
     if len(times) < 3:
         return None
@@ -296,6 +358,7 @@ def build_design(
     for neighbor in model.neighbors.values():
         if neighbor.size and neighbor.lag:  # Its exploration before the hold settles at its own rate.
             terms.add_term([(-np.inf, 0.0)], neighbor.lag, neighbor.size / scale / 2)
+    shaped = _add_shape_terms(terms, model, segment, times, 2 / scale * np.abs(look_effects), hidden_look)
     rows, pulses = np.array(terms.rows, float).reshape(-1, 6), np.array(terms.pulses, float).reshape(-1, 4)
     columns = compute_responses(times, pulses, rows[None, :, :2].copy())
     if len(derivatives := (rows[:, 5] != NO_INDEX).nonzero()[0]):
@@ -304,6 +367,8 @@ def build_design(
         is_shaped = model.mark_own_lags(rows[:, :2]) & (np.arange(len(rows)) >= shape_columns.start)
         is_shaped[shape_columns] = True
         columns[:, is_shaped] = model.own_shape.compute_responses(times, pulses, len(rows))[:, is_shaped]
+    for index, column in shaped.items():
+        columns[:, index] = column
     drifts, drift_deviations, added_variances = _build_drift_columns(segment, model, times, values)
     own_lag_responses = columns.take(own_lag_columns, axis=1)
     if look_spreads.any():

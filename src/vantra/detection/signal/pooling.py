@@ -267,8 +267,8 @@ def _list_inputs(
     edges, offsets = defaultdict(list), range(0, component_count * (probe_count + 1), probe_count + 1)
     looks = fit.design.looks.tolist()
     for look, start, end, _ in fit.design.pulses.tolist():
-        sender, probe, is_valid = looks[int(look)]
-        if is_valid and sender in rows and probe < probe_count:
+        sender, probe, _ = looks[int(look)]
+        if fit.design.owners[int(look)] == sender and sender in rows and probe < probe_count:
             for offset in offsets:
                 edges[sender, rows[sender], offset + probe].append((start, end))
     senders = {sender for sender, _, _ in edges}

@@ -94,7 +94,7 @@ class SegmentFit:
         self.is_selected = variances > 0
         # About half as many responses are too weak to be selected, and those are of about `min_effect`.
         variances[~self.is_selected] = response_rate / 2 * (model.min_effect / design.scale) ** 2 + 1e-12
-        self.products = self.whitened.T @ self.whitened
+        self.prior_variances, self.products = variances, self.whitened.T @ self.whitened
         diagonal = self.products.ravel()[: -1 : len(self.products) + 1]
         diagonal += 1 / variances + 1e-13 * diagonal
         self.solve_equations(self.products[:-1])

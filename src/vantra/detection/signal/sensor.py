@@ -41,13 +41,16 @@ class Sensor(msgspec.Struct, array_like=True):
     has_off_state: bool = False  # Only in data of earlier releases, for an error code of 0.
     # By exact value that recurs apart from the operating range, its runs that no loop can have caused.
     isolated_values: dict[float, int] = {}
+    caused_values: list[float] = []  # Those that a push makes more frequent, and so are no error codes.
+    gain_change_count: int = 0  # In this sweep.
 
     def __post_init__(self) -> None:
         if self.has_off_state:
             self.has_off_state, self.isolated_values = False, {0.0: MIN_SPONTANEOUS_COUNT}
 
     def list_error_codes(self) -> list[float]:
-        return [value for value, count in self.isolated_values.items() if count >= MIN_SPONTANEOUS_COUNT]
+        values = (value for value, count in self.isolated_values.items() if count >= MIN_SPONTANEOUS_COUNT)
+        return [value for value in values if value not in self.caused_values]
 
     @property
     def is_event_count(self) -> bool:
@@ -88,6 +91,11 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     ordered = np.sort(values)
     gaps = ordered[1:] - ordered[:-1]
     gaps = gaps[gaps > 1e-12 * gaps.sum() + 1e-15]
+    if sensor.quantum and len(gaps) > 3:
+        multiples = gaps / sensor.quantum
+        # The gaps of continuous readings are a quarter of a quantum from a multiple, or far below the first.
+        if np.median(np.abs(multiples - np.rint(multiples).clip(min=1))) > 1 / 8:
+            sensor.quantum, sensor.dither = 0.0, 0.0
     if len(gaps) < 1 or len(gaps) + 3 > len(values):
         return
     if len(gaps) > 3 * sensor.is_continuous or sensor.quantum:
@@ -124,6 +132,8 @@ def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]
         is_stuck &= probability ** (lengths - 1.0) < STUCK_PROBABILITY ** (1 + sensor.is_coarse)
     is_repeated = np.repeat(is_stuck, lengths)
     is_repeated[starts[1:]] = False
+    # The first value may be from before the hold, if the sensor sticks at all.
+    is_repeated[0] &= is_repeated[1:].any()
     return is_repeated
 
 

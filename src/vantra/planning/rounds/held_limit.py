@@ -11,7 +11,7 @@ from vantra.planning.rounds.fleet import FleetArrays
 def _list_needed_loops(
     fleet: FleetArrays, demand: RoundDemand, requests: Requests
 ) -> tuple[IntArray, IntArray]:
-    """Return (request index, loop) for each loop that a request needs, except optional ones past the limit."""
+    """Return (request index, loop) for each loop that a request needs. Optional ones count if they fit."""
     indexes, trains = np.arange(len(requests.senders)), np.flatnonzero(requests.cell_counts)
     owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
     counts = np.diff(demand.noisy_neighbors.offsets)[requests.channels] + 2

@@ -121,7 +121,8 @@ def list_participants(
     relay_rows, relays = demand.list_possible_relays(requests)
     rows = np.concatenate([required_rows, noisy_rows, relay_rows])
     loops = np.concatenate([required, noisy, relays])
-    afters = np.minimum(receivers.afters[rows], caps[loops] - 1)
+    dwells = fleet.dwell_cells[loops] * (loops == requests.senders[rows])
+    afters = np.minimum(receivers.afters[rows], caps[loops] - 1 - dwells)
     # A neighbor's exploration is far smaller than the receiver's own, so it needs less settling.
     references = receivers._replace(befores=receivers.befores - settling * 2 // 3)
     neighbors = Participants(
@@ -130,7 +131,7 @@ def list_participants(
     senders = _list_senders(
         fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0))
     )
-    is_held = is_served[rows] & (caps[loops] > lengths[rows]) & (loops != requests.senders[rows])
+    is_held = is_served[rows] & (caps[loops] > lengths[rows])
     parts = [
         senders.select_rows(is_feasible),
         receivers.select_rows(is_served),
