@@ -1,0 +1,29 @@
+# Responses outside the family of lags
+
+The generated contract cases passed, but independent plants did not: a late release, a slow decay, frequent timeouts and a spread in a small
+fleet were all cleared. Each time, a term for nuisance (level shifts, spikes, error codes, the noise unit) had absorbed the response.
+
+## Design
+
+1. **One check before every clearance** (`signal/events.py`, `inference/coincidence.py`). It fits no response. It scores abrupt changes, level
+   shifts and dropped codes within a test's pulses and at their edges against their rate elsewhere. It only prevents clearances.
+2. **A shape per probe** (`signal/probe_shape.py`), with a time constant and a delay for each edge. It is adopted only if it beats every sum of
+   symmetric lags, so linear responses keep the existing sizing. Its looks are then nuisance terms for all other tests.
+3. **A spread per probe**, beside the mean.
+4. **The train's test takes any shape.** Each alternative schedule's response is split into its rises and its falls, so the test stays a
+   randomization test with two edges. The shape comes from earlier holds, and no disturbance is selected during the train.
+
+Adding members to the family of lags was not tried. An asymmetric response is not linear in its pulses, and the next plant would lie outside again.
+
+## What failed
+
+| attempt | result |
+| --- | --- |
+| A free initial level in each hold | It imitates the rise, so a slow decay was adopted late, and 30 was sized at 22 to 26. It is bounded by 0 and the effect. |
+| No initial level in a train | A tuner's own trials keep a late release at 80% of the effect, and the trains failed. The shape stores that fraction. |
+| The shape of a spread from all readings | The sender's other probe and its trials passed for a release of 10 to 50 trials, and 3 of 7 pairs stayed open. |
+| A search after every coincidence | It took 60% of the CPU time on a channel with bursts. It starts at odds of 1,000 to 1, and takes 25%. |
+
+## Results
+
+RESULTS
