@@ -175,6 +175,7 @@ class _HoldAnalyzer:
             bool(senders) or not channel.is_calibrated
         )
         if is_stored:
+            channel.tests["cleared"][np.isin(channel.tests["sender"], list(shown))] = 0
             self._record_looks(channel, validated, senders)
             model.segments.append(validated.segment)
             model.baseline = validated.segment.baseline

@@ -27,6 +27,7 @@ class Coincidences(NamedTuple):
     """The arrays are by test."""
 
     scores: FloatArray  # See `signal.events`; 0 without an event near the test's pulses.
+    residual_scores: FloatArray  # Of only the changes that the test's fitted responses do not explain.
     # The channel has outliers, and the pushed readings are too few to show that they do not become frequent.
     is_rate_open: NDArray[np.bool_]
     history: list[Events]  # By fit, without the error codes.
@@ -40,9 +41,9 @@ def _compute_min_event(channel: ChannelState) -> float:
 
 
 def mark_abrupt_changes(
-    channel: ChannelState, fit: SegmentFit, allows_spreads: bool = True
+    channel: ChannelState, fit: SegmentFit, allows_spreads: bool = True, restored: FloatArray | float = 0.0
 ) -> NDArray[np.bool_]:
-    """Mark the readings that differ from the previous one by far more than the noise between pushes.
+    """Mark the residuals, plus `restored`, that change by far more than the noise between pushes.
 
     If `allows_spreads`, the noise includes the known spreads and the errors of the own transients.
     """
@@ -50,7 +51,7 @@ def mark_abrupt_changes(
     steps = np.maximum(np.diff(fit.design.times) / channel.period_seconds, 1.0)
     variances = (1 + steps) * channel.quiet_scale**2 + (added[1:] + added[:-1]) * fit.design.scale**2
     limits = np.maximum(EVENT_SCORE * np.sqrt(variances), _compute_min_event(channel))
-    return np.append(False, np.abs(np.diff(fit.residuals)) * fit.design.scale > limits)
+    return np.append(False, np.abs(np.diff(fit.residuals + restored)) * fit.design.scale > limits)
 
 
 def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
@@ -72,18 +73,43 @@ def _has_outliers(channel: ChannelState, fits: Sequence[SegmentFit]) -> bool:
     return bool(channel.model.sensor.isolated_values) or any(x > limit**2 for x in spikes)
 
 
+def _score_with_responses(
+    channel: ChannelState, fits: Sequence[SegmentFit], changes: Sequence[Events], sender: int, probe: int
+) -> float:
+    """Score a test's valid looks with its fitted responses left in the readings."""
+    history = []
+    for fit, (segment, times, is_event) in zip(fits, changes, strict=True):
+        if (sender, probe, True) in fit.design.looks.tolist():
+            is_response = mark_abrupt_changes(
+                channel, fit, restored=fit.compute_probe_response(sender, probe)
+            )
+            history.append(Events(segment, times, is_event | is_response))
+        elif not len(events.list_edges(segment, sender, probe)):
+            history.append(Events(segment, times, is_event))
+    return events.score_coincidence(history, sender, probe, channel.own_lag, channel.period_seconds)
+
+
 def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], tests: Table) -> Coincidences:
     lag, period_seconds = channel.own_lag, channel.period_seconds
-    keys = tests[["sender", "probe"]].tolist()
-    scores, is_rate_open = np.zeros(len(tests)), np.zeros(len(tests), bool)
-    changes = list_events(channel, fits)
-    for history in (changes, list_code_events(channel, channel.model.sensor.list_error_codes())):
-        nearby = events.list_nearby_tests(history, lag, period_seconds)
-        for test in (x for x, key in enumerate(keys) if key in nearby) if nearby else ():
-            sender, probe = keys[test]
-            scores[test] = max(
-                scores[test], events.score_coincidence(history, sender, probe, lag, period_seconds)
-            )
+    positions = {key: index for index, key in enumerate(tests[["sender", "probe"]].tolist())}
+    (scores, residual_scores), is_rate_open = np.zeros((2, len(tests))), np.zeros(len(tests), bool)
+    changes, codes = (
+        list_events(channel, fits),
+        list_code_events(channel, channel.model.sensor.list_error_codes()),
+    )
+    keys = events.list_nearby_tests(changes, lag, period_seconds)
+    for sender, probe in keys & positions.keys():
+        residual_scores[positions[sender, probe]] = events.score_coincidence(
+            changes, sender, probe, lag, period_seconds
+        )
+    for fit in fits:
+        sizes = np.abs(fit.coefficients * fit.is_selected)[: len(fit.design.looks)] * fit.design.scale
+        keys.update(fit.design.looks[["sender", "probe"]][sizes > EVENT_SCORE * channel.quiet_scale].tolist())
+    for sender, probe in keys & positions.keys():
+        scores[positions[sender, probe]] = _score_with_responses(channel, fits, changes, sender, probe)
+    for sender, probe in events.list_nearby_tests(codes, lag, period_seconds) & positions.keys():
+        score = events.score_coincidence(codes, sender, probe, lag, period_seconds)
+        scores[positions[sender, probe]] = max(scores[positions[sender, probe]], score)
     if _has_outliers(channel, fits):
         counts = np.zeros(len(channel.tests))
         for fit in fits:
@@ -93,4 +119,4 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
             np.add.at(counts, indexes[pulses[:, 0].astype(int)], widths * is_found[pulses[:, 0].astype(int)])
         min_count = math.log(1 - channel.settings.detection_probability, 1 - events.READING_PROBABILITY)
         is_rate_open = counts[channel.find_tests(tests)[0]] < min_count
-    return Coincidences(scores, is_rate_open, changes)
+    return Coincidences(scores, residual_scores, is_rate_open, changes)

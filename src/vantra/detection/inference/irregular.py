@@ -228,10 +228,7 @@ class ProbeAnalysis:
                 fit.design,
                 self.compute_response(fit, shape.build_row() if shape else self.sender_shape),
             )
-            is_own = design.mark_probe_columns(*self.key)
-            values = design.scale * (
-                fit.residuals + design.columns @ (fit.coefficients * fit.is_selected * is_own)
-            )
+            values = design.scale * (fit.residuals + fit.compute_probe_response(*self.key))
             if (is_idle := response < NEUTRAL_FRACTION).any():
                 parts.append(
                     np.array([response, values - np.median(values[is_idle])])[

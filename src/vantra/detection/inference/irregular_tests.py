@@ -135,7 +135,9 @@ def write_irregularities(
     is_visible, is_open = tests["score"] > VISIBLE_SCORE, tests["deficit"] > 0
     is_other_probe = is_open & ~is_visible & np.isin(fit.rows, fit.rows[is_visible | is_known])
     has_other_lag = (np.abs(fit.effects) / fit.errors).max(axis=1) > SUSPECT_SCORE
-    is_unexplained = is_open & (coincidences.scores > SIGNIFICANT_SCORE) | is_other_probe & has_other_lag
+    is_unexplained = (
+        is_open & (coincidences.residual_scores > SIGNIFICANT_SCORE) | is_other_probe & has_other_lag
+    )
     is_selected = is_known | is_unexplained | (tests["score"] > SUSPECT_SCORE)
     has_new_shape = set[int]()
     for test in (is_selected | is_visible & history.is_confirmed).nonzero()[0].tolist():

@@ -21,6 +21,9 @@ EDGE_PROBABILITY = 0.75
 BLOCK_LENGTH = 4  # Events come in bursts, so those of this many readings count as one.
 # The prior of an event at a late or a falling edge, relative to one at the rising edge.
 OTHER_EDGE_PENALTY = math.log(4)
+# A response that is not always active shows at `READING_PROBABILITY` of its rises. It has this prior, so that
+# one coincidence alone does not suggest it.
+INTERMITTENCY_PENALTY = math.log(30)
 # By Ville's inequality, chance ever reaches this score with a probability of 1 in 1,000.
 SIGNIFICANT_SCORE = math.log(1000)
 
@@ -91,6 +94,7 @@ def score_coincidence(
     background = estimate_background(history, sender, lag, period_seconds)
     length = 2 + min(round(lag.time_constant / period_seconds), MAX_EXCESS_DELAY_TRIALS)
     delays = np.arange(0, MAX_EXCESS_DELAY_TRIALS + 1, 2) * period_seconds
+    intermittent_score = -INTERMITTENCY_PENALTY
     pulse_score, edge_scores = 0.0, -OTHER_EDGE_PENALTY * (np.arange(len(delays) + 1) > 0)
     for segment, times, is_event in history:
         if len(edges := list_edges(segment, sender, probe) + lag.delay):
@@ -100,7 +104,9 @@ def score_coincidence(
             edge_scores += [
                 background.score_window(is_event[x : x + length], EDGE_PROBABILITY) for x in indexes
             ]
-    return max(pulse_score, float(edge_scores.max()))
+            rises = (is_event[x : x + length] for x in times.searchsorted(edges[:, 0]).tolist())
+            intermittent_score += sum(background.score_window(x, READING_PROBABILITY) for x in rises)
+    return max(pulse_score, intermittent_score, float(edge_scores.max()))
 
 
 def list_nearby_tests(history: Iterable[Events], lag: Lag, period_seconds: float) -> set[tuple[int, int]]:

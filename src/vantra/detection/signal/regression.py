@@ -144,6 +144,10 @@ class SegmentFit:
             self.exposure = exposure
             self._fit_terms()
 
+    def compute_probe_response(self, sender: int, probe: int) -> FloatArray:
+        is_fitted = self.is_selected & self.design.mark_probe_columns(sender, probe)
+        return np.asarray(self.design.columns @ (self.coefficients * is_fitted))
+
     def compute_lines(self) -> FloatArray:
         lines = slice(len(self.coefficients) - 2 * LINE_COUNT * bool(self.model.lines), None)
         return self.design.columns[:, lines] @ self.coefficients[lines]
