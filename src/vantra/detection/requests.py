@@ -190,7 +190,8 @@ def _request_screening(
     # The shortest look cannot refute a slow or late response, so a stalled pair's looks grow by a trial each.
     experiment_counts = np.array([pair.experiment_count for pair in ledger.pairs])[tests["sender"]]
     min_seconds = (experiment_counts - STALLED_EXPERIMENT_COUNT) * channel.trial_seconds
-    if not channel.model.sensor.is_coarse:  # So do looks whose readings all lay too near an edge.
+    # So do looks whose readings all lay too near an edge. A longer pulse would only meet more error codes.
+    if not (channel.model.sensor.is_coarse or channel.model.sensor.list_error_codes()):
         empty_counts = np.array([pair.empty_count for pair in ledger.pairs])[tests["sender"]]
         min_seconds = np.maximum(
             min_seconds, (empty_counts - 1) * MIN_REFERENCE_COUNT * channel.period_seconds

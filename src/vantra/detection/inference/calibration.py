@@ -65,6 +65,8 @@ def update_noise(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: R
     # A noiseless channel is as noisy as the rounding of its responses. A few glitches do not count as those.
     ranges = (np.sort(np.abs(fit.design.values))[-3] * fit.design.scale for fit in fits)
     sizes = [min(filter(None, ranges), default=0.0), *(x.size for x in channel.model.neighbors.values())]
+    # Only a channel with noise has isolated values, and any of those can pass for a response.
+    has_noise |= bool(sensor_model.isolated_values)
     floor = max(compute_min_scale(channel), 0.0 if has_noise else MIN_RELATIVE_NOISE * max(sizes))
     noise.scale = float(max(scale, MIN_SCALE_FRACTION * noise.unit, floor))
     noise.unit = float(max(noise.unit, floor * 3 / math.sqrt(12)))

@@ -85,10 +85,11 @@ def _write_test(channel: ChannelState, test: Table, result: Irregularity, is_con
     max_error = max(
         MAX_RELATIVE_ERROR * abs(mean.effect if mean else 0.0), channel.min_effect / VISIBLE_SCORE
     )
-    # The readings of a short pulse may all be timeouts, although the push only makes them frequent.
-    needed_count = MIN_PUSHED_COUNT * bool(
-        result.spread or (channel.model.sensor.isolated_values and is_confirmed)
+    has_exact_values = len(channel.model.sensor.isolated_values) > len(
+        channel.model.sensor.list_error_codes()
     )
+    # The readings of a short pulse may all be timeouts, although the push only makes them frequent.
+    needed_count = MIN_PUSHED_COUNT * bool(result.spread or (is_confirmed and has_exact_values))
     if result.spread and mean and mean.error > max_error:
         needed_count = MAX_PUSHED_COUNT
     if result.pushed_count < needed_count:

@@ -23,7 +23,10 @@ PRECISE_COUNT = 24
 MIN_RELATIVE_SCALE = 1e-14  # Of the level. Sums of 64-bit numbers have rounding errors of a tenth of that.
 # The relative standard error of a scale from the median of n changes is this over the root of n.
 MEDIAN_ERROR = 1.3
-MIN_REVERSAL_COUNT = 4
+# White noise reverses two thirds of its changes, and a random walk half. The rest may be those of a decay.
+MIN_REVERSAL_FRACTION = 1 / 6
+MIN_PAIR_COUNT = 8  # Of consecutive changes while all neighbors held.
+MAX_ROUNDING_FRACTION = 1e-9  # Of the readings' range. Smaller reversals are rounding errors.
 # Among `PRECISE_COUNT` normal changes, a run of this length is this much calmer about once in 20 times.
 CALM_RUN_LENGTH, CALM_RUN_RATIO = 8, 2.5
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
@@ -79,10 +82,11 @@ def _list_pairs(channel: ChannelState) -> list[FloatArray]:
 
 
 def _has_noise(channel: ChannelState) -> bool:
-    """Return whether the readings reverse their direction while nothing moves, which no decay does."""
+    """Return whether the readings often reverse their direction while nothing moves. No decay does."""
     pairs = _list_pairs(channel)
-    held = pairs[1] if pairs[1].shape[1] >= 2 * MIN_REVERSAL_COUNT else pairs[0]
-    return bool((held[0] * held[1] < 0).sum() >= min(MIN_REVERSAL_COUNT, max(held.shape[1] / 4, 1)))
+    held = pairs[1] if pairs[1].shape[1] >= MIN_PAIR_COUNT else pairs[0]
+    limit = MAX_ROUNDING_FRACTION * max(float(np.ptp(x.get_readings()[1])) for x in channel.model.segments)
+    return bool((held[0] * held[1] < -(limit**2)).sum() >= max(held.shape[1] * MIN_REVERSAL_FRACTION, 1))
 
 
 def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:

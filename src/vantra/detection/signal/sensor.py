@@ -189,6 +189,7 @@ def compute_visible_fraction(sensor: Sensor, values: FloatArray, effect: float) 
     if not sensor.is_coarse:
         return 1.0
     row, size = int(np.abs(_DITHERS - sensor.dither).argmin()), effect / sensor.quantum
+    row = max(row - 1, 0)  # A neighbor's trials pass for dither, and too much of it shows a hidden effect.
     levels = _LEVELS + np.array([[-size], [0.0], [size]])
     nearest = np.rint(levels)
     means = nearest + ndtr(((levels - nearest)[..., None] - _STEPS[:-1] - 0.5) / _DITHERS[row]).sum(axis=2)
