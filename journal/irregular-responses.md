@@ -23,7 +23,5 @@ Adding members to the family of lags was not tried. An asymmetric response is no
 | No initial level in a train | A tuner's own trials keep a late release at 80% of the effect, and the trains failed. The shape stores that fraction. |
 | The shape of a spread from all readings | The sender's other probe and its trials passed for a release of 10 to 50 trials, and 3 of 7 pairs stayed open. |
 | A search after every coincidence | It took 60% of the CPU time on a channel with bursts. It starts at odds of 1,000 to 1, and takes 25%. |
-
-## Results
-
-RESULTS
+| Events only in the residuals | A response that was active in some looks was fitted, weighed down as an outlier, and cleared. A test's own fitted response now stays in. |
+| A shape wherever it beats the symmetric lags | A delay, or a level that never falls, also explains looks without a response. It must beat a free amplitude per look too. |
