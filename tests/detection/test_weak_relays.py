@@ -1,6 +1,5 @@
 """Ten tuners react to "a", and each moves "b" by less than `min_effect`. "a" has no direct effect on "b"."""
 
-
 from tests.detection.response_plant import Response, ResponseSweep
 from vantra.fleet.model import Settings
 
