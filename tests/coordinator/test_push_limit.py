@@ -72,7 +72,6 @@ def test_retest_and_diagnosis_use_the_share_that_a_quarantine_leaves():
         assert diagnosis.progress.experiment_count and VoidReason.LEASE_DENIED not in diagnosis.progress.voids
 
 
-@pytest.mark.xfail(strict=True, reason="quarantine_blocks_other_resources")
 def test_round_has_no_more_pushes_at_once_than_a_quarantine_leaves():
     loops = [build_loop(f"{resource}-{index}", resource) for resource in "xyz" for index in range(3)]
     topology = Topology(sweep_harness.build_fleet(loops, max_concurrent_pushes=2))

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from collections.abc import Mapping
+from itertools import islice
 
 import numpy as np
 from numpy.typing import NDArray
@@ -9,6 +10,7 @@ from numpy.typing import NDArray
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource
 from vantra.fleet.topology import Topology
+from vantra.leasing.rules import iterate_free_indexes
 from vantra.planning.rounds.admission import admit_requests
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
@@ -63,6 +65,9 @@ class RoundPlanner:
         problem = build_problem(fleet, demand, requests, request_jobs, jobs)
         if problem is None:
             return None
+        free_indexes = iterate_free_indexes(fleet.settings, request.blocked_resources)
+        if free_count := len(list(islice(free_indexes, len(jobs.senders)))):
+            problem = problem._replace(push_limit=free_count)
         schedule = search_schedule(problem, _find_main_resources(requests, request_jobs), rng)
         del problem
         is_selected = schedule.starts != UNSCHEDULED
