@@ -25,6 +25,8 @@ class Response(NamedTuple):
 
 RESPONSES = {
     "4": Response(4),
+    "2.5": Response(2.5),
+    "2.5+3": Response(2.5, 3),
     "12": Response(12),
     "4+3": Response(4, 3),
     "4+3,cap900": Response(4, 3, max_hold_seconds=900),

@@ -32,7 +32,9 @@ def compute_harm_in_operation(diagnosis, sender, **positions):
 @pytest.mark.parametrize("max_hold_seconds", [900, 1800, 7200])
 def test_diagnosis_ends_with_a_push_at_the_limit_for_most_of_the_hold_cap(max_hold_seconds):
     diagnosis, experiments = diagnose_response(lambda a: 8 * a, max_hold_seconds=max_hold_seconds)
-    pulse, values = experiments[-1].pulses[-1], experiments[-1].push_values[-1]
+    # Only pushes to the extreme, which bound a slow part, may follow.
+    *_, experiment = (x for x in experiments if not (x.is_sustained and x.push_values[-1] == {"a": 1}))
+    pulse, values = experiment.pulses[-1], experiment.push_values[-1]
     (check,) = diagnosis.channels[0].sustained_checks
     assert values == check.values == {"a": diagnosis.limits[0].high}
     assert pulse.end - pulse.start == check.seconds == diagnosis.sustained_seconds > 0.6 * max_hold_seconds
@@ -174,3 +176,34 @@ def test_parameter_that_helps_on_both_sides_masks_no_slow_part():
     )
     assert next(x for x in experiments if x.is_sustained).push_values[-1].get("b", 0) == 0
     assert 0 < 16 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT
+
+
+@pytest.mark.xfail(strict=True, reason="W3")
+@pytest.mark.parametrize(
+    ("fast", "slow", "max_hold_seconds", "seeds", "max_unsafe_count"),
+    [(4, 3, 900, range(12), 1), (2.5, 3, 1800, range(4), 0), (-4, 12, 1800, (63, 67, 228, 236), 0)],
+    ids=["short_push", "weak", "reversed"],
+)
+def test_slow_part_near_the_noise_leaves_a_safe_limit(fast, slow, max_hold_seconds, seeds, max_unsafe_count):
+    """At the promised rate of 2.5%, 12 limits include at most one unsafe one with a probability of 96%."""
+    options = {
+        "slow_part": (lambda a: slow * a, Lag(300)),
+        "walk_sigma": 0.1,
+        "max_hold_seconds": max_hold_seconds,
+    }
+    diagnoses = [diagnose_response(lambda a: fast * a, seed=1000 * seed, **options)[0] for seed in seeds]
+    harms = [(fast + slow) * diagnosis.limits[0].high / MIN_EFFECT for diagnosis in diagnoses]
+    assert sum(harm > 1.25 for harm in harms) <= max_unsafe_count
+    assert np.mean(harms) > 0.25
+
+
+@pytest.mark.xfail(strict=True, reason="W12")
+def test_trial_that_a_small_slow_part_makes_harmful_never_counts_as_harmless():
+    for seed in SEEDS[:4]:
+        diagnosis, _ = diagnose_response(
+            lambda a: 4 * a, seed=seed, slow_part=(lambda a: 2 * a, Lag(300)), walk_sigma=0.1
+        )
+        positions = diagnosis.limits[0].high, 1.3 * MIN_EFFECT / 6
+        assert [
+            compute_harm_in_operation(diagnosis, create_sender(), a=x).harmful_share for x in positions
+        ] == [0, 1]
