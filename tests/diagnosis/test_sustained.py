@@ -178,7 +178,6 @@ def test_parameter_that_helps_on_both_sides_masks_no_slow_part():
     assert 0 < 16 * diagnosis.limits[0].high <= 1.25 * MIN_EFFECT
 
 
-@pytest.mark.xfail(strict=True, reason="W3")
 @pytest.mark.parametrize(
     ("fast", "slow", "max_hold_seconds", "seeds", "max_unsafe_count"),
     [(4, 3, 900, range(12), 1), (2.5, 3, 1800, range(4), 0), (-4, 12, 1800, (63, 67, 228, 236), 0)],
@@ -197,7 +196,6 @@ def test_slow_part_near_the_noise_leaves_a_safe_limit(fast, slow, max_hold_secon
     assert np.mean(harms) > 0.25
 
 
-@pytest.mark.xfail(strict=True, reason="W12")
 def test_trial_that_a_small_slow_part_makes_harmful_never_counts_as_harmless():
     for seed in SEEDS[:4]:
         diagnosis, _ = diagnose_response(

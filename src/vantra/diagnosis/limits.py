@@ -13,8 +13,6 @@ from vantra.experiment.lag import FloatArray
 # No measurement can tell a harm just below the tolerance from one just above it. So within a limit, the
 # harm exceeds each of these multiples of the tolerance with at most the given probability.
 EXCEEDANCE_PROBABILITIES = {1.0: 0.2, 1.25: 0.025}
-# Of the larger multiple at the steady state: as much again for a slow part as for the curve's error.
-STEADY_EXCEEDANCE_PROBABILITY = 0.05
 # A limit is final once its expected loss, of the range in which the harm stays below `HARMLESS_FRACTION` of
 # the tolerance, is at most one level beyond both bounds. The first is for a noise unit of one tolerance.
 MAX_LOST_LEVELS = 14.0
@@ -92,10 +90,10 @@ class Limit:
         return pushes
 
 
-def find_steady_level(harms: FloatArray) -> int:
+def find_steady_level(harms: FloatArray, probability: float) -> int:
     """Return the limit for samples of the steady-state `harms`, in tolerances, with one column per level."""
     levels = _find_last_levels(np.maximum.accumulate(harms, axis=1), max(EXCEEDANCE_PROBABILITIES))
-    return _compute_quantile(levels, STEADY_EXCEEDANCE_PROBABILITY)
+    return _compute_quantile(levels, probability)
 
 
 def exceeds_tolerance(target: Target, effect: float, error: float) -> bool:

@@ -132,6 +132,7 @@ def _find_unmeasured_trials(
     for limit in diagnosis.limits:
         name = limit.parameter
         minimum, maximum = ranges.get(name, (limit.neutral, limit.neutral))
+        steady_minimum, steady_maximum = channel.steady_ranges.get(name, (minimum, maximum))
         side_values = [x[name] for x in unexplained_values if name in x]
         if channel.slow_lag_seconds:  # A slow part is measured at few levels beyond the limits.
             side_values += [minimum, maximum]
@@ -140,6 +141,7 @@ def _find_unmeasured_trials(
                 maximum = min(maximum, max(limit.low, limit.high))
             else:
                 minimum = max(minimum, min(limit.low, limit.high))
+        minimum, maximum = max(minimum, steady_minimum), min(maximum, steady_maximum)
         margin = RANGE_RESOLUTION * abs(limit.configured_high - limit.configured_low)
         is_outside.append((values[name] < minimum - margin) | (values[name] > maximum + margin))
     return np.asarray(np.any(is_outside, axis=0))

@@ -129,7 +129,23 @@ def _describe_channel(assessment: Assessment, target: Target) -> ChannelDiagnosi
             for x in test.results.values()
         ),
         float(test.slow_lag.total_seconds) if test.slow_lag else None,
+        {
+            name: _describe_steady_range(assessment, target, name)
+            for name in sorted({x[0][0] for x in test.steady_levels})
+        },
     )
+
+
+def _describe_steady_range(assessment: Assessment, target: Target, name: str) -> tuple[float, float]:
+    parameter, levels = (
+        assessment.case.sender.parameters[name],
+        assessment.sustained_tests[target].steady_levels,
+    )
+    low, high = (
+        compute_bounded_value(parameter, sign * levels.get(((name, sign),), MAX_LEVEL) / MAX_LEVEL)
+        for sign in (-1.0, 1.0)
+    )
+    return low, high
 
 
 def _describe_curve(assessment: Assessment, target: Target, name: str) -> ResponseCurve:

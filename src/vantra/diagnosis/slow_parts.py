@@ -32,6 +32,8 @@ from vantra.experiment.lag import FloatArray, Lag
 
 PROPORTIONAL_PROBABILITY = 0.15
 UNRELATED_PROBABILITY = 0.05
+# Of a proportional slow part, when a limit is bounded. A small one must be ruled out, not merely unproven.
+BOUNDING_PROBABILITY = 0.8
 # The prior standard deviation of the slow part relative to the first, and the deviation from
 # proportionality relative to that. The latter keeps a check at a small effect a measurement.
 RATIO_DEVIATION = 2.0
@@ -62,6 +64,7 @@ class SustainedEstimates(NamedTuple):
     slow_lag: Lag | None = None  # The most probable one.
     # Samples of the steady-state response as a multiple of that of short pulses.
     gains: FloatArray = np.ones(SAMPLE_COUNT)
+    slow_gains: FloatArray = np.ones(SAMPLE_COUNT)  # The same, given that there is a slow part.
 
 
 class _Posterior(NamedTuple):
@@ -111,7 +114,15 @@ def estimate_sustained_effects(
     risks = is_slow * (exceedances * [push in corners for push in pushes]).max(axis=1)
     slow_lag = min(posteriors, key=lambda x: (x.slow_lag is None, x.deviance)).slow_lag
     gains = model.sample_gains()
-    return SustainedEstimates(totals, float(weights @ is_slow), float(weights @ risks), slow_lag, gains)
+    return SustainedEstimates(totals, float(weights @ is_slow), float(weights @ risks), slow_lag, *gains)
+
+
+def _sample_mixture(fits: Sequence[tuple[float, float, float]]) -> FloatArray:
+    """Each fit has its deviance, and the mean and variance of its gain less 1."""
+    deviances, means, variances = np.array(fits).T
+    weights, rng = np.exp((deviances.min() - deviances) / 2), np.random.default_rng(0)
+    indexes = rng.choice(len(fits), SAMPLE_COUNT, p=weights / weights.sum())
+    return np.asarray(rng.normal(1 + means[indexes], np.sqrt(variances[indexes])))
 
 
 def _thin_segment(segment: Segment) -> Segment:
@@ -187,27 +198,21 @@ class _Model:
             }
         return posteriors
 
-    def sample_gains(self) -> FloatArray:
-        """Return `SustainedEstimates.gains`, over the lags that `fit_hypotheses` has tried.
-
-        A proportional slow part and none are equally likely a priori, so only the readings rule one out.
-        """
+    def sample_gains(self) -> tuple[FloatArray, FloatArray]:
+        """Return `gains` and `slow_gains`, over the lags that `fit_hypotheses` has tried."""
         transform, ratio_index = self._gain_transform, self._push_count + 1
         row = np.zeros((1, len(transform.T) - 1))
         row[0, [0, ratio_index]] = FAST_DEVIATION, RATIO_DEVIATION
         fast_transform = np.delete(transform, np.s_[ratio_index:-1], axis=1)
         products = self._compute_products(self._lag)
         deviance, _, _ = self._solve_model(products, fast_transform, 0, row[:, :ratio_index])
-        fits = [(deviance, 0.0, 0.0)]
+        fits = [(deviance - 2 * math.log(1 - BOUNDING_PROBABILITY), 0.0, 0.0)]
         share_sum = sum(share for _, share in self._slow_lags)
         for products, share in self._slow_lags:
             deviance, solution, covariance = self._solve_model(products, transform, 0, row)
-            deviance -= 2 * math.log(share / share_sum)
+            deviance -= 2 * math.log(BOUNDING_PROBABILITY * share / share_sum)
             fits.append((deviance, (row @ solution).item(), covariance.item()))
-        deviances, means, variances = np.array(fits).T
-        weights, rng = np.exp((deviances.min() - deviances) / 2), np.random.default_rng(0)
-        indexes = rng.choice(len(fits), SAMPLE_COUNT, p=weights / weights.sum())
-        return np.asarray(rng.normal(1 + means[indexes], np.sqrt(variances[indexes])))
+        return _sample_mixture(fits), _sample_mixture(fits[1:] or fits)
 
     def _build_transform(self, factors: FloatArray) -> FloatArray:
         """The slow parts and the transients are `factors` times independent standard normal variables."""

@@ -2,7 +2,8 @@
 
 1. Sustain each corner that harms the target. A short pulse far beyond it comes first in the same hold,
    because a slow part shows there long before it exceeds the noise at the limit.
-2. If a slow part is plausible, sustain that short pulse's push.
+2. While a slow part is plausible, or one that is not ruled out would move a limit far, sustain that short
+   pulse's push.
 3. If that confirms it, sustain each side alone, add the slow part to its curve, and sustain the new corners.
 4. Repeat a check that is above the tolerance. If it fails, shrink its corner and check that.
 5. Narrow the limits for the slow parts that the readings do not rule out. After step 3, check them again.
@@ -24,7 +25,9 @@ from vantra.diagnosis.curves import SAMPLE_COUNT, Curve, Prior, fit_curve, selec
 from vantra.diagnosis.directions import MAX_LEVEL, Direction, scale_direction, split_sides
 from vantra.diagnosis.limits import (
     CHECK_STANDARD_ERRORS,
+    EXCEEDANCE_PROBABILITIES,
     HARMLESS_FRACTION,
+    MAX_LOST_FRACTION,
     Limit,
     compute_allowance,
     exceeds_tolerance,
@@ -39,6 +42,7 @@ from vantra.experiment.lag import FloatArray, Lag
 PLAUSIBLE_PROBABILITY = 0.1
 CONFIRMED_PROBABILITY = 0.9
 MAX_CONFIRMATION_COUNT = 3
+MAX_BOUNDING_COUNT = 6  # With the confirmations. Six holds leave 40% of the error of one.
 # A check fails without a repetition only if it also would with this multiple of its error.
 REPEAT_ERROR_FACTOR = 2.0
 MAX_ATTEMPT_COUNT = 3  # Holds whose readings give no estimate of one push.
@@ -47,7 +51,15 @@ MAX_REDUCTION_COUNT = 4
 MIN_REDUCTION_FACTOR = 0.25
 # In tolerances. A smaller response does not measure the steady-state gain, so the prior alone would narrow
 # its side. See journal/sustained-checks.md.
-MIN_BOUNDED_HARM = 1.5
+MIN_BOUNDED_HARM = 1.0
+# Of 1.25 tolerances within a limit, on a side with a confirmed slow part. Its few noisy points favor a shape
+# that starts late more often than their posterior says, so this is below a limit's usual probability.
+FITTED_EXCEEDANCE_PROBABILITY = 0.015
+# The same under the steady-state gain: as much again for a slow part as for the curve's error.
+STEADY_EXCEEDANCE_PROBABILITY = 0.05
+# A limit is located to this many levels, or to `MAX_LOST_FRACTION` of itself. A slow part that could move it
+# further needs more holds.
+MAX_BOUND_LOSS_LEVELS = 7
 
 
 class SustainedResult(NamedTuple):
@@ -98,6 +110,8 @@ class SustainedTest:
         self.requests: list[tuple[Direction, ...]] = []  # The pushes of each hold, the sustained one last.
         self.results: dict[Direction, SustainedResult] = {}  # Of the corners, in the order of their checks.
         self.slow_lag: Lag | None = None
+        # By side: up to here, a slow part that the curve lacks keeps the harm within the margin of a limit.
+        self.steady_levels: dict[Direction, int] = {}
         self.has_passed = False
         self._case, self._target, self._lag = case, target, lag
         self._short_curves, self._max_levels = curves, max_levels
@@ -122,9 +136,10 @@ class SustainedTest:
 
     def _confirm_slow_part(self, holds: Sequence[tuple[Direction, ...]]) -> bool:
         estimates = self._measure_corners(holds)
-        for count in range(1, MAX_CONFIRMATION_COUNT + 1):
-            if not _is_slow_part_plausible(estimates):
-                return False
+        for count in range(1, MAX_BOUNDING_COUNT + 1):
+            is_plausible = count <= MAX_CONFIRMATION_COUNT and _is_slow_part_plausible(estimates)
+            if not (is_plausible or self._is_bound_imprecise(estimates.slow_gains)):
+                break
             for push, *corner in holds:
                 estimates = self._measure_pushes([(push,)], count if corner else count + 1)
             if estimates.slow_probability > CONFIRMED_PROBABILITY:
@@ -137,8 +152,7 @@ class SustainedTest:
         for count in range(MAX_REFINEMENT_COUNT + 1):
             for side in extremes:
                 self._fit_slow_part(side, estimates)
-            worst_sides = find_worst_sides(self._target.goal, self.curves, self._max_level)
-            allowances = {self._target: compute_allowance(np.array([*worst_sides.values()]))}
+            allowances = {self._target: self._compute_allowance(self.curves)}
             limits = [
                 Limit(side, {self._target: curve}, allowances, self._max_levels[side])
                 for side, curve in self.curves.items()
@@ -168,17 +182,43 @@ class SustainedTest:
             self.slow_lag = estimates.slow_lag
 
     def _bound_slow_part(self) -> None:
-        """Lower the limits to those of the short pulses' curves times the steady-state gain."""
-        target, gains = self._target, self._estimate_effects(tuple(self._counts.items())).gains
-        worst_sides = find_worst_sides(target.goal, self._short_curves, self._max_level)
-        allowance = compute_allowance(np.array([*worst_sides.values()]))
+        gains = self._estimate_effects(tuple(self._counts.items())).gains
+        self.steady_levels = self._find_steady_levels(gains, STEADY_EXCEEDANCE_PROBABILITY)
+        self._lower_levels(self.steady_levels)
+        allowance = self._compute_allowance(self.curves)
+        for side, curve in self.curves.items():
+            if curve is not self._short_curves[side]:
+                harms = compute_harm(self._target.goal, curve.samples[:, : self._max_levels[side] + 1])
+                self._lower_levels(
+                    {side: find_steady_level(harms / allowance, FITTED_EXCEEDANCE_PROBABILITY)}
+                )
+
+    def _is_bound_imprecise(self, gains: FloatArray) -> bool:
+        """A gain that may be negative would turn the helpful sides into harmful ones."""
+        probability = min(EXCEEDANCE_PROBABILITIES.values())
+        levels = self._find_steady_levels(gains, probability)
+        if levels and np.quantile(gains, probability) < 0:
+            return True
+        return any(
+            self.levels[side] - level > max(MAX_BOUND_LOSS_LEVELS, MAX_LOST_FRACTION * self.levels[side])
+            for side, level in levels.items()
+        )
+
+    def _find_steady_levels(self, gains: FloatArray, probability: float) -> dict[Direction, int]:
+        """Return the limits of the short pulses' curves times the steady-state gain."""
+        goal, allowance, levels = self._target.goal, self._compute_allowance(self._short_curves), {}
         for side, curve in self._short_curves.items():
-            effects = curve.samples[:, : self._max_levels[side] + 1] / allowance
-            peak = np.median(compute_harm(target.goal, effects).max(axis=1))
-            if peak > MIN_BOUNDED_HARM:
+            harms = compute_harm(goal, curve.samples[:, : self._max_levels[side] + 1]) / allowance
+            if np.median(harms.max(axis=1)) > MIN_BOUNDED_HARM:
                 # Short trials still have the response of short pulses.
-                harms = compute_harm(target.goal, np.maximum(gains, 1.0)[:, None] * effects)
-                self._lower_levels({side: find_steady_level(harms)})
+                steady_harms = np.maximum(gains, 1.0)[:, None] * harms
+                levels[side] = find_steady_level(steady_harms, probability)
+        return levels
+
+    def _compute_allowance(self, curves: Mapping[Direction, Curve]) -> float:
+        return compute_allowance(
+            np.array([*find_worst_sides(self._target.goal, curves, self._max_level).values()])
+        )
 
     def _check_limits(self, orthants: Sequence[Direction]) -> bool:
         """The first reduction of a corner spares the parameters that do no harm by themselves."""

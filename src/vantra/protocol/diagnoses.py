@@ -132,6 +132,8 @@ class ChannelDiagnosis(msgspec.Struct, frozen=True):
     unheld_loops: tuple[str, ...]  # Of the verdict: the effect is direct, or through one of them.
     sustained_checks: tuple[SustainedCheck, ...] = ()  # In their order, so those at the limits come last.
     slow_lag_seconds: float | None = None  # Of a second, slower part of the response, which `curves` include.
+    # By parameter, the minimum and maximum beyond which a slow part that `curves` lack could do harm.
+    steady_ranges: dict[str, tuple[float, float]] = {}
 
 
 class ParameterLimit(msgspec.Struct, frozen=True):

@@ -24,6 +24,9 @@ from vantra.protocol.diagnoses import DiagnosisPlan, SenderPlan
 
 # The mean over generated fleets. Most of them serve only the target that is harmed most.
 EXPECTED_REFINEMENT_PULSES = 28
+# A corner whose largest harm is below this many tolerances needs about this many holds to bound a slow part.
+MAX_BOUNDED_SIZE = 3.0
+EXPECTED_BOUNDING_COUNT = 3
 MAX_SAMPLED_SENDERS = 500
 
 
@@ -40,6 +43,12 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
         harmed_targets.setdefault(probe_index, {})[target] = target.expected_lag
     return [
         *(PushRequest(scan[:1] * 2, lags, is_sustained=True) for lags in harmed_targets.values()),
+        *(
+            PushRequest(scan[:1], lags, is_sustained=True)
+            for lags in harmed_targets.values()
+            if max(target.compute_size() for target in lags) < MAX_BOUNDED_SIZE
+            for _ in range(EXPECTED_BOUNDING_COUNT)
+        ),
         *(PushRequest(scan + checks, lags) for lags in groups),
         PushRequest(scan[:1] * EXPECTED_REFINEMENT_PULSES, {worst: worst.expected_lag}),
     ]
