@@ -39,6 +39,7 @@ def diagnose_response(
     edit_readings=None,
     max_hold_seconds=1800,
     apply_value=float,
+    **summary_fields,
 ):
     """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag.
 
@@ -74,7 +75,7 @@ def diagnose_response(
         None,
         effects,
     )
-    summaries = {"c": ChannelSummary(1.0, MIN_EFFECT, NO_LAG)}
+    summaries = {"c": ChannelSummary(1.0, MIN_EFFECT, NO_LAG, **summary_fields)}
     case = Case(sender, [verdict], list_targets(topology, verdict, {}, summaries, tolerances))
     planner, recordings, experiments = DiagnosisPlanner(topology), [], []
     while (assessment := Assessment(case, recordings, 1.0)).requests:

@@ -141,3 +141,27 @@ def test_exact_value_that_a_push_causes_is_a_harm():
 
     diagnosis, _ = diagnose_response(lambda a: 20.0 * (a > 0.5), edit_readings=trip_equipment)
     assert (diagnosis.limits[0].high, diagnosis.incomplete_receivers) == (pytest.approx(0.45, abs=0.051), {})
+
+
+def test_error_code_that_the_sweep_has_recognized_need_not_recur():
+    def add_code(experiment, times, values):
+        if experiment.is_sustained:
+            values[len(values) // 2] = -9999.0
+
+    diagnosis, _ = diagnose_response(lambda a: 8 * a, edit_readings=add_code, error_codes=(-9999.0,))
+    assert diagnosis.channels[0].sustained_checks[0].effect_error < 2
+
+
+def test_timeouts_that_the_sweep_attributes_to_a_push_stay_readings():
+    rng = np.random.default_rng(0)
+
+    def add_timeouts(experiment, times, values):
+        probabilities = np.full(len(values), 0.02)
+        for pulse, push in zip(experiment.pulses, experiment.push_values, strict=True):
+            probabilities[(pulse.start < times) & (times < pulse.end)] += 0.5 * (push["a"] > 0.5)
+        values[rng.random(len(values)) < probabilities] = 130.0
+
+    diagnosis, _ = diagnose_response(
+        lambda a: 2.0 * (a > 0.5), edit_readings=add_timeouts, caused_values=(130.0,)
+    )
+    assert diagnosis.limits[0].high <= 0.5

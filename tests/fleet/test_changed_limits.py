@@ -263,3 +263,14 @@ def test_alert_restarts_when_the_clearance_that_ended_it_is_withdrawn(plant, del
         assert await plant.list_alerts(delay_seconds) == FIRST_ALERT
         await plant.run_sweep()
         assert await plant.list_alerts(delay_seconds) == []
+
+
+def test_new_coupling_has_no_earlier_bound_in_an_old_unit(plant):
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        plant.effects["second"] = plant.effects["first"]
+        await plant.change_unit("second", "W", 1000.0)
+        await plant.run_sweep()
+        verdict = (await plant.get_pair("second")).verdict
+        assert (verdict.coupled, verdict.earlier_bounds) == (True, [])

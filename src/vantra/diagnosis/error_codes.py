@@ -8,7 +8,7 @@ import numpy as np
 from msgspec.structs import astuple, replace
 
 from vantra.detection.signal import error_codes
-from vantra.detection.signal.sensor import Sensor
+from vantra.detection.signal.sensor import MIN_SPONTANEOUS_COUNT, Sensor
 from vantra.diagnosis.cases import Target
 from vantra.diagnosis.recordings import Recording, Series
 
@@ -30,7 +30,8 @@ def remove_error_codes(targets: Iterable[Target], recordings: Sequence[Recording
 
 
 def _learn_codes(target: Target, recordings: Iterable[Recording]) -> Sensor:
-    sensor = Sensor()
+    known_values = dict.fromkeys(target.summary.error_codes, MIN_SPONTANEOUS_COUNT)
+    sensor = Sensor(isolated_values=known_values, caused_values=list(target.summary.caused_values))
     holds: list[error_codes.HoldValues] = []
     for recording in recordings:
         if len(values := np.array(recording.series[target.channel.id].values)):
