@@ -305,3 +305,17 @@ async def test_coupling_that_appears_and_resolves_within_an_outage_is_announced(
         alert = await alertmanager.wait_for_notification(COUPLING, "a", "c", "firing")
         assert alert["annotations"]["summary"].endswith("It ended before it could be delivered.")
         await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
+
+
+@pytest.mark.xfail(strict=True, reason="unsaved_delivery_delays_resolution")
+async def test_alert_whose_delivery_was_not_saved_resolves_at_once(alertmanager, store, tmp_path):
+    async with serve_api(tmp_path / "0", store, alertmanager=alertmanager.settings) as server:
+        await server.operator.put("/v1/fleet", FLEET)
+        await save_verdicts(server, EFFECTS)
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "firing")
+    alerts = tuple(replace(x, announced_destinations=()) for x in (await load_alerts(store))["a", "c"])
+    await save_verdicts(server, {("a", "b"): EFFECTS["a", "b"]})
+    alerts = tuple(replace(x, resolved_at=time.time()) for x in alerts)
+    await save_alerts(store, {("a", "c"): alerts}, Compare("test/absent", 0))
+    async with serve_api(tmp_path / "1", store, node_name="1", alertmanager=alertmanager.settings):
+        await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
