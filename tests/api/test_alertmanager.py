@@ -307,7 +307,6 @@ async def test_coupling_that_appears_and_resolves_within_an_outage_is_announced(
         await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
 
 
-@pytest.mark.xfail(strict=True, reason="unsaved_delivery_delays_resolution")
 async def test_alert_whose_delivery_was_not_saved_resolves_at_once(alertmanager, store, tmp_path):
     async with serve_api(tmp_path / "0", store, alertmanager=alertmanager.settings) as server:
         await server.operator.put("/v1/fleet", FLEET)

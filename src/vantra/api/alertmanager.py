@@ -17,6 +17,7 @@ from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
 from vantra.api.settings import AlertmanagerSettings
 from vantra.coordinator.alerts.rules import ALERT_LIFETIME_SECONDS
@@ -43,6 +44,9 @@ _NAMES = {
     AlertKind.GROWTH: "VantraHarmfulCouplingGrew",
     AlertKind.DRIFT: "VantraSenderDrifted",
 }
+
+
+_Labels = frozenset[tuple[str, str]]
 
 
 class _ActiveAlert(msgspec.Struct):
@@ -169,6 +173,7 @@ class AlertPublisher:
                     for alert in group
                     if tracker.is_delivery_due(alert, destination.key)
                 ]
+                await self._record_unsaved_deliveries(session, destination, tracker, alerts)
                 await self._post_alerts(session, destination, tracker, alerts)
                 delivered, last_failure = groups, ""
                 if time.monotonic() >= comparison_time:
@@ -196,24 +201,41 @@ class AlertPublisher:
 
         if not list_resolutions():
             return []
+        active = await self._load_firing_labels(session, destination)
+        return [x for x in list_resolutions() if self._freeze_labels(x) in active]
+
+    async def _record_unsaved_deliveries(
+        self,
+        session: aiohttp.ClientSession,
+        destination: _Destination,
+        tracker: AlertTracker,
+        alerts: list[Alert],
+    ) -> None:
+        """An alert may have arrived by a post that timed out, or whose leader died before saving that."""
+        ended = [x for x in alerts if x.resolved_at and not tracker.is_announced(x, destination.key)]
+        active = await self._load_firing_labels(session, destination) if ended else set()
+        tracker.record_delivery(
+            (replace(x, resolved_at=None) for x in ended if self._freeze_labels(x) in active), destination.key
+        )
+
+    def _freeze_labels(self, alert: Alert) -> _Labels:
+        return frozenset(_format_labels(alert, self._cluster_id).items())
+
+    async def _load_firing_labels(
+        self, session: aiohttp.ClientSession, destination: _Destination
+    ) -> set[_Labels]:
+        """Return the alerts that fire in Alertmanager beyond an announcement; none if that is unknown."""
         query = {"filter": f'alertname=~"{"|".join(_NAMES.values())}"'}
         try:
             body = await self._send_request(session, destination, "GET", params=query)
-            active_alerts = msgspec.json.decode(body, type=list[_ActiveAlert])
+            alerts = msgspec.json.decode(body, type=list[_ActiveAlert])
         except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
             self._coordinator.statistics.counters["alert_comparison_failures"] += 1
             failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
             logger.warning("Cannot read the alerts of Alertmanager at %s", failure)
-            return []
+            return set()
         announcement_end = datetime.fromtimestamp(time.time() + ANNOUNCEMENT_SECONDS, UTC)
-        active = {
-            frozenset(x.labels.items())
-            for x in active_alerts
-            if not x.ends_at or x.ends_at > announcement_end
-        }
-        return [
-            x for x in list_resolutions() if frozenset(_format_labels(x, self._cluster_id).items()) in active
-        ]
+        return {frozenset(x.labels.items()) for x in alerts if not x.ends_at or x.ends_at > announcement_end}
 
     async def _post_alerts(
         self,

@@ -52,12 +52,11 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
     announced_destinations: tuple[int, ...] | None = None
     # The sweep whose clearance has resolved it, for as long as that clearance can be withdrawn; else 0.
     cleared_sweep_id: int = 0
+    # If it is not firing: the sweep of the last final verdict, if that had a harm of at least `min_effect`.
+    harmful_sweep_id: int = 0
 
     def is_announced(self, destination: int) -> bool:
         return self.announced_destinations is None or destination in self.announced_destinations
-
-    # If it is not firing: the sweep of the last final verdict, if that had a harm of at least `min_effect`.
-    harmful_sweep_id: int = 0
 
 
 _CODEC = Codec(tuple[Alert, ...])
