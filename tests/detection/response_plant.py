@@ -26,6 +26,7 @@ class Response(NamedTuple):
     rise: float = 0.0  # Time constant.
     fall: float = 0.0
     release: float = 0.0  # The input is the largest of this many past trials.
+    onset: float = 0.0  # Or else the smallest of this many.
     delay: float = 0.0
     outlier_rate: float = 0.0
     outlier_size: float | None = None  # None replaces the reading by `TIMEOUT_VALUE`.
@@ -71,7 +72,7 @@ class ResponsePlant:
         self._next_trials[loop_id] = now
 
     def _advance_response(self, response, now):
-        sender, release = response.pair[0], response.release * TRIAL_SECONDS
+        sender, release = response.pair[0], (response.release or response.onset) * TRIAL_SECONDS
         self.read_parameters(sender, now)
         times, values, now = self._times[sender], self._values[sender], now - response.delay * TRIAL_SECONDS
         time, fraction = self._states.get(response, (-math.inf, 0.0))
@@ -79,7 +80,8 @@ class ResponsePlant:
         changes = {x + y for x in times[bisect.bisect(times, time - release) :] for y in (0.0, release)}
         for end in sorted(x for x in {*changes, now} if time < x <= now):
             first, last = (bisect.bisect(times, (time + end) / 2 - x) for x in (release, 0.0))
-            target = max(response.compute_target(x[response.parameter]) for x in values[first - 1 : last])
+            targets = [response.compute_target(x[response.parameter]) for x in values[first - 1 : last]]
+            target = min(targets) if response.onset else max(targets)
             seconds = TRIAL_SECONDS * (response.rise if target > fraction else response.fall)
             time, fraction = end, target + (fraction - target) * math.exp((time - end) / (seconds or 1e-9))
         self._states[response] = time, fraction

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from tests.detection.sweeps import MODEL, build_coupling, build_scenario
 from vantra.detection.analysis import analyze_hold
+from vantra.detection.evidence import decode_evidence
 from vantra.detection.inference import cfar
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_pulses
@@ -96,6 +97,24 @@ def test_another_draw_gives_the_same_weights_and_choices(seed):
         leases = [lease if x is hold.lease else x for x in hold.context.leases]
         inputs = hold.record_inputs(replace(hold.plan, experiments=experiments), leases=leases)
         assert_equal_inputs(inputs, hold.inputs)
+
+
+def test_off_state_within_a_train_is_judged_without_the_draw():
+    hold = list_confirming_holds()[0]
+    train, times = hold.experiment.train, np.array(hold.observation.times)
+    values = np.array(hold.observation.readings["load"])
+    values[times.searchsorted(train.start) + np.arange(1, 6)] = 0.0
+    observation, error_codes = replace(hold.observation, readings={"load": values.tolist()}), set()
+    for seed in range(12):
+        experiment, lease = hold.draw_train(train, seed)
+        experiments = tuple(experiment if x is hold.experiment else x for x in hold.plan.experiments)
+        index = RoundIndex(hold.context.round_index.topology, replace(hold.plan, experiments=experiments))
+        leases = [lease if x is hold.lease else x for x in hold.context.leases]
+        state = analyze_hold(
+            hold.state, observation, replace(hold.context, round_index=index, leases=leases)
+        ).state
+        error_codes.add(tuple(decode_evidence(state).channels[0].sensor.list_error_codes()))
+    assert len(error_codes) == 1
 
 
 def test_readings_of_a_later_train_do_not_affect_its_level():

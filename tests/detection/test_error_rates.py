@@ -203,11 +203,12 @@ def test_later_sweep_finds_new_couplings_and_clears_resolved_ones():
 
 
 def test_retried_confirmations_share_one_false_alarm_budget():
-    scenario = build_uniform_scenario(
-        SIGNAL_KINDS["periodic_job"], Settings(false_alarm_rate=0.05), 9, 1, 20, 0
-    )
-    verdicts = NullConfirmationSweep(scenario, 0).run_rounds()
-    assert not exceeds_rate(sum(verdict.coupled for verdict in verdicts.values()), 9 * 8, 0.05)
+    """Screening keeps showing every response, so each pair is retried until its sweep gives up."""
+    settings, false_count = Settings(false_alarm_rate=0.05), 0
+    for seed in range(6):
+        scenario = build_uniform_scenario(SIGNAL_KINDS["periodic_job"], settings, 4, 1, 20, seed)
+        false_count += sum(x.coupled for x in NullConfirmationSweep(scenario, seed).run_rounds().values())
+    assert not exceeds_rate(false_count, 6 * 4 * 3, 0.05)
 
 
 @pytest.mark.parametrize(

@@ -11,7 +11,9 @@ from vantra.detection.ledger import Ledger
 from vantra.fleet.model import Channel, Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
+from vantra.protocol.views import PairStatus
 from vantra.simulation.plant import Plant
+from vantra.store.pair_codes import compute_pair_codes, decode_pair_code
 from vantra.store.receivers import check_verdict_order
 
 
@@ -94,6 +96,27 @@ def test_retest_replaces_only_its_pairs(lag_seconds):
     assert not (sweep.states["a"].open_senders or sweep.states["a"].undecided)
 
 
+def reopen_cleared_pair(score):
+    """Return the state that clears "b", its index, and the decisions after its tests have reached `score`."""
+    sweep = ChangingSweep(build_scenario("abc", [build_coupling("ca", 3)]), 0)
+    assert sweep.run_until(lambda: any(x.sender == "b" for x in sweep.states["a"].verdicts))
+    cleared = sweep.states["a"]
+    ledger = Ledger(sweep.topology, cleared)
+    sender, tests = ledger.sender_indexes["b"], ledger.channels[0].tests
+    tests["cleared"][tests["sender"] == sender], tests["score"][tests["sender"] == sender] = 0, score
+    decisions = Decisions(ledger, cleared, 0.0)
+    decisions.update_pairs()
+    assert ledger.is_open[sender]
+    return cleared, sender, decisions
+
+
+def test_reopened_pair_with_a_certain_response_does_not_read_as_uncoupled():
+    cleared, _, decisions = reopen_cleared_pair(10.0)
+    state = decisions.build_state()
+    check_verdict_order(cleared.verdicts, state.verdicts)
+    assert decode_pair_code(compute_pair_codes(state)["b"])[0] is PairStatus.OPEN
+
+
 @pytest.mark.parametrize(
     ("score", "reason", "is_withdrawn", "is_undecided"),
     [
@@ -104,15 +127,7 @@ def test_retest_replaces_only_its_pairs(lag_seconds):
     ],
 )
 def test_abandoned_pair_withdraws_a_clearance_if_it_has_responded(score, reason, is_withdrawn, is_undecided):
-    sweep = ChangingSweep(build_scenario("abc", [build_coupling("ca", 3)]), 0)
-    assert sweep.run_until(lambda: any(x.sender == "b" for x in sweep.states["a"].verdicts))
-    cleared = sweep.states["a"]
-    ledger = Ledger(sweep.topology, cleared)
-    sender, tests = ledger.sender_indexes["b"], ledger.channels[0].tests
-    tests["cleared"][tests["sender"] == sender], tests["score"][tests["sender"] == sender] = 0, score
-    decisions = Decisions(ledger, cleared, 0.0)
-    decisions.update_pairs()
-    assert ledger.is_open[sender]
+    cleared, sender, decisions = reopen_cleared_pair(score)
     decisions.abandon_pair(sender, reason)
     state = decisions.build_state()
     check_verdict_order(cleared.verdicts, state.verdicts)

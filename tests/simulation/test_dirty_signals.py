@@ -64,9 +64,7 @@ def test_disturbance_is_not_reported_as_a_coupling(kind, max_lag_seconds):
     scenario = create_scenario(create_loops("abc", max_lag_seconds))
     disturbance = Disturbance("water", kind, interval_seconds=120, amplitude=5, duration_seconds=60)
     score, couplings = simulate_sweep(replace_plant(scenario, disturbances=(disturbance,)))
-    # Frequent steps nearly hide an effect with an unknown lag, so a pair may cost too much to clear.
-    allowed = {"pairs_without_verdict"} if (kind, max_lag_seconds) == ("step", None) else set()
-    assert (set(score.violations) - allowed, couplings) == (set(), [("a", "b")])
+    assert (score.violations, couplings) == ([], [("a", "b")])
 
 
 def test_reactive_tuner_does_not_relay_a_coupling():
