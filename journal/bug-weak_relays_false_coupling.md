@@ -11,6 +11,6 @@ loops block it. That alone left the pair undecided, because screening kept showi
 confirmations, the exposed looks are discarded, and all loops hold for the pair's screening. On a coarse sensor that cleared 8 of
 27 couplings, which show only while others move the level, so it is left out there.
 
-**Cost.** This is most of the added hold time: 30 loops with white noise hold for 4.1 hours each, against 2.0 at 7e6012e.
+**Cost.** This is most of [the added hold time](irregular-responses.md#results): 2.3 hours per loop instead of 1.4, with 3% of the pairs coupled.
 
 **Test.** `tests/detection/test_weak_relays.py`.

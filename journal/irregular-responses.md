@@ -25,3 +25,19 @@ Adding members to the family of lags was not tried. An asymmetric response is no
 | A search after every coincidence | It took 60% of the CPU time on a channel with bursts. It starts at odds of 1,000 to 1, and takes 25%. |
 | Events only in the residuals | A response that was active in some looks was fitted, weighed down as an outlier, and cleared. A test's own fitted response now stays in. |
 | A shape wherever it beats the symmetric lags | A delay, or a level that never falls, also explains looks without a response. It must beat a free amplitude per look too. |
+
+## Results
+
+Of 210 random responses on new seeds, 209 were coupled and one was cleared ([the table](../docs/error-rates.md#irregular-responses)).
+That one was a spread with a late release, which the tuner's own trials keep on in most readings.
+
+| held hours per loop; 20 loops, seeds 60000 and 60001 | 7e6012e | with these changes |
+| --- | --- | --- |
+| White noise, no coupling | 1.2 | 1.2 |
+| Level shifts, no coupling: the check of coincidences alone | 1.2 | 1.4 |
+| White noise, 3% coupled: mostly [the holds for trains](bug-weak_relays_false_coupling.md) | 1.4 | 2.3 |
+| Level shifts, 3% coupled | 1.4 | 2.2 |
+
+Three faults of the sensor model showed on the way. The first reading of a hold was dropped as stuck whenever an idle value repeated, which voided
+trains that start the hold. Looks whose readings all lay near an edge were repeated at the same width until the pair was given up. And a neighbour's
+trials raised a coarse sensor's dither, so that holds which hid an effect counted as evidence; the visible fraction now uses the next lower dither.
