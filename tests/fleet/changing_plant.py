@@ -46,6 +46,7 @@ class ChangingPlant:
         self.scales = {"first": 1.0, "second": 1.0}  # The channels' unit per noise unit.
         self.load = 0.0  # The value of the sender's first parameter.
         self.offline_loops = set()
+        self.has_readback = False  # Of `load`.
         self.agents = {}
         self.send_request = self.deployment.retry_request
         self._rng = random.Random(0)
@@ -173,6 +174,9 @@ class ChangingPlant:
             loop_id,
             apply=self._apply_values,
             read=functools.partial(self._read_channels, loop_id),
+            read_parameters=(lambda: {"load": self.load})
+            if self.has_readback and loop_id == "sender"
+            else None,
             max_apply_seconds=0,
             clock=deployment.event_loop,
             rng=rng,

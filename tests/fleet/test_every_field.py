@@ -84,7 +84,7 @@ CHANGES = {
     "Parameter.low": change_sender("parameters", "load", "low", value=-2, **RISKY, **OUTDATED),
     "Parameter.high": change_sender("parameters", "load", "high", value=0.9, **OUTDATED),
     "Parameter.neutral": change_sender(
-        "parameters", "load", "neutral", value=-0.5, keeps_range=False, **RISKY, **UNBOUNDED
+        "parameters", "load", "neutral", value=-0.05, keeps_range=False, **RISKY, **UNBOUNDED
     ),
     "Parameter.max_slew_rate": change_sender("parameters", "load", "max_slew_rate", value=10),
     "Channel.id": change_channel("id", "power", keeps_alert=False, **RISKY, **OUTDATED),
@@ -101,8 +101,9 @@ for_each_field = pytest.mark.parametrize("field", CHANGES)
 
 
 @pytest.fixture
-def plant():
+def plant(field):
     plant = ChangingPlant()
+    plant.has_readback = field == "Parameter.max_slew_rate"  # An agent refuses to ramp without it.
     plant.fleet = {"resources": [{"id": "r"}, {"id": "s"}], "settings": {"lease_seconds": 100}}
     for receiver in RECEIVERS:
         plant.loops[receiver]["resources"].append("s")
@@ -131,6 +132,7 @@ async def list_verdicts(plant):
 
 
 async def assert_current_map(plant):
+    assert [(await plant.get_pair(receiver)).reason for receiver in RECEIVERS] == [None, None]
     assert await list_verdicts(plant) == [(True, False), (False, False)]
     assert await plant.list_alerts() == FIRST_ALERT
 
