@@ -3,10 +3,14 @@
 import subprocess
 import sys
 
-import pytest
+import msgspec
+
+from tests.agent.harness import LOOP, SETTINGS
+from vantra.agent.file_storage import FileMarkerStorage
+from vantra.agent.marker import Marker
 
 PROGRAM = """
-import contextlib, itertools, socket, sys, tempfile
+import contextlib, faulthandler, itertools, pathlib, shutil, socket, sys
 import vantra
 
 def run_call(agent):
@@ -25,8 +29,10 @@ with socket.socket() as unused_socket:
     unused_socket.bind(("127.0.0.1", 0))
     endpoint = f"http://127.0.0.1:{unused_socket.getsockname()[1]}"
     for line_index in itertools.count():
-        options = {"credential": "x", "state_directory": tempfile.mkdtemp(dir=sys.argv[1])}
-        with vantra.Agent("a", endpoint, apply=len, read=dict, **options) as agent:
+        faulthandler.dump_traceback_later(60, exit=True)
+        directory = shutil.copytree(sys.argv[1], pathlib.Path(sys.argv[1]).with_name(str(line_index)))
+        options = {"credential": "x", "state_directory": directory}
+        with vantra.Agent(sys.argv[2], endpoint, apply=len, read=dict, **options) as agent:
             line_counter = itertools.count()
             sys.settrace(close_at_line)
             run_call(agent)
@@ -37,7 +43,12 @@ print(len(closed_indexes))
 """
 
 
-@pytest.mark.xfail(strict=True, reason="close_in_signal_handler_deadlocks")
 def test_close_returns_at_every_line_of_a_call(tmp_path):
-    command = [sys.executable, "-c", PROGRAM, tmp_path]
-    assert int(subprocess.run(command, capture_output=True, check=True, timeout=120).stdout) > 30
+    (directory := tmp_path / "state").mkdir()
+    FileMarkerStorage(LOOP.id, directory).marker_path.write_bytes(
+        msgspec.json.encode(Marker(LOOP, SETTINGS, ()))
+    )
+    command = [sys.executable, "-c", PROGRAM, directory, LOOP.id]
+    result = subprocess.run(command, capture_output=True, text=True)
+    assert result.returncode == 0, result.stderr
+    assert int(result.stdout) > 30

@@ -1,18 +1,16 @@
 """The synchronous interface through which a tuner joins the fleet."""
 
-import asyncio
 import atexit
 import contextlib
 import inspect
 import logging
 import os
-import threading
 from collections.abc import Callable, Coroutine, Iterator, Mapping, Sequence
-from concurrent.futures import Future
 from typing import Any, Self, TypeVar
 
 from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.callbacks import ApplyCallback, Readings, wrap_blocking_callback
+from vantra.agent.loop_thread import LoopEndedError, LoopThread
 from vantra.agent.signals import install_signal_handlers
 from vantra.agent.trial import Trial
 from vantra.clock import Clock
@@ -77,12 +75,8 @@ class Agent:
             state_directory=state_directory,
             clock=clock,
         )
-        self._event_loop: asyncio.AbstractEventLoop | None = None
-        self._thread: threading.Thread | None = None
+        self._thread: LoopThread | None = None
         self._process_id: int | None = None  # Of `_thread`. A forked child inherits no threads.
-        self._is_closing = False
-        self._has_closed = threading.Event()
-        self._lock = threading.RLock()  # Orders submissions to the event loop against its shutdown.
         install_signal_handlers()  # `start` may be called in another thread, where that is impossible.
 
     @property
@@ -119,16 +113,12 @@ class Agent:
         """See `AsyncAgent.start`."""
         if self._thread is not None:
             raise RuntimeError(f"the agent of loop {self.loop_id!r} was already started")
-        self._event_loop = asyncio.new_event_loop()
-        self._thread = threading.Thread(
-            target=self._run_event_loop, args=(self._event_loop,), name=f"vantra-{self.loop_id}", daemon=True
-        )
-        self._thread.start()
+        self._thread = LoopThread(f"vantra-{self.loop_id}", self.async_agent.close)
         self._process_id = os.getpid()
         atexit.register(self.close)
         install_signal_handlers()
         try:
-            self._submit_coroutine(self.async_agent.start()).result()
+            self._run_coroutine(self.async_agent.start)
         except BaseException:
             self.close()
             raise
@@ -138,15 +128,12 @@ class Agent:
 
         A `KeyboardInterrupt` or `SystemExit` is raised only afterwards, so that it leaves no push in force.
         """
-        if self._process_id != os.getpid():
+        if self._thread is None or self._process_id != os.getpid():
             return
         interruption: BaseException | None = None
-        while not self._has_closed.is_set():
+        while not self._thread.has_ended:
             try:
-                with self._lock:
-                    if self._event_loop:
-                        self._event_loop.call_soon_threadsafe(self._stop_event_loop)
-                self._has_closed.wait()  # An interrupted `Thread.join` takes its thread for ended.
+                self._thread.stop()
             except (KeyboardInterrupt, SystemExit) as error:
                 interruption = error
                 logger.warning("loop %s: the agent is ending its hold, and exits afterwards", self.loop_id)
@@ -160,12 +147,7 @@ class Agent:
 
         The tuner may change parameters only inside a trial.
         """
-        future = self._submit_coroutine(self._begin_trial())
-        try:
-            trial = future.result()
-        except BaseException:  # For example KeyboardInterrupt; the trial may still begin.
-            future.add_done_callback(self._discard_trial)
-            raise
+        trial = self._run_coroutine(self._begin_trial, self.async_agent.end_trial)
         try:
             yield trial
         finally:
@@ -185,54 +167,28 @@ class Agent:
 
     def abort_experiment(self) -> None:
         """Start to end the current push and hold, if any, and to restore the pre-hold parameters."""
-        with self._lock:
-            if self._event_loop:
-                self._event_loop.call_soon_threadsafe(self.async_agent.abort_experiment)
-
-    def _run_event_loop(self, event_loop: asyncio.AbstractEventLoop) -> None:
-        try:
-            with asyncio.Runner(loop_factory=lambda: event_loop) as runner:
-                try:
-                    event_loop.run_forever()
-                    runner.run(self.async_agent.close())  # Its writes may call `record_parameters`.
-                finally:
-                    with self._lock:
-                        self._event_loop = None
-                    runner.run(asyncio.sleep(0))  # Completes the calls that are already submitted.
-        finally:
-            self._has_closed.set()
-
-    def _stop_event_loop(self) -> None:
-        if not self._is_closing:
-            self._is_closing = True
-            asyncio.get_running_loop().stop()
+        if self._thread:
+            self._thread.post_call(self.async_agent.abort_experiment)
 
     async def _begin_trial(self) -> Trial:
         trial = await self.async_agent.begin_trial()
-        if self._is_closing:
+        if self._thread and self._thread.is_stopping:
             self.async_agent.end_trial(trial)
-            raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
+            raise LoopEndedError
         return trial
 
-    def _discard_trial(self, future: Future[Trial]) -> None:
-        with self._lock:
-            if self._event_loop and not future.cancelled() and future.exception() is None:
-                self._event_loop.call_soon_threadsafe(self.async_agent.end_trial, future.result())
-
-    def _submit_coroutine(self, coroutine: Coroutine[Any, Any, _Result]) -> Future[_Result]:
-        with self._lock:
-            if self._event_loop is None:
-                coroutine.close()
-                raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
-            return asyncio.run_coroutine_threadsafe(coroutine, self._event_loop)
+    def _run_coroutine(
+        self,
+        create_coroutine: Callable[[], Coroutine[Any, Any, _Result]],
+        discard_result: Callable[[_Result], None] | None = None,
+    ) -> _Result:
+        with contextlib.suppress(LoopEndedError):
+            if self._thread:
+                return self._thread.run_coroutine(create_coroutine, discard_result)
+        raise RuntimeError(f"the agent of loop {self.loop_id!r} is not running")
 
     def _call_agent(self, function: Callable[[], None]) -> None:
-        async def call_function() -> None:
-            function()
-
-        with self._lock:
-            if self._event_loop is None:  # As in the watchdog's process, which calls `apply` too.
-                function()
-                return
-            future = self._submit_coroutine(call_function())
-        future.result()
+        with contextlib.suppress(LoopEndedError):
+            if self._thread:
+                return self._thread.run_function(function)
+        function()  # As in the watchdog's process, which calls `apply` too.
