@@ -122,6 +122,18 @@ async def test_failed_read_before_a_ramp_causes_no_jump(edge_time):
     assert compute_slew_excess(plant.writes, RATE) <= STAIR_HEIGHT
 
 
+@pytest.mark.xfail(strict=True, reason="failed_readbacks_skip_ramp")
+@pytest.mark.parametrize("failure_time", [PULSE_START + 60, PULSE_END + 100])
+@use_virtual_time
+async def test_hold_that_failed_reads_end_causes_no_jump(failure_time):
+    plant = Equipment()
+    await start_round(plant)
+    plant.fails_read = lambda: failure_time < get_time() < failure_time + 300
+    await sleep_until(HOLD_END + 300)
+    assert plant.value == TUNED
+    assert compute_slew_excess(plant.writes, RATE) <= STAIR_HEIGHT
+
+
 @use_virtual_time
 async def test_failed_read_before_the_ramp_into_a_hold_causes_no_jump():
     plant = Equipment()
