@@ -122,7 +122,6 @@ async def test_failed_read_before_a_ramp_causes_no_jump(edge_time):
     assert compute_slew_excess(plant.writes, RATE) <= STAIR_HEIGHT
 
 
-@pytest.mark.xfail(strict=True, reason="failed_readbacks_skip_ramp")
 @pytest.mark.parametrize("failure_time", [PULSE_START + 60, PULSE_END + 100])
 @use_virtual_time
 async def test_hold_that_failed_reads_end_causes_no_jump(failure_time):

@@ -152,7 +152,9 @@ class LocalHold:
         if not (problem := self._monitor.advance()):
             return move.verified_until != verified_until and self._context.poll_deadline(move.planned_end)
         self._context.warnings.append(f"ended a hold: {problem}")
-        self._actuator.position = None
+        # Unless a reading has contradicted the last write, the ramp back starts from it.
+        if not self._monitor.is_unreadable or self._monitor.has_deviation:
+            self._actuator.position = None
         self.end_hold(VoidReason.ACTUATOR_ERROR)
         return True
 

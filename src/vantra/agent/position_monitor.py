@@ -50,6 +50,7 @@ class PositionMonitor:
         self._read_seconds = 0.0  # The expected duration.
         self._record_duration(read_seconds)
         self._deviations: Values = {}
+        self.is_unreadable = False  # Reads have failed for `MAX_UNVERIFIED_TRIALS`.
 
     @property
     def has_deviation(self) -> bool:
@@ -84,8 +85,10 @@ class PositionMonitor:
 
     def _check_reading(self, reading: Values, move: Move) -> str | None:
         if not move.target.keys() <= reading.keys():
-            is_stale = self._context.now > move.verified_at + MAX_UNVERIFIED_TRIALS * self._trial_seconds
-            return f"read_parameters has failed for {MAX_UNVERIFIED_TRIALS} trials" if is_stale else None
+            if self._context.now <= move.verified_at + MAX_UNVERIFIED_TRIALS * self._trial_seconds:
+                return None
+            self.is_unreadable = True
+            return f"read_parameters has failed for {MAX_UNVERIFIED_TRIALS} trials"
         if self._actuator.list_mismatches(reading, move.target, TOLERANCE_FACTOR):
             return _describe_other_writer(reading, move)
         actuator, confirming_reading = self._actuator, move.last_reading or move.target
