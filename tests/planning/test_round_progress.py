@@ -33,13 +33,14 @@ def test_looks_grow_only_after_many_have_left_their_pair_open():
     assert plan_push_seconds(50) > 4 * plan_push_seconds(1)
 
 
-@pytest.mark.xfail(strict=True, reason="short_cap_receiver_starves_sweep")
+@pytest.mark.parametrize("other_receivers", [["loop-2"], ["loop-1", "loop-2"]])
 @pytest.mark.parametrize("short_deficit", [20.0, 40.0])
-def test_job_that_fills_every_round_does_not_starve_shorter_ones(short_deficit):
+def test_job_that_fills_every_round_does_not_starve_shorter_ones(short_deficit, other_receivers):
     """The demands never change, as if the test of "loop-0" needed many holds."""
     settings = Settings(max_hold_seconds=480, min_rest_seconds=60)
     sweep, demands = IdealSweep(build_uniform_scenario(SIGNAL_KINDS["white"], settings, 4, 0, 1, 0), 0), {}
-    for receiver, sender, deficit in (("loop-0", "loop-1", 1000.0), ("loop-2", "loop-3", short_deficit)):
+    needs = [("loop-0", "loop-1", 1000.0), *((x, "loop-3", short_deficit) for x in other_receivers)]
+    for receiver, sender, deficit in needs:
         ledger = Ledger(sweep.topology, sweep.states[receiver])
         tests = ledger.channels[0].tests
         tests[["error", "deficit"]] = 0.3, 0.0

@@ -178,7 +178,7 @@ class RoundDemand:
         fleet, default = self._fleet, LoopConstraint()
         constraints = [request.constraints.get(loop_id, default) for loop_id in fleet.loop_ids]
         margins = fleet.margin_seconds + fleet.phase_seconds
-        available_at = np.array([c.available_at for c in constraints], float)
+        self.available_at = available_at = np.array([c.available_at for c in constraints], float)
         self.ready_at = np.maximum(available_at, request.earliest_start) + margins
         is_available = np.array([c.is_available for c in constraints], bool)
         self.is_unavailable = ~is_available & ~np.array([c.is_awaited for c in constraints], bool)

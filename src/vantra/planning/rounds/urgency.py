@@ -1,12 +1,13 @@
 """What running a job in this round is worth beyond its own held time. It trades that against duration."""
 
 import numpy as np
+from numpy.typing import NDArray
 
 from vantra.experiment.lag import FloatArray
-from vantra.planning.rounds.arrays import IntArray, gather_rows
+from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import CROWDED_MEMBER_COUNT, FleetArrays
-from vantra.planning.rounds.jobs import Jobs, sum_lock_lengths
+from vantra.planning.rounds.jobs import Jobs, compute_lock_loads, sum_lock_lengths
 
 # A fraction of the job's held time, plus a term for the busiest locks.
 URGENCY = 0.06
@@ -20,6 +21,11 @@ PROGRESS_URGENCY = 3.0
 # coupling, which only a train puts on the map, counts as much as the uncoupled pairs that come with it.
 FIRST_LOOK_PROGRESS = 0.25
 TRAIN_PROGRESS = 20.0
+# A job comes first once its receiver has waited for this many turns longer than another on its lock. A turn
+# is the time in which every loop can hold once, so one missed turn is ordinary packing.
+MAX_WAITING_TURNS = 2
+# Jobs that need less of a round on their lock all fit, beside their settling times and references.
+MIN_CONTENDED_FRACTION = 0.5
 
 
 def _estimate_progress(requests: Requests, request_jobs: IntArray, jobs: Jobs) -> FloatArray:
@@ -28,6 +34,21 @@ def _estimate_progress(requests: Requests, request_jobs: IntArray, jobs: Jobs) -
     weights[requests.cell_counts > 0] = TRAIN_PROGRESS
     weights *= np.minimum(jobs.lengths[request_jobs] / requests.cells, 1.0)
     return np.asarray(np.bincount(request_jobs, weights, len(jobs.senders)), float)
+
+
+def _mark_starved_jobs(
+    fleet: FleetArrays, demand: RoundDemand, requests: Requests, request_jobs: IntArray, jobs: Jobs
+) -> NDArray[np.bool_]:
+    """Mark the jobs with a receiver whose last hold was long before that of a competing job's receiver."""
+    rest_ends, infinities = demand.available_at[requests.receivers], np.full(len(jobs.senders), np.inf)
+    earliest_ends = reduce_groups(np.minimum, request_jobs, rest_ends, infinities)
+    latest_ends = reduce_groups(np.maximum, request_jobs, rest_ends, -infinities)
+    lock_jobs, locks = gather_rows(fleet.locks, jobs.senders)
+    lock_ends = reduce_groups(np.maximum, locks, latest_ends[lock_jobs], np.zeros(len(fleet.lock_indexes)))
+    latest_ends = reduce_groups(np.maximum, lock_jobs, lock_ends[locks], latest_ends)
+    turn_seconds = demand.round_cells * fleet.cell_seconds + fleet.settings.min_rest_seconds
+    turn_seconds *= len(fleet.loop_ids) / max(fleet.held_limit, 1)
+    return np.asarray(latest_ends - earliest_ends > MAX_WAITING_TURNS * turn_seconds)
 
 
 def compute_urgencies(
@@ -54,8 +75,13 @@ def compute_urgencies(
         progress = _estimate_progress(requests, request_jobs, jobs) * is_late
         urgencies += PROGRESS_URGENCY * lateness * progress * urgencies[is_late].sum() / progress.sum()
     urgencies += costs * (crowding - 1).clip(min=0)
-    if requests.is_carried.any():  # No other job is worth more of a lock's time.
+    is_carried = np.bincount(request_jobs, requests.is_carried, job_count) > 0
+    is_contended = (
+        compute_lock_loads(fleet, jobs.senders, jobs.lengths) > MIN_CONTENDED_FRACTION * demand.round_cells
+    )
+    is_starved = is_contended & _mark_starved_jobs(fleet, demand, requests, request_jobs, jobs)
+    for is_preferred in (is_starved, is_carried):
+        # No other job is then worth more of a lock's time.
         max_rate = ((costs + urgencies) / jobs.lengths.clip(min=1)).max()
-        is_carried = (np.bincount(request_jobs, requests.is_carried, job_count) > 0) & (costs > 0)
-        urgencies += max_rate * jobs.lengths * is_carried
+        urgencies += max_rate * jobs.lengths * (is_preferred & (costs > 0))
     return np.asarray(urgencies)
