@@ -66,10 +66,11 @@ def test_constant_second_channel_leaves_no_pair_undecided():
 
 @mark_open_bug("N4")
 def test_late_discovery_of_a_long_delay_reopens_no_pair_of_another_receiver():
-    sweep = IdealSweep(build_scenario("abcde", [build_coupling("ba", 12, delay_seconds=120)]), 0)
-    open_counts = []
-    while plan := sweep.plan_round():
-        demands = [summarize_demand(sweep.topology, sweep.states[x]) for x in "bcde"]
-        open_counts.append(sum(demand.open_count for demand in demands))
-        sweep.analyze_holds(sweep.execute_round(plan))
-    assert open_counts == sorted(open_counts, reverse=True)
+    for seed in range(6):
+        sweep = IdealSweep(build_scenario("abcde", [build_coupling("ba", 12, delay_seconds=180)]), seed)
+        open_counts = []
+        while plan := sweep.plan_round():
+            demands = [summarize_demand(sweep.topology, sweep.states[x]) for x in "bcde"]
+            open_counts.append(sum(demand.open_count for demand in demands))
+            sweep.analyze_holds(sweep.execute_round(plan))
+        assert open_counts == sorted(open_counts, reverse=True)
