@@ -11,7 +11,7 @@ demo: $(VENV)/.runtime-installed
 
 test: lint
 	scripts/install-test-programs '$(TOOLS)'
-	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 8 $(PYTEST_OPTIONS)
+	OPENBLAS_NUM_THREADS=1 $(BIN)/pytest --numprocesses auto --maxprocesses 16 --dist worksteal $(PYTEST_OPTIONS)
 
 lint: $(VENV)/.test-installed
 	$(BIN)/ruff check .
