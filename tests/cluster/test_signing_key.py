@@ -9,6 +9,9 @@ from vantra.api.client import ApiClient
 from vantra.api.credentials import Role, generate_signing_key, issue_credential
 from vantra.api.errors import ApiError
 from vantra.cluster.config import load_node_config
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.key_rotation import NodeKey
+from vantra.store.memory import MemoryStore
 
 
 async def wait_for_outcome(config, signing_key, expected):
@@ -73,3 +76,18 @@ async def test_key_that_the_store_never_saw_does_not_return(tmp_path, event):
         assert "is not the cluster's signing key" in cluster.read_log(2)
         cluster.start_nodes(2, options=["--new-signing-key"])
         await cluster.wait_for_message(2, "replaces the cluster's once a majority")
+
+
+@pytest.mark.xfail(strict=True, reason="restore_forgets_retired_key")
+async def test_rolled_back_node_does_not_bring_its_key_to_a_restored_store(tmp_path):
+    async with create_node_cluster(tmp_path, node_count=1) as cluster:
+        (config,), restored_store = cluster.configs, MemoryStore()
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+        await NodeKey(config, False).register_key(MemoryStore())
+        rolled_back_key = NodeKey(config, False)
+        (config.directory / "signing.key").write_text(generate_signing_key())
+        await NodeKey(config, False).register_key(restored_store)
+        with pytest.raises(ClusterError, match="is not the cluster's signing key"):
+            await rolled_back_key.check_key(restored_store)
+        (config.directory / "signing.key").write_text(generate_signing_key())
+        await NodeKey(config, False).check_key(restored_store)

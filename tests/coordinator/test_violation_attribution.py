@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.test_amplitudes import read_amplitudes, read_next_sweep_amplitudes, record_violation
@@ -184,3 +185,43 @@ async def test_push_ends_within_one_trial_although_its_worker_gets_alarms_late(c
     report_violation(cluster, monitor)
     await asyncio.sleep(TRIAL_SECONDS)
     assert get_reasons(sender)
+
+
+@pytest.mark.xfail(strict=True, reason="repeated_report_undoes_reset")
+@pytest.mark.parametrize("ending", ["reset", "new_push_values"])
+@run_on_cluster
+async def test_repeated_report_does_not_undo_the_end_of_a_reduction(cluster, ending):
+    await cluster.start_fleet(fleet := build_fleet(MONITOR))
+    node, sender = cluster.nodes[2], await cluster.connect_agent(1, "a")
+    monitor = await cluster.connect_agent(0, "monitor")
+    (experiment,) = await cluster.save_round("a", delay=5, duration=80)
+    await sender.acquire_lease(experiment)
+    await cluster.sleep_until(experiment.start + 1)
+    report_violation(cluster, monitor)
+    await sender.release_lease(experiment, None, void_reason=VoidReason.GUARDRAIL)
+    await asyncio.sleep(100)
+    await cluster.store.commit([], [Delete(get_header_key(1))])
+    await asyncio.sleep(100)
+    assert await read_amplitudes(node) == {"a": 0.5}
+    if ending == "reset":
+        await node.amplitudes.reset_amplitude("a", "operator", "")
+    else:
+        parameters = {name: replace(x, high=0.9 * x.high) for name, x in fleet.loops[0].parameters.items()}
+        loops = (replace(fleet.loops[0], parameters=parameters), *fleet.loops[1:])
+        await node.fleets.apply_fleet(replace(fleet, loops=loops))
+    monitor = await cluster.connect_agent(2, "monitor")
+    age_seconds = cluster.get_clock().get_time() - experiment.start - 1
+    monitor.send_message(GuardrailViolation("temperature", 51, 0, age_seconds))
+    await asyncio.sleep(1)
+    assert await read_amplitudes(node) == {}
+
+
+@run_on_cluster
+async def test_new_violation_after_a_reset_reduces_the_same_push_again(cluster):
+    monitor, _, _ = await start_pushes(cluster)
+    for _ in range(2):  # The push is quarantined, so it may still be in force.
+        report_violation(cluster, monitor)
+        await asyncio.sleep(300)
+        assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+        await cluster.nodes[2].amplitudes.reset_amplitude("a", "operator", "")
+        await asyncio.sleep(1)

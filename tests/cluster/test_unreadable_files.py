@@ -1,0 +1,39 @@
+"""A node with an unreadable file in its data directory copies the others' data (O2)."""
+
+import pytest
+
+from tests.cluster.harness import create_node_cluster
+
+ALL = (0, 1, 2)
+
+
+@pytest.mark.xfail(strict=True, reason="unreadable_database_keeps_node_down")
+@pytest.mark.parametrize(
+    ("pattern", "killed_indices"), [("snap/db", (2,)), ("snap/db", ALL), ("wal/*.wal", (2,))]
+)
+async def test_node_with_unreadable_etcd_file_recovers(tmp_path, pattern, killed_indices):
+    async with create_node_cluster(tmp_path) as cluster:
+        cluster.start_nodes(*ALL)
+        await cluster.wait_for_voters(*ALL)
+        await cluster.write_keys()
+        await cluster.kill_nodes(*killed_indices)
+        (path,) = (cluster.get_current_copy(2) / "member").glob(pattern)
+        path.unlink()
+        path.mkdir()  # Unlike a mode of 000, this also fails the reads of root.
+        cluster.start_nodes(*killed_indices)
+        await cluster.wait_for_voters(*ALL)
+        await cluster.check_acknowledged_keys(*ALL)
+        assert len(list(cluster.configs[2].data_directory.glob("retained-*"))) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="zeroed_token_file_ends_node")
+async def test_node_with_zeroed_bootstrap_token_recovers(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        cluster.start_nodes(*ALL)
+        await cluster.wait_for_voters(*ALL)
+        await cluster.write_keys()
+        await cluster.kill_nodes(2)
+        (cluster.configs[2].data_directory / "bootstrap-token").write_bytes(bytes(32))
+        cluster.start_nodes(2)
+        await cluster.wait_for_voters(*ALL)
+        await cluster.check_acknowledged_keys(*ALL)
