@@ -7,7 +7,6 @@ from tests.cluster.harness import create_node_cluster
 ALL = (0, 1, 2)
 
 
-@pytest.mark.xfail(strict=True, reason="unreadable_database_keeps_node_down")
 @pytest.mark.parametrize(
     ("pattern", "killed_indices"), [("snap/db", (2,)), ("snap/db", ALL), ("wal/*.wal", (2,))]
 )
@@ -26,7 +25,6 @@ async def test_node_with_unreadable_etcd_file_recovers(tmp_path, pattern, killed
         assert len(list(cluster.configs[2].data_directory.glob("retained-*"))) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="zeroed_token_file_ends_node")
 async def test_node_with_zeroed_bootstrap_token_recovers(tmp_path):
     async with create_node_cluster(tmp_path) as cluster:
         cluster.start_nodes(*ALL)

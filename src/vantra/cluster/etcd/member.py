@@ -1,12 +1,14 @@
 """Supervise a node's etcd member, so that an old or empty disk never decides an election."""
 
 import asyncio
+import errno
 import logging
 import random
 import secrets
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 from contextlib import suppress
 from pathlib import Path
+from typing import TypeVar
 from urllib.parse import urlsplit
 
 import msgspec
@@ -50,6 +52,10 @@ ELECTION_TIMEOUT_SECONDS = 5.0
 MAX_FAILURE_COUNT = 3
 STABLE_UPTIME_SECONDS = 60.0
 DAMAGED_RETRY_SECONDS = 10.0
+# These errors of a read concern the file, and not the process, so the disk counts as damaged at once.
+_DAMAGE_ERRNOS = frozenset({errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EACCES, errno.EISDIR})
+
+_Result = TypeVar("_Result")
 
 logger = logging.getLogger(__name__)
 
@@ -322,7 +328,7 @@ class MemberSupervisor:
     async def _read_log_state(self) -> LogState | None:
         is_damaged, log_state = self._failure_count >= MAX_FAILURE_COUNT, None
         if not is_damaged:
-            log_state = await asyncio.to_thread(read_log_state, self._disk.get_current_copy())
+            log_state = await self._read_current_copy(read_log_state)
         self._report.is_damaged = is_damaged
         self._report.position = log_state.position if log_state else None
         self._report.member_id = log_state.member_id if log_state else 0
@@ -331,11 +337,21 @@ class MemberSupervisor:
         return log_state
 
     async def _read_history(self) -> History:
-        copy = self._disk.get_current_copy()
         self._report.history = (
-            await asyncio.to_thread(read_history, copy) if self._report.position else History()
+            await self._read_current_copy(read_history) if self._report.position else History()
         )
         return self._report.history
+
+    async def _read_current_copy(self, read: Callable[[Path], _Result]) -> _Result:
+        """An `OSError` ends this start of the member. The next one reports the damage."""
+        copy = self._disk.get_current_copy()
+        try:
+            return await asyncio.to_thread(read, copy)
+        except OSError as error:
+            if error.errno in _DAMAGE_ERRNOS:
+                logger.error("%s is unreadable, and counts as damaged: %s", copy, error)
+                self._failure_count = MAX_FAILURE_COUNT
+            raise
 
     async def _fetch_history(self, member: MemberClient) -> History:
         """Return the history of the quorum that `member` belongs to."""

@@ -69,23 +69,31 @@ class MemberDisk:
         write_atomically(self._pointer_path, copy.name.encode())
 
     def discard_other_copies(self, history: History) -> None:
-        """Delete the other copies of the cluster's `history`, and rename those of any other history."""
+        """Delete the other copies of the cluster's `history`, and rename those of another or unknown one."""
         for path in self._list_copies().values():
             if path == self.get_current_copy():
                 continue
-            other = read_history(path)
-            if other.conflicts_with(history) or other.epoch_id > history.epoch_id:
-                target = path.rename(self._directory / f"retained-{secrets.token_hex(4)}")
-                logger.warning(
-                    "%s has data of another history of the cluster, as from before a restore; "
-                    "it is not in use, so delete it unless you need that data",
-                    target,
-                )
+            try:
+                other = read_history(path)
+            except OSError as error:
+                description = f"unreadable data ({error.strerror})"
             else:
-                shutil.rmtree(path)
+                if not other.conflicts_with(history) and other.epoch_id <= history.epoch_id:
+                    shutil.rmtree(path)
+                    continue
+                description = "data of another history of the cluster, as from before a restore"
+            target = path.rename(self._directory / f"retained-{secrets.token_hex(4)}")
+            logger.warning(
+                "%s has %s; it is not in use, so delete it unless you need that data", target, description
+            )
 
     def read_bootstrap_token(self) -> str | None:
-        return self._token_path.read_text(errors="replace") if self._token_path.exists() else None
+        """Return None if the file is missing or damaged. The token becomes an argument of etcd."""
+        try:
+            token = self._token_path.read_text(errors="replace")
+        except OSError:
+            return None
+        return token if token.isprintable() else None
 
     def save_bootstrap_token(self, token: str) -> None:
         write_atomically(self._token_path, token.encode())
