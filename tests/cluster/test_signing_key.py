@@ -78,7 +78,6 @@ async def test_key_that_the_store_never_saw_does_not_return(tmp_path, event):
         await cluster.wait_for_message(2, "replaces the cluster's once a majority")
 
 
-@pytest.mark.xfail(strict=True, reason="restore_forgets_retired_key")
 async def test_rolled_back_node_does_not_bring_its_key_to_a_restored_store(tmp_path):
     async with create_node_cluster(tmp_path, node_count=1) as cluster:
         (config,), restored_store = cluster.configs, MemoryStore()

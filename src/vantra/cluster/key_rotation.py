@@ -3,6 +3,7 @@
 The cluster's key is the one that a majority of the nodes has. Another key may be an operator's replacement,
 or a replaced one that the store never saw. The second kind arrives with a whole node directory, so only a
 node that has run with the cluster's key, and still has that certificate, may bring a new key.
+The key that it last ran with is not new, even to a store that a restore has left without its retirement.
 """
 
 import asyncio
@@ -43,12 +44,13 @@ class NodeKey:
         """`is_new_key` is the operator's assertion that the key is a replacement."""
         self._config = config
         self._digest = compute_key_digest(config)
-        self._certificate_digest = hashlib.sha256((config.directory / CERTIFICATE_FILE).read_bytes()).digest()
+        certificate_digest = hashlib.sha256((config.directory / CERTIFICATE_FILE).read_bytes()).digest()
+        self._record = certificate_digest + self._digest.encode()
         self._record_path = config.data_directory / "certificate-digest"
-        self._is_recorded = (
-            self._record_path.exists() and self._record_path.read_bytes() == self._certificate_digest
-        )
-        self.can_replace_key = is_new_key or self._is_recorded
+        saved_record = self._record_path.read_bytes() if self._record_path.exists() else b""
+        self._is_recorded = saved_record == self._record
+        has_only_new_key = saved_record.startswith(certificate_digest) and not self._is_recorded
+        self.can_replace_key = is_new_key or has_only_new_key
 
     async def check_key(self, store: Store) -> None:
         if defect := await signing_keys.find_key_defect(store, self._digest, self.can_replace_key):
@@ -60,7 +62,7 @@ class NodeKey:
             with suppress(StoreError, OSError):
                 if await self._vote_for_key(store):
                     if not self._is_recorded:
-                        write_atomically(self._record_path, self._certificate_digest)
+                        write_atomically(self._record_path, self._record)
                     logger.info("the cluster uses this node's signing key")
                     return
             await asyncio.sleep(REGISTRATION_INTERVAL_SECONDS)
