@@ -9,6 +9,7 @@ from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.test_amplitudes import read_amplitudes, read_next_sweep_amplitudes, record_violation
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons, start_pushes
 from tests.coordinator.test_leases import is_denied, start_push
+from tests.coordinator.test_push_limit import activate_fleet
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
@@ -187,7 +188,6 @@ async def test_push_ends_within_one_trial_although_its_worker_gets_alarms_late(c
     assert get_reasons(sender)
 
 
-@pytest.mark.xfail(strict=True, reason="repeated_report_undoes_reset")
 @pytest.mark.parametrize("ending", ["reset", "new_push_values"])
 @run_on_cluster
 async def test_repeated_report_does_not_undo_the_end_of_a_reduction(cluster, ending):
@@ -208,7 +208,7 @@ async def test_repeated_report_does_not_undo_the_end_of_a_reduction(cluster, end
     else:
         parameters = {name: replace(x, high=0.9 * x.high) for name, x in fleet.loops[0].parameters.items()}
         loops = (replace(fleet.loops[0], parameters=parameters), *fleet.loops[1:])
-        await node.fleets.apply_fleet(replace(fleet, loops=loops))
+        await activate_fleet(cluster, replace(fleet, loops=loops))
     monitor = await cluster.connect_agent(2, "monitor")
     age_seconds = cluster.get_clock().get_time() - experiment.start - 1
     monitor.send_message(GuardrailViolation("temperature", 51, 0, age_seconds))

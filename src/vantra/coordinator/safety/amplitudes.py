@@ -26,6 +26,9 @@ from vantra.store.receivers import ReceiverRepository
 from vantra.store.sweeps import SweepRepository
 
 AMPLITUDE_PREFIX = "amplitude/"
+# By sender: the latest violations that reduced it. They outlast the reduction, as agents repeat reports.
+_ONSET_PREFIX = "violation-onset/"
+_MAX_ONSET_COUNT = 64  # Bounds the record. Repeating an evicted violation only lowers the amplitude.
 REDUCTION_FACTOR = 0.5
 # The evidence can be wrong, so after n restorations the next one waits `RESTORE_BACKOFF**n - 1` weeks.
 RESTORE_BACKOFF = 4
@@ -37,6 +40,21 @@ class Violation(msgspec.Struct, frozen=True):
     reporter: str | None = None  # The loop with the guardrail, if known.
     has_outside_cause: bool = False  # Its limit was also violated when no push could act on it.
     other_suspects: tuple[str, ...] = ()  # The senders whose pushes could also act on it then.
+
+
+class ViolationOnset(msgspec.Struct, frozen=True):
+    """Identifies a violation across reports, whose times differ by their network delays."""
+
+    reporter: str
+    time: float
+    tolerance_seconds: float
+
+    def matches(self, other: "ViolationOnset") -> bool:
+        return self.reporter == other.reporter and abs(self.time - other.time) <= self.tolerance_seconds
+
+
+class _OnsetLog(msgspec.Struct, frozen=True):
+    onsets: tuple[ViolationOnset, ...] = ()
 
 
 class ReducedAmplitude(msgspec.Struct, frozen=True):
@@ -65,6 +83,7 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
 
 
 _CODEC = Codec(ReducedAmplitude)
+_ONSET_CODEC = Codec(_OnsetLog)
 
 
 def _build_fallback_record(loop_id: str) -> ReducedAmplitude:
@@ -77,6 +96,13 @@ def _decode_entry(entry: Entry) -> ReducedAmplitude:
         return _CODEC.decode(entry.value)
     except StoredFormatError:
         return _build_fallback_record(entry.key.removeprefix(AMPLITUDE_PREFIX))
+
+
+def _decode_onsets(entry: Entry | None) -> tuple[ViolationOnset, ...]:
+    try:
+        return _ONSET_CODEC.decode(entry.value).onsets if entry else ()
+    except StoredFormatError:
+        return ()
 
 
 def compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float], ...]:
@@ -138,6 +164,7 @@ class Amplitudes(Observable[[str]]):
         amplitude: float,
         reporter: str | None = None,
         other_suspects: tuple[str, ...] = (),
+        onset: ViolationOnset | None = None,
     ) -> int:
         """Reduce the amplitude after a violation at `amplitude`, once. Return the record's revision."""
 
@@ -153,7 +180,7 @@ class Amplitudes(Observable[[str]]):
                 record, sender, [*others, Violation(amplitude, reporter, other_suspects=other_suspects)]
             )
 
-        return await self._update_record(sender.id, add_violation)
+        return await self._update_record(sender.id, add_violation, onset)
 
     async def record_outside_cause(self, sender_id: str, reporter: str) -> None:
         def mark_violations(record: ReducedAmplitude | None) -> ReducedAmplitude | None:
@@ -250,16 +277,28 @@ class Amplitudes(Observable[[str]]):
         return state.verdicts if state else ()
 
     async def _update_record(
-        self, sender_id: str, update: Callable[[ReducedAmplitude | None], ReducedAmplitude | None]
+        self,
+        sender_id: str,
+        update: Callable[[ReducedAmplitude | None], ReducedAmplitude | None],
+        onset: ViolationOnset | None = None,
     ) -> int:
-        key = AMPLITUDE_PREFIX + sender_id
+        """Return the record's revision. `update` is applied at most once for each `onset`."""
+        key, onset_key = AMPLITUDE_PREFIX + sender_id, _ONSET_PREFIX + sender_id
         while True:
-            entry = await self._store.get(key)
+            entry, onset_entry = await self._store.get_many([key, onset_key])
             old_record, old_revision = (_decode_entry(entry), entry.revision) if entry else (None, 0)
+            compares, puts = [Compare(key, old_revision)], []
+            if onset:
+                onsets = _decode_onsets(onset_entry)
+                if any(map(onset.matches, onsets)):
+                    return old_revision
+                compares.append(Compare(onset_key, onset_entry.revision if onset_entry else 0))
+                onset_log = _OnsetLog((*onsets, onset)[-_MAX_ONSET_COUNT:])
+                puts.append(Put(onset_key, _ONSET_CODEC.encode(onset_log)))
             record = update(old_record)
-            if record is None or record == old_record:
+            if record and record != old_record:
+                puts.append(Put(key, _CODEC.encode(record)))
+            if not puts:
                 return old_revision
-            if revision := await self._store.commit(
-                [Compare(key, old_revision)], [Put(key, _CODEC.encode(record))]
-            ):
-                return revision
+            if revision := await self._store.commit(compares, puts):
+                return old_revision if record == old_record else revision

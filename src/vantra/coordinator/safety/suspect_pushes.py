@@ -9,7 +9,7 @@ import msgspec
 
 from vantra.coordinator.fleet_registry import FleetRegistry
 from vantra.coordinator.replication.peers import PeerMethod, Peers
-from vantra.coordinator.safety.amplitudes import Amplitudes, compute_push_values
+from vantra.coordinator.safety.amplitudes import Amplitudes, ViolationOnset, compute_push_values
 from vantra.coordinator.safety.stop_storage import StopStorage
 from vantra.coordinator.tasks import RequestTasks
 from vantra.protocol.records import Lease, LeaseState, VoidReason
@@ -144,7 +144,12 @@ class SuspectPushes:
         while True:
             with suppress(StoreError):
                 causes = await self.read_possible_causes(report) if causes is None else causes
-                loops = (await self._fleets.load_current()).topology.loops
+                topology = (await self._fleets.load_current()).topology
+                loops, onset = topology.loops, None
+                if reporter := loops.get(report.reporter):  # Two violations start at least two trials apart.
+                    onset = ViolationOnset(
+                        reporter.id, report.since, reporter.get_trial_seconds(topology.settings)
+                    )
                 for cause in causes:
                     sender, others = (
                         loops.get(cause.sender),
@@ -153,7 +158,7 @@ class SuspectPushes:
                     # New push values end a reduction.
                     if sender and compute_push_values(sender, cause.amplitude) == cause.push_values:
                         await self._amplitudes.record_violation(
-                            sender, cause.amplitude, report.reporter, others
+                            sender, cause.amplitude, report.reporter, others, onset
                         )
                 return causes
             await asyncio.sleep(self._retry_seconds)
