@@ -156,6 +156,14 @@ async def test_node_that_does_not_know_the_fleet_confirms_no_loop(server, run_co
         assert "have not confirmed (4)" in output
 
 
+async def test_stop_names_the_loops_that_a_quarantine_leaves_unconfirmed(server, store, run_command):
+    await start_new_epoch(store, time.time() + 3600)
+    assert "isolated" in await run_command("quarantine", "list")
+    output = await run_command("stop", "--wait", "0.1", expected_code=4)
+    assert "Quarantined, so unconfirmed even if their agents have answered (4)" in output
+    assert "vantra quarantine list" in output
+
+
 async def test_quarantine_is_listed_alerted_and_released(server, store, run_command):
     await start_new_epoch(store, time.time() + 3600)  # A restore quarantines every sender.
     quarantines = json.loads(await run_command("quarantine", "list", "--json"))

@@ -144,6 +144,11 @@ def _print_stop_result(status: dict[str, Any]) -> None:
                 print(f"{label}: {', '.join(status[field])}")
     if loops := status["unconfirmed_loops"]:
         print(f"Loops that have not confirmed ({len(loops)}): {format_sample(loops)}")
+        if loops := status.get("quarantined_loops"):
+            print(
+                f"Quarantined, so unconfirmed even if their agents have answered ({len(loops)}): "
+                f"{format_sample(loops)}. Another process may be pushing; see `vantra quarantine list`."
+            )
     elif status["is_fleet_known"] and status["is_partial"]:
         print("The known processes of every affected loop have confirmed. Only a quorum can rule out others.")
     elif status["is_fleet_known"]:
