@@ -45,7 +45,13 @@ async def test_invalid_peer_request_names_its_method(http, method, status):
         assert method in (await response.json())["message"]
 
 
-async def test_node_with_an_empty_disk_is_ready_only_with_its_evidence(empty_server, store, tmp_path):
+@pytest.mark.parametrize(
+    "workerless_count",
+    [0, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="etcd_only_node_ready_before_repair"))],
+)
+async def test_node_with_an_empty_disk_is_ready_only_with_its_evidence(
+    empty_server, store, tmp_path, workerless_count
+):
     await empty_server.operator.put("/v1/fleet", FLEET)
     topology, receivers = empty_server.coordinator.fleets.topology, empty_server.coordinator.receivers
     for name in topology.loops:
@@ -57,7 +63,12 @@ async def test_node_with_an_empty_disk_is_ready_only_with_its_evidence(empty_ser
         with suppress(ApiError):
             return await server.operator.get("/readyz")
 
-    options = {"node_name": "node-1", "peer_names": ("node-0",), "peer_urls": (empty_server.url,)}
+    peer_names = ("node-0", *(f"node-{index + 2}" for index in range(workerless_count)))
+    options = {
+        "node_name": "node-1",
+        "peer_names": peer_names,
+        "peer_urls": (empty_server.url,) * len(peer_names),
+    }
     async with serve_api(tmp_path / "node-1", store, wait_for_ready=False, **options) as server:
         await wait_until(is_ready)
         assert len(ItemStore(tmp_path / "node-1" / ITEM_STORE_FILE).list_records()) == len(topology.loops)

@@ -65,3 +65,17 @@ async def test_reduction_survives_a_release_with_more_default_probes(cluster, mo
     probes = (*sender.list_probes(), {"setpoint": "neutral"})
     monkeypatch.setattr(model, "list_default_probes", lambda _: probes)
     assert await read_amplitudes(node) == {"a": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="own_violation_halves_predecessor")
+@run_on_cluster
+async def test_own_push_of_the_reporter_explains_a_violation(cluster):
+    await cluster.start_fleet()
+    node = cluster.nodes[0]
+    for sender, other in ("ab", "ba"):
+        await node.amplitudes.record_violation(node.fleets.topology.loops[sender], 1.0, "a", (other,))
+    await node.amplitudes.restore_amplitudes(node.fleets.topology, [], only_explained=True)
+    assert await read_amplitudes(node) == {"a": 0.5, "b": 0.5}
+    await record_violation(node, 1.0, "a", effect=0.0)
+    await node.amplitudes.restore_amplitudes(node.fleets.topology, [], only_explained=True)
+    assert await read_amplitudes(node) == {"a": 0.5}
