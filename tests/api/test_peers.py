@@ -45,10 +45,7 @@ async def test_invalid_peer_request_names_its_method(http, method, status):
         assert method in (await response.json())["message"]
 
 
-@pytest.mark.parametrize(
-    "workerless_count",
-    [0, pytest.param(3, marks=pytest.mark.xfail(strict=True, reason="etcd_only_node_ready_before_repair"))],
-)
+@pytest.mark.parametrize("workerless_count", [0, 3])
 async def test_node_with_an_empty_disk_is_ready_only_with_its_evidence(
     empty_server, store, tmp_path, workerless_count
 ):

@@ -112,7 +112,7 @@ class Coordinator:
         item_store = item_store or ItemStore()
         self._replicas = Replicas(peers, item_store, run_blocking, self.statistics, timing)
         self.reconciler = Reconciler(
-            store, self.fleets, peers, self._replicas, item_store, run_blocking, timing
+            store, self.fleets, peers, self._members, self._replicas, item_store, run_blocking, timing
         )
         self.receivers = ReceiverRepository(store, self._replicas)
         self.policy_updates = PolicyUpdates(peers, self.receivers, self.fleets, run_blocking)

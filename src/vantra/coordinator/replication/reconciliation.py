@@ -5,6 +5,7 @@ from bisect import bisect_right
 from contextlib import suppress
 
 from vantra.coordinator.fleet_registry import FleetRegistry
+from vantra.coordinator.replication.members import Members
 from vantra.coordinator.replication.peers import Peers
 from vantra.coordinator.replication.replicas import REPLICA_COUNT, Replicas
 from vantra.coordinator.tasks import RunBlocking
@@ -34,6 +35,7 @@ class Reconciler:
         store: Store,
         fleets: FleetRegistry,
         peers: Peers,
+        members: Members,
         replicas: Replicas,
         items: ItemStore,
         run_blocking: RunBlocking,
@@ -42,6 +44,7 @@ class Reconciler:
         self._store = store
         self._fleets = fleets
         self._peers = peers
+        self._members = members
         self._replicas = replicas
         self._items = items
         self._run_blocking = run_blocking
@@ -59,12 +62,16 @@ class Reconciler:
                 await self.reconcile_bundles()
 
     async def restore_bundles(self) -> None:
-        """Fetch this node's own bundles, then set `is_restored`. A failing disk only delays that."""
+        """Fetch this node's share among the live nodes, then set `is_restored`.
+
+        A node that is down or has no workers keeps no copies. A failing disk only delays `is_restored`.
+        """
+        await self._members.wait_until_loaded()
         for _ in range(MAX_START_ATTEMPTS):
             roots = await self._wait_for_roots()
             with suppress(StoreError):
                 records = await self._run_blocking(self._items.list_records)
-                if await self._fetch_missing_bundles(records, roots, set(self._peers.node_names)):
+                if await self._fetch_missing_bundles(records, roots, self._peers.live_names):
                     break
             await asyncio.sleep(self._timing.heartbeat_seconds)
         self.is_restored.set()
