@@ -67,7 +67,6 @@ async def test_reduction_survives_a_release_with_more_default_probes(cluster, mo
     assert await read_amplitudes(node) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="own_violation_halves_predecessor")
 @run_on_cluster
 async def test_own_push_of_the_reporter_explains_a_violation(cluster):
     await cluster.start_fleet()

@@ -259,12 +259,14 @@ class Amplitudes(Observable[[str]]):
         )
 
     async def _is_explained(self, record: ReducedAmplitude, violation: Violation) -> bool:
-        """Return whether the sender does not affect the reporter, and another suspect is known to."""
+        """Return whether the sender does not affect the reporter, and another suspect is it or does."""
         if not (violation.reporter and violation.other_suspects):
             return False
         is_coupled = {x.sender: x.coupled for x in await self._load_verdicts(violation.reporter)}
         if is_coupled.get(record.loop, record.loop != violation.reporter):  # No verdict covers a loop itself.
             return False
+        if violation.reporter in violation.other_suspects:
+            return True
         entries = await self._store.get_many([AMPLITUDE_PREFIX + x for x in violation.other_suspects])
         return any(map(is_coupled.get, violation.other_suspects)) or any(
             x.reporter == violation.reporter and not (x.other_suspects or x.has_outside_cause)
