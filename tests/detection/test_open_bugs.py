@@ -66,3 +66,11 @@ def test_response_that_needs_two_minutes_of_load_is_not_cleared():
 def test_coupling_that_may_end_at_its_time_of_day_is_not_cleared_by_later_looks_alone():
     looks = [*list_absences(12.5, 14, 15, 16), (NOON + 2.25 * DAY_SECONDS, 0.0)]
     assert assess(*looks, earlier_times=[NOON - DAY_SECONDS], earlier_effect=20.0).is_recurrent
+
+
+@pytest.mark.xfail(strict=True, reason="late_spread_cleared")
+def test_spread_that_the_own_trials_of_its_sender_keep_on_is_not_cleared():
+    response = Response("ab", spread=12, knee=0, saturation=1, release=15)
+    verdicts = (ResponseSweep("abc", [response], seed).run_rounds(12).get(("a", "b")) for seed in range(10))
+    cleared = [x for x in verdicts if x and not x.coupled]
+    assert not cleared, len(cleared)
