@@ -18,13 +18,11 @@ def sweep(monkeypatch):
         return ChangingSweep(build_scenario("ab", [], parameters="stuvwxyz"), 0)
 
 
-@pytest.mark.xfail(strict=True, reason="upgrade_claims_untested_probes")
 def test_verdict_covers_only_the_tested_probes(sweep):
     sweep.run_until(lambda: False)
     assert [x.probe_count for state in sweep.states.values() for x in state.verdicts] == [8, 8]
 
 
-@pytest.mark.xfail(strict=True, reason="upgrade_claims_untested_probes")
 def test_unfinished_pair_gets_every_probe_in_the_next_sweep(sweep):
     sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
     state = sweep.states["b"]

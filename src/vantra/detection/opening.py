@@ -198,6 +198,17 @@ def _rebuild_pairs(old: Evidence, changes: _PairChanges, rate: float) -> tuple[l
     return pairs, max(pool - sum(rate - x.false_alarm_budget for x in old.pairs if x.sender in opened), 0.0)
 
 
+def _list_incomplete_senders(topology: Topology, evidence: Evidence) -> set[str]:
+    """Return the senders whose pairs an earlier release has opened with fewer default probes."""
+    probe_counts, pairs = _count_probes(topology), evidence.pairs
+    return {
+        pairs[index].sender
+        for model in evidence.channels
+        for index, count in enumerate(np.bincount(np.frombuffer(model.tests, TEST_DTYPE)["sender"]))
+        if 0 < count < probe_counts[pairs[index].sender]
+    }
+
+
 def rebuild_evidence(
     topology: Topology,
     old_state: ReceiverState,
@@ -222,6 +233,8 @@ def rebuild_evidence(
     usable = (
         select_usable_pairs(old_state, old, carried, started_at) if is_new_sweep and is_compatible else {}
     )
+    for sender in _list_incomplete_senders(topology, old) if usable else ():
+        usable.pop(sender, None)
     restarted = {*(opened - usable.keys()), *(() if is_compatible else state.open_senders)} & indexes.keys()
     changes = _PairChanges(indexes, opened, restarted, usable, is_new_sweep, is_compatible)
     verdicts = {verdict.sender: verdict for verdict in state.verdicts}
