@@ -145,20 +145,27 @@ async def test_reduction_that_the_store_refused_outlasts_its_node(cluster, fault
     assert not any(cluster.storages[index].load_values() for index in cluster.nodes)
 
 
+async def request_last_of_successive_pushes(cluster, other_suspects, senders):
+    """Reduce each sender in `other_suspects`, plan a push for each of `senders`, and return the last reply."""
+    await cluster.start_fleet(build_fleet(MONITOR))
+    node, now = cluster.nodes[0], cluster.get_clock().get_time()
+    for loop_id, others in other_suspects.items():
+        await node.amplitudes.record_violation(node.fleets.topology.loops[loop_id], 1.0, "monitor", others)
+    experiments = tuple(
+        Experiment(f"1-{index}", sender, (Pulse(now + 5 + 20 * index, now + 10 + 20 * index, 0),), 0.5)
+        for index, sender in enumerate(senders)
+    )
+    await RoundRepository(cluster.store).save_round(RoundPlan(1, 1, now, now + 200, (), experiments), 1)
+    await cluster.sleep_until(experiments[-1].start - 25)
+    await cluster.connect_agent(0, "monitor")
+    return await (await cluster.connect_agent(1, senders[-1])).acquire_lease(experiments[-1])
+
+
 @pytest.mark.parametrize(("other_suspects", "reply_type"), [((), LeaseGranted), (("b",), LeaseDenied)])
 @run_on_cluster
 async def test_suspects_of_one_violation_do_not_push_in_close_succession(cluster, other_suspects, reply_type):
-    await cluster.start_fleet(build_fleet(MONITOR))
-    node, now = cluster.nodes[0], cluster.get_clock().get_time()
-    for loop_id, others in (("a", other_suspects), ("b", ())):
-        await node.amplitudes.record_violation(node.fleets.topology.loops[loop_id], 1.0, "monitor", others)
-    experiments = tuple(
-        Experiment(f"1-{index}", sender, (Pulse(now + start, now + start + 5, 0),), 0.5)
-        for index, (sender, start) in enumerate((("a", 5), ("b", 25)))
-    )
-    await RoundRepository(cluster.store).save_round(RoundPlan(1, 1, now, now + 200, (), experiments), 1)
-    await cluster.connect_agent(0, "monitor")
-    assert isinstance(await (await cluster.connect_agent(1, "b")).acquire_lease(experiments[1]), reply_type)
+    reply = await request_last_of_successive_pushes(cluster, {"a": other_suspects, "b": ()}, "ab")
+    assert isinstance(reply, reply_type)
 
 
 @run_on_cluster
@@ -225,3 +232,25 @@ async def test_new_violation_after_a_reset_reduces_the_same_push_again(cluster):
         assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
         await cluster.nodes[2].amplitudes.reset_amplitude("a", "operator", "")
         await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize(
+    ("other_suspects", "senders"),
+    [
+        pytest.param(
+            {"a": ("c",), "b": ()},
+            "ab",
+            marks=pytest.mark.xfail(strict=True, reason="reduced_senders_cancel_each_other"),
+        ),
+        pytest.param(
+            {"a": ("b",), "b": ("a",)},
+            "aba",
+            marks=pytest.mark.xfail(strict=True, reason="reduced_senders_cancel_each_other"),
+        ),
+    ],
+)
+@run_on_cluster
+async def test_reduced_sender_gets_a_lease_unless_its_other_suspect_has_just_pushed(
+    cluster, other_suspects, senders
+):
+    assert isinstance(await request_last_of_successive_pushes(cluster, other_suspects, senders), LeaseGranted)
