@@ -146,7 +146,7 @@ async def test_reduction_that_the_store_refused_outlasts_its_node(cluster, fault
 
 
 async def request_last_of_successive_pushes(cluster, other_suspects, senders):
-    """Reduce each sender in `other_suspects`, plan a push for each of `senders`, and return the last reply."""
+    """Reduce each sender in `other_suspects`, plan a push for each of `senders`, return the last reply."""
     await cluster.start_fleet(build_fleet(MONITOR))
     node, now = cluster.nodes[0], cluster.get_clock().get_time()
     for loop_id, others in other_suspects.items():
@@ -157,7 +157,7 @@ async def request_last_of_successive_pushes(cluster, other_suspects, senders):
     )
     await RoundRepository(cluster.store).save_round(RoundPlan(1, 1, now, now + 200, (), experiments), 1)
     await cluster.sleep_until(experiments[-1].start - 25)
-    await cluster.connect_agent(0, "monitor")
+    (await cluster.connect_agent(0, "monitor")).send_message(GuardrailHeartbeat())
     return await (await cluster.connect_agent(1, senders[-1])).acquire_lease(experiments[-1])
 
 
@@ -235,19 +235,7 @@ async def test_new_violation_after_a_reset_reduces_the_same_push_again(cluster):
 
 
 @pytest.mark.parametrize(
-    ("other_suspects", "senders"),
-    [
-        pytest.param(
-            {"a": ("c",), "b": ()},
-            "ab",
-            marks=pytest.mark.xfail(strict=True, reason="reduced_senders_cancel_each_other"),
-        ),
-        pytest.param(
-            {"a": ("b",), "b": ("a",)},
-            "aba",
-            marks=pytest.mark.xfail(strict=True, reason="reduced_senders_cancel_each_other"),
-        ),
-    ],
+    ("other_suspects", "senders"), [({"a": ("c",), "b": ()}, "ab"), ({"a": ("b",), "b": ("a",)}, "aba")]
 )
 @run_on_cluster
 async def test_reduced_sender_gets_a_lease_unless_its_other_suspect_has_just_pushed(

@@ -65,9 +65,10 @@ class ReducedAmplitude(msgspec.Struct, frozen=True):
     violations: tuple[Violation, ...] = ()
     restore_count: int = 0
 
-    @property
-    def is_ambiguous(self) -> bool:
-        return any(violation.other_suspects for violation in self.violations)
+    def shares_violation(self, other: "ReducedAmplitude") -> bool:
+        """Return whether both senders are suspects of one violation."""
+        pairs = (self, other), (other, self)
+        return any(second.loop in x.other_suspects for first, second in pairs for x in first.violations)
 
     def applies_to(self, loop: Loop | None) -> bool:
         if loop is None or not self.amplitude:

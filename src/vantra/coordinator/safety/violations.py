@@ -43,32 +43,53 @@ def compute_effect_delay(loop: Loop, settings: Settings, extra_trial_count: int)
 
 
 def follows_other_suspect(index: RoundIndex, experiment: Experiment, amplitudes: Amplitudes) -> bool:
-    """Return whether a violation would reduce two reduced senders again, of which one may be innocent.
+    """Return whether a violation would reduce two suspects of an earlier one again; one may be innocent.
 
     Such an experiment gets no lease. So a sender is halved at most once for the violations of another.
     """
     topology, sender = index.topology, index.topology.loops[experiment.sender]
     if (record := amplitudes.get_reduction(sender)) is None:
         return False
+    records = {sender.id: record}
     for other in filter(None, map(topology.loops.get, amplitudes.mirror.values)):
-        other_record = amplitudes.get_reduction(other)
-        if other is sender or not (other_record and (record.is_ambiguous or other_record.is_ambiguous)):
-            continue
-        ends = [
-            x.lease_end + other.compute_ramp_seconds()
-            for x in index.list_own_experiments(other.id)
-            if (x.lease_start, x.id) < (experiment.lease_start, experiment.id)
-            and x.amplitude <= other_record.amplitude
+        if other_record := amplitudes.get_reduction(other):
+            records[other.id] = other_record
+    suspect_ids = [sender.id]  # Those that shared violations connect to the sender.
+    for suspect_id in suspect_ids:
+        suspect_ids += [
+            x for x in records if x not in suspect_ids and records[suspect_id].shares_violation(records[x])
         ]
-        for loop in map(
-            topology.loops.__getitem__, (sender.id, *topology.list_receivers(sender.id)) if ends else ()
-        ):
-            resources = set(list_guarded_resources(loop))
-            is_reached = all(not resources.isdisjoint(x.resources) for x in (sender, other))
-            if is_reached and experiment.lease_start <= max(ends) + compute_effect_delay(
-                loop, topology.settings, REPORT_TRIALS
-            ):
-                return True
+    earlier = (
+        x
+        for suspect_id in suspect_ids
+        for x in index.list_own_experiments(suspect_id)
+        if (x.lease_start, x.id) < (experiment.lease_start, experiment.id)
+        and x.amplitude <= records[suspect_id].amplitude
+    )
+    last_allowed: dict[str, Experiment] = {}  # By sender. An experiment that this rule denies has no effect.
+
+    def is_denied(later: Experiment) -> bool:
+        return any(
+            records[later.sender].shares_violation(records[x.sender])
+            and _can_act_together(topology, x, later)
+            for x in last_allowed.values()
+        )
+
+    for candidate in sorted(earlier, key=lambda x: (x.lease_start, x.id)):
+        if not is_denied(candidate):
+            last_allowed[candidate.sender] = candidate
+    return is_denied(experiment)
+
+
+def _can_act_together(topology: Topology, earlier: Experiment, later: Experiment) -> bool:
+    """Return whether `earlier` can still cause a violation of a guardrail that `later` reaches."""
+    senders = topology.loops[earlier.sender], topology.loops[later.sender]
+    gap_seconds = later.lease_start - earlier.lease_end - senders[0].compute_ramp_seconds()
+    for loop in map(topology.loops.__getitem__, (later.sender, *topology.list_receivers(later.sender))):
+        resources = set(list_guarded_resources(loop))
+        is_reached = all(not resources.isdisjoint(x.resources) for x in senders)
+        if is_reached and gap_seconds <= compute_effect_delay(loop, topology.settings, REPORT_TRIALS):
+            return True
     return False
 
 
