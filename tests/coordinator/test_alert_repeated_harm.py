@@ -21,7 +21,6 @@ def test_harm_of_two_consecutive_sweeps_fires(sizes_by_sweep, expected):
     assert list_firing(apply_verdicts(*verdicts)) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="provisional_verdict_resets_repeated_harm")
 @pytest.mark.parametrize("lists_harm", [True, False])
 def test_provisional_verdict_keeps_the_harm_of_the_last_sweep(lists_harm):
     provisional = create_harm(1.1, 3, sweep_id=3, is_provisional=True)

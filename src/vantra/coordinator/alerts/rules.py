@@ -102,7 +102,8 @@ def _end_alert(alert: Alert, verdict: Verdict | None, now: float) -> Alert | Non
         return replace(alert, resolved_at=now)
     if not alert.is_silent and now < alert.resolved_at + ALERT_LIFETIME_SECONDS:
         return alert
-    return replace(alert, is_silent=True) if alert.cleared_sweep_id else None
+    awaits_final_verdict = alert.harmful_sweep_id and verdict and verdict.coupled and verdict.is_provisional
+    return replace(alert, is_silent=True) if alert.cleared_sweep_id or awaits_final_verdict else None
 
 
 def _iterate_coupling_alerts(
