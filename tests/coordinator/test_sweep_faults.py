@@ -6,12 +6,14 @@ import pytest
 
 from tests.coordinator.scripted_cluster import ScriptedAgent
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_fleet, build_loop
+from vantra.coordinator.safety.amplitudes import ReducedAmplitude
 from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.messages import GuardrailViolation, Hello
 from vantra.protocol.records import VoidReason
 from vantra.protocol.sweeps import ConflictError
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
+from vantra.store.codec import Codec
 
 
 def test_sweep_resumes_after_an_outage_of_all_coordinators_longer_than_its_timeout():
@@ -150,7 +152,11 @@ def test_reduced_amplitude_lasts_until_it_is_reset_or_the_push_values_change():
         narrowed = build_loop("a", parameters={"cap": Parameter(0.6, 1.0, 1.4)})
         await harness.call_service("fleets.apply_fleet", build_fleet([narrowed, loops[1]]))
         assert await run_sweep() == (False, 1.0)
-        assert not await harness.retry_request(lambda node: node.store.get("amplitude/a"))
+        entries = (await harness.retry_request(lambda node: node.store.get_range("amplitude/"))).entries
+        # "b" pushed just before the violation, and its record counts the restoration of its amplitude.
+        assert {x.key: Codec(ReducedAmplitude).decode(x.value).amplitude for x in entries} == {
+            "amplitude/b": 1.0
+        }
 
 
 def test_violation_just_after_a_completed_push_halves_the_amplitude_despite_a_restart():
