@@ -1,5 +1,6 @@
 """Responses that no symmetric lag describes end as coupled, with all of their effects and honest errors."""
 
+import itertools
 import math
 
 import pytest
@@ -68,6 +69,19 @@ def test_spread_that_dominates_the_first_hold_stays_out_of_the_noise_unit(loop_i
         verdict = map_pair(loop_ids, responses, seed)
         for probe_index in (0, 1):
             assert_effect(verdict, probe_index, 15, "variance", max_relative_error=0.4)
+
+
+@pytest.mark.xfail(strict=True, reason="calm_interval_collapses_min_effect")
+@pytest.mark.parametrize(("first_index", "noise_ratio"), [(5, 0.02), (0, 0.1), (30, 0.001)])
+def test_temporary_low_noise_keeps_no_uncoupled_pair_open(first_index, noise_ratio):
+    for seed in SEEDS:
+        sweep, indexes = ResponseSweep("ab", [], seed), itertools.count(-first_index)
+        sweep.plant.own_gain = 0.0
+        sweep.plant.convert_reading = lambda loop_id, value, indexes=indexes: (
+            100 + (value - 100) * noise_ratio if loop_id == "b" and 0 <= next(indexes) < 20 else value
+        )
+        verdict = sweep.run_rounds(10).get(("a", "b"))
+        assert verdict and not verdict.coupled, seed
 
 
 def test_helpful_mean_does_not_hide_a_harmful_spread():

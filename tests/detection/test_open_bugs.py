@@ -74,3 +74,11 @@ def test_spread_that_the_own_trials_of_its_sender_keep_on_is_not_cleared():
     verdicts = (ResponseSweep("abc", [response], seed).run_rounds(12).get(("a", "b")) for seed in range(10))
     cleared = [x for x in verdicts if x and not x.coupled]
     assert not cleared, len(cleared)
+
+
+@pytest.mark.xfail(strict=True, reason="slow_release_below_trials_cleared")
+def test_late_release_that_the_own_trials_of_its_sender_keep_on_is_not_cleared():
+    response = Response("ab", 50, knee=0.3, saturation=0.3, release=20)
+    verdicts = (ResponseSweep("ab", [response], seed).run_rounds(12).get(("a", "b")) for seed in range(4))
+    cleared = [x for x in verdicts if x and not x.coupled]
+    assert not cleared, len(cleared)
