@@ -70,7 +70,10 @@ def test_new_diagnosis_keeps_protecting_a_receiver_that_it_cannot_measure(plant,
         if cause == "unconfirmed":
             plant.get_channel("second")["min_effect_absolute"] = 1e6
             await plant.change_unit("second", "W", 1000.0)
+            plant.effects["second"] = lambda load: 0.0  # The retest would confirm a visible response.
             await plant.run_retest("second")
+            assert (await plant.get_pair("second")).status == "uncoupled"
+            plant.effects["second"] = lambda load: -GAIN * load
         else:
             plant.get_channel("second")["lag_seconds"] = 0.01
             plant.get_channel("second")["max_lag_seconds"] = 0.01

@@ -18,11 +18,13 @@ from vantra.detection.evidence import (
     ChannelModel,
     Evidence,
     Neighbor,
+    ObservedResponse,
     PairEvidence,
     Segment,
     Table,
     decode_evidence,
 )
+from vantra.detection.inference.estimation import list_response_times
 from vantra.detection.inference.screening import MIN_DEFLECTION
 from vantra.detection.ledger import Ledger
 from vantra.detection.signal.own_lag import OwnLag
@@ -92,6 +94,20 @@ def _expect_effects(
             effect.effect,
             2 * VISIBLE_SCORE,
         )
+
+
+def _keep_response_times(topology: Topology, pair: PairEvidence, verdict: Verdict) -> None:
+    """The size of an effect in an old unit is unknown, but its time of day must still be tested."""
+    old_units = topology.find_old_units(verdict.receiver, verdict.decided_at)
+    responses = [
+        ObservedResponse(effect.channel, effect.probe_index, int(time))
+        for effect in verdict.list_effects()
+        if effect.channel in old_units
+        for time in list_response_times(verdict, effect.channel, effect.probe_index)
+    ]
+    for response in responses:
+        if response not in pair.observed_responses:
+            pair.observed_responses = [*pair.observed_responses, response]
 
 
 def _keep_readings(model: ChannelModel, new_indexes: NDArray[np.int_], senders: Mapping[int, float]) -> bool:
@@ -241,6 +257,8 @@ def rebuild_evidence(
     uncleared = {x for x in indexes if x not in verdicts or verdicts[x].coupled}
     models = [_rebuild_model(topology, loop, channel, old, changes, uncleared) for channel in loop.channels]
     pairs, pool = _rebuild_pairs(old, changes, topology.settings.false_alarm_rate)
+    for sender in restarted & verdicts.keys():
+        _keep_response_times(topology, pairs[indexes[sender]], verdicts[sender])
     if is_new_sweep or not is_compatible:
         # A pair without usable evidence still comes first. Unless it is restarted now, it must be later.
         start = started_at if is_new_sweep else old.opened_at

@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Mapping, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from typing import NamedTuple
 
 import numpy as np
@@ -44,6 +44,7 @@ class History(NamedTuple):
     response_times: Mapping[int, Sequence[float]]  # By test, of responses whose readings are gone.
     is_confirmed: BoolArray  # A train of this sweep has confirmed the pair through this channel.
     is_measured: BoolArray  # The pair has an experiment of this sweep.
+    former_tests: Collection[int] = ()  # An earlier verdict has their response, possibly in an old unit.
 
 
 class LookTable(NamedTuple):
@@ -177,7 +178,12 @@ def assess_tests(
     miss_rate = 1 - channel.settings.detection_probability
     return weights, {
         test: assess_looks(
-            rows, history.response_times.get(test, ()), history.previous_effects[test], sizes[test], miss_rate
+            rows,
+            history.response_times.get(test, ()),
+            history.previous_effects[test],
+            sizes[test],
+            miss_rate,
+            test in history.former_tests,
         )
         for test, rows in looks.items()
     }
