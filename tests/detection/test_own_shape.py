@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from tests.detection.linear_plant import STEP_RESPONSES, TRIAL_SECONDS, create_sweep
 from vantra.detection.signal.own_lag import OwnLag
@@ -38,6 +39,14 @@ def test_own_pulses_show_the_step_response(name):
 def test_step_response_of_a_neighbor_is_not_attributed_to_the_channel(name):
     known = OwnLag(Lag(40.0), 0.1, is_verified=True)
     assert learn_from_hold(known, compute_first_order_response, STEP_RESPONSES[name], 0) == known
+
+
+def test_refuted_shape_restores_the_lag_that_it_replaced():
+    known = OwnLag(Lag(45.0), 0.1, is_verified=True)
+    shaped = learn_from_hold(known, lambda x: np.minimum(x / 300, 1), compute_first_order_response, 0)
+    assert shaped.shape
+    shaped = replace(shaped, error=0.1)  # A final shape is not tested again.
+    assert learn_from_hold(shaped, compute_first_order_response, compute_first_order_response, 1) == known
 
 
 def test_alternating_responses_of_neighbors_are_not_an_own_oscillation():

@@ -46,6 +46,8 @@ class OwnLag(msgspec.Struct, array_like=True, frozen=True):
     shape: StepResponse | None = None  # If it is not of first order. `lag` then approximates it.
     is_assumed: bool = False  # It is outdated, and applies because its loop does not push in this sweep.
     assumed_since: float | None = None  # The service time at which a sweep first assumed it.
+    # The verified `lag` and `error` that `shape` has replaced. They apply again if it is refuted.
+    replaced_estimate: tuple[Lag, float] | None = None
 
     @property
     def is_final(self) -> bool:

@@ -286,6 +286,13 @@ def _search_shapes(
     return best, max(first_order.log_likelihood, refit.log_likelihood, best.log_likelihood - gain)
 
 
+def _discard_shape(known: OwnLag) -> OwnLag:
+    """A single hold may have suggested the shape, so the first-order lag of the earlier ones is not lost."""
+    if known.replaced_estimate and not known.is_outdated:
+        return OwnLag(*known.replaced_estimate, is_verified=True)
+    return replace(known, shape=None, is_outdated=True, replaced_estimate=None)
+
+
 def learn_own_shape(
     known: OwnLag,
     times: FloatArray,
@@ -317,9 +324,16 @@ def learn_own_shape(
     )
     if best.log_likelihood < first_order_score + SHAPE_PENALTY:
         is_refuted = previous and previous_score < first_order_score - SHAPE_PENALTY
-        return replace(known, shape=None, is_outdated=True) if is_refuted else known
+        return _discard_shape(known) if is_refuted else known
     is_current = not known.is_outdated and previous_score > best.log_likelihood - SHAPE_PENALTY
     if not best.error < (known.error if is_current else MAX_GAIN_ERROR):
         return known
     shape = _scale_time(best.shape, trial_seconds)
-    return OwnLag(shape.approximate_lag(), best.error, is_verified=True, shape=shape)
+    estimate = (known.lag, known.error) if known.lag and not known.shape else known.replaced_estimate
+    return OwnLag(
+        shape.approximate_lag(),
+        best.error,
+        is_verified=True,
+        shape=shape,
+        replaced_estimate=estimate if known.is_verified and not known.is_outdated else None,
+    )
