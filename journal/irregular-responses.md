@@ -41,3 +41,12 @@ That one was a spread with a late release, which the tuner's own trials keep on 
 Three faults of the sensor model showed on the way. The first reading of a hold was dropped as stuck whenever an idle value repeated, which voided
 trains that start the hold. Looks whose readings all lay near an edge were repeated at the same width until the pair was given up. And a neighbour's
 trials raised a coarse sensor's dither, so that holds which hid an effect counted as evidence; the visible fraction now uses the next lower dither.
+
+## The cost at 400 loops
+
+One run each on `generate_scenario.py --seed 9101`, with every pair decided and no violation:
+
+| commit | held loop-hours | hours | couplings found | false detections |
+| --- | --- | --- | --- | --- |
+| 7e6012e | 2,030 | 23.2 | 581 of 581 | 1 of 22,852 |
+| aaaa884 | 3,563 | 32.8 | 580 of 581 | 1 of 22,852 |
