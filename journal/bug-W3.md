@@ -1,5 +1,7 @@
 # Limits were too often unsafe beside a small or reversed slow part
 
+Status: open for a slow part on a side whose short pulses harm by less than one tolerance. No test shows that case.
+
 - **Found by:** the measurements in [sustained-checks.md](sustained-checks.md).
 - **Symptom:** Over 1.25 tolerances were allowed by 7 of 80 limits for -4 + 12 noise units, and by 14 of 40 for 4 + 3 with a push
   of 570 s. At most 2.5% may be.

@@ -1,5 +1,7 @@
 # A read-back that was scraped too rarely passed the check, and voided every push
 
+Status: open. The check of the wiring names the cause, but such a sender still gets no verdict.
+
 **Found by** an independent test of the connectors on real processes. With a scrape every four trials, 6 of 6 experiments were void.
 
 **Cause.** An edge must be confirmed within half a trial, which such a source cannot do. The check read once, and ignored the sample's date.

@@ -9,3 +9,5 @@ showed +20.
 channel to maximize. It costs nothing.
 
 **Test.** `test_estimate_of_a_suspect_is_its_harm` in `tests/detection/test_irregular_responses.py`.
+
+The test of the web map found it too, as U2.
