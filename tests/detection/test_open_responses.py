@@ -44,3 +44,11 @@ def test_delayed_rise_of_the_timeout_rate_is_found_and_sized():
         if effect and abs(effect.effect - expected) > 5 * effect.effect_error:
             failures.append((seed, effect.effect, effect.effect_error))
     assert not failures
+
+
+@pytest.mark.xfail(strict=True, reason="lasting_spread_cleared")
+def test_spread_that_follows_the_largest_recent_setpoint_is_not_cleared():
+    response = Response("ab", spread=15, knee=0, saturation=1, release=8)
+    verdicts = (ResponseSweep("ab", [response], seed).run_rounds(20).get(("a", "b")) for seed in range(10))
+    bounds = [x.bounds[0].ruled_out_effect for x in verdicts if x and not x.coupled]
+    assert not bounds
