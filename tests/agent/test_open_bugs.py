@@ -1,0 +1,41 @@
+"""Open bugs of the agent, as expected failures. Each has an entry in journal/ and a passing control case."""
+
+import pytest
+
+from tests.agent.equipment import Equipment, create_ramping_loop
+from tests.agent.harness import (
+    HIGH,
+    HOLD_END,
+    NEUTRAL,
+    TUNED,
+    get_time,
+    sleep_until,
+    use_virtual_time,
+)
+from tests.agent.test_restores import run_idle_trials, start_tuned_harness
+
+
+@pytest.mark.parametrize(
+    "has_read_outage",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="pending_restore_overwrites_tuner")),
+    ],
+)
+@use_virtual_time
+async def test_interrupted_restore_does_not_replace_a_newer_write_of_the_tuner(has_read_outage):
+    def is_offline():
+        return get_time() > HOLD_END - 1 and NEUTRAL + 1 < plant.value < HIGH
+
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, create_ramping_loop(), HIGH, is_recorded=False)
+    plant.rejects_write = is_offline
+    plant.fails_read = lambda: has_read_outage and is_offline()
+    harness.service.assign_round()
+    await sleep_until(HOLD_END + 300)
+    async with harness.agent.trial():
+        assert is_offline()
+        plant.rejects_write = plant.fails_read = lambda: False
+        plant.set_value(TUNED)
+    await run_idle_trials(harness.agent, HOLD_END + 700)
+    assert plant.value == TUNED
