@@ -6,6 +6,7 @@ from tests.agent.equipment import Equipment, create_ramping_loop
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
+    LOW,
     NEUTRAL,
     TUNED,
     get_time,
@@ -39,3 +40,22 @@ async def test_interrupted_restore_does_not_replace_a_newer_write_of_the_tuner(h
         plant.set_value(TUNED)
     await run_idle_trials(harness.agent, HOLD_END + 700)
     assert plant.value == TUNED
+
+
+@pytest.mark.parametrize(
+    "value",
+    [
+        HIGH - 1,
+        pytest.param(
+            HIGH + 2, marks=pytest.mark.xfail(strict=True, reason="restore_ignores_steps_beyond_extreme")
+        ),
+    ],
+)
+@use_virtual_time
+async def test_restore_rounds_an_offset_reading_to_the_declared_step(value):
+    plant = Equipment(offset=0.05)
+    options = {"steps": {"setpoint": 1}, "limits": {"setpoint": (LOW - 4, HIGH + 4)}}
+    harness = await start_tuned_harness(plant, value=value, is_recorded=False, **options)
+    harness.service.assign_round()
+    await sleep_until(HOLD_END + 100)
+    assert plant.list_values() == [NEUTRAL, value]
