@@ -1,17 +1,22 @@
 """Open bugs of the agent, as expected failures. Each has an entry in journal/ and a passing control case."""
 
+import asyncio
+
 import pytest
 
-from tests.agent.equipment import Equipment, create_ramping_loop
+from tests.agent.equipment import TRIAL_SECONDS, Equipment, create_ramping_loop
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
     LOW,
     NEUTRAL,
+    PULSE_END,
+    PULSE_START,
     TUNED,
     get_time,
     sleep_until,
     use_virtual_time,
+    wait_until,
 )
 from tests.agent.test_restores import run_idle_trials, start_tuned_harness
 
@@ -59,3 +64,29 @@ async def test_restore_rounds_an_offset_reading_to_the_declared_step(value):
     harness.service.assign_round()
     await sleep_until(HOLD_END + 100)
     assert plant.list_values() == [NEUTRAL, value]
+
+
+@pytest.mark.parametrize(
+    "have_trials_resumed",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="close_abandons_ramp_after_outage")),
+    ],
+)
+@use_virtual_time
+async def test_close_finishes_the_ramp_back_after_an_outage(have_trials_resumed):
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, create_ramping_loop())
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 100)
+    assert plant.value == HIGH
+    plant.rejects_write = lambda: True
+    harness.agent.abort_experiment()
+    if have_trials_resumed:
+        await run_idle_trials(harness.agent, get_time() + TRIAL_SECONDS)
+    else:
+        await asyncio.sleep(TRIAL_SECONDS)
+    plant.rejects_write = lambda: False
+    await wait_until(lambda: plant.value < HIGH)
+    await harness.agent.close()
+    assert plant.value == TUNED
