@@ -8,6 +8,7 @@ from tests.agent.equipment import TRIAL_SECONDS, Equipment, create_ramping_loop
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
+    HOLD_START,
     LOW,
     NEUTRAL,
     PULSE_END,
@@ -15,10 +16,11 @@ from tests.agent.harness import (
     TUNED,
     get_time,
     sleep_until,
+    start_watchdog,
     use_virtual_time,
     wait_until,
 )
-from tests.agent.test_restores import run_idle_trials, start_tuned_harness
+from tests.agent.test_restores import CAP_SECONDS, run_idle_trials, start_tuned_harness
 
 
 @pytest.mark.parametrize(
@@ -90,3 +92,27 @@ async def test_close_finishes_the_ramp_back_after_an_outage(have_trials_resumed)
     await wait_until(lambda: plant.value < HIGH)
     await harness.agent.close()
     assert plant.value == TUNED
+
+
+@pytest.mark.parametrize(
+    "read_seconds",
+    [
+        0,
+        pytest.param(
+            0.3 * TRIAL_SECONDS,
+            marks=pytest.mark.xfail(strict=True, reason="slow_readback_delays_watchdog_restore"),
+        ),
+    ],
+)
+@use_virtual_time
+async def test_watchdog_restores_by_the_cap_with_a_slow_readback(read_seconds):
+    plant = Equipment(read_seconds=read_seconds)
+    harness = await start_tuned_harness(plant, create_ramping_loop(rate=0.02), HIGH)
+    start_watchdog(harness, read_parameters=plant.read_parameters)
+    harness.service.assign_round()
+    await sleep_until(HOLD_START + 300)
+    assert plant.value == NEUTRAL
+    harness.agent.terminate()
+    harness.storage.acquire_lock()  # A paused process keeps its lock.
+    await sleep_until(plant.list_writes()[0].time + CAP_SECONDS)
+    assert plant.value == HIGH
