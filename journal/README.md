@@ -17,3 +17,278 @@ time; [docs/](../docs) has the current ones. An entry that a later one supersede
 | Scale | [40,000 loops](scale.md), [overload](overload.md), [latency while a node fails](failure-latency.md), [tail latency](etcd-latency.md), [bursts of grants](grant-bursts.md), [bursts of observations](observation-bursts.md), [memory](node-memory.md), [a million loops](million-loops.md) |
 | Simulation | [virtual time](virtual-time-simulation.md), [run time](simulation-speed.md), [real processes](live-plant.md) |
 | Fault tests | [fault schedules](fault-schedules.md), [tuner faults](tuner-faults.md), [the history checker](history-checker.md), [runs on unseen seeds](final-fault-runs.md), [the first release's runs](first-release-measurements.md) |
+
+## Bugs
+
+One file for each: who found it, its cause, the fix or the attempts, and its test.
+
+### Open
+
+| name | bug |
+| --- | --- |
+| [calm_interval_collapses_min_effect](bug-calm_interval_collapses_min_effect.md) | An interval of low noise collapses `min_effect`, and uncoupled pairs stay open |
+| [calm_interval_lists_false_spread](bug-calm_interval_lists_false_spread.md) | After an interval of low noise, a verdict lists a spread that no push causes |
+| [close_abandons_ramp_after_outage](bug-close_abandons_ramp_after_outage.md) | `close()` abandons the ramp back from a push after an outage of the actuator |
+| [costly_carried_pairs_finish_last](bug-costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
+| [delayed_timeouts_misreported](bug-delayed_timeouts_misreported.md) | Timeouts that become frequent after a delay are cleared or sized at the timeout value |
+| [K1](bug-K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
+| [K2](bug-K2.md) | Many agents on one paused node need over 5 s for new sessions |
+| [K3](bug-K3.md) | With a slow `fsync`, tuners resumed late after an emergency stop |
+| [K5](bug-K5.md) | A second writer at an edge went unnoticed |
+| [K7](bug-K7.md) | Without `limits`, the agent applies whatever extremes an operator configures |
+| [K10](bug-K10.md) | A second failure while a restarted node is a learner loses the quorum |
+| [K13](bug-K13.md) | When all disks fill at once, etcd members exit and reads fail |
+| [K15](bug-K15.md) | A revoked credential can make emergency stops on a node without a quorum that lost its disk |
+| [lasting_spread_cleared](bug-lasting_spread_cleared.md) | A spread that follows the sender's largest recent setpoint is cleared |
+| [late_spread_cleared](bug-late_spread_cleared.md) | A spread that is released late, and that the tuner's own trials keep on, can be cleared |
+| [local_hold_cap_voids_every_hold](bug-local_hold_cap_voids_every_hold.md) | An agent's own `max_hold_seconds` voided every hold |
+| [mixed_upgrade_stalls_sweep](bug-mixed_upgrade_stalls_sweep.md) | A leader of 7e6012e plans no round for a sender with 8 parameters during an upgrade |
+| [N2](bug-N2.md) | No sweep of 20,000 or more loops was seen to end |
+| [N3](bug-N3.md) | Under constant faults, a pair that needs a time of day loses all of its attempts |
+| [N4](bug-N4.md) | Many cleared pairs can reopen late in a sweep |
+| [N5](bug-N5.md) | Slow, noisy channels and crowded fleets leave pairs open after a week |
+| [N6](bug-N6.md) | Pairs end as `held_fraction` or `unknown_lag` |
+| [N7](bug-N7.md) | Some kinds of sensor leave pairs without a verdict |
+| [N8](bug-N8.md) | A brief outside violation leaves an innocent sender at half amplitude |
+| [ops_rolled_back_upgrade](bug-ops_rolled_back_upgrade.md) | After an upgrade from f012e28 was rolled back half-way, no sweep ran again |
+| [pending_restore_overwrites_tuner](bug-pending_restore_overwrites_tuner.md) | A restore that an outage interrupts overwrites a newer write of the tuner |
+| [ramp_misses_write_before_readback](bug-ramp_misses_write_before_readback.md) | A ramp back overwrites another writer's value if that came just before the step's read-back |
+| [removed_probe_resolves_harm](bug-removed_probe_resolves_harm.md) | A harm counts as resolved after its probe is removed from the fleet file |
+| [restore_ignores_steps_beyond_extreme](bug-restore_ignores_steps_beyond_extreme.md) | A restore ignores `steps` if the tuner's value is beyond `low` or `high` |
+| [scraped_readback_voids_every_push](bug-scraped_readback_voids_every_push.md) | A read-back that was scraped too rarely passed the check, and voided every push |
+| [slow_readback_delays_watchdog_restore](bug-slow_readback_delays_watchdog_restore.md) | With a slow read-back, the watchdog's restore ends after the hold cap |
+| [slow_release_below_trials_cleared](bug-slow_release_below_trials_cleared.md) | A response that is released late, and that the tuner's own trials keep on, is cleared |
+| [unconnected_duplicate_clears_coupling](bug-unconnected_duplicate_clears_coupling.md) | An unconnected duplicate process made a strong coupling uncoupled |
+| [unit_change_keeps_diagnosis_outdated](bug-unit_change_keeps_diagnosis_outdated.md) | A diagnosis stays out of date if a coupling is cleared after a change of its channel's unit |
+| [W1](bug-W1.md) | A delayed channel that never settles keeps too large a noise unit |
+| [W2](bug-W2.md) | One recorded series misses 27% of its couplings |
+| [W3](bug-W3.md) | Limits were too often unsafe beside a small or reversed slow part |
+| [W4](bug-W4.md) | A response with a slow part is sized beyond its errors |
+| [W5](bug-W5.md) | A large coupling that is active in only some experiments can be cleared |
+| [W7](bug-W7.md) | Adjacent error codes, or a code in most readings, are not recognized |
+| [W9](bug-W9.md) | A response that needs a longer push than screening uses is cleared |
+| [W12](bug-W12.md) | A neighbour without a log shifts a baseline, and small slow parts counted as harmless |
+| [W13](bug-W13.md) | One noisy round raised a deadline warning, and the expected end can be several times off |
+| [W14](bug-W14.md) | A confirmed coupling that is active four hours a day can be cleared under faults |
+
+### Fixed
+
+| name | bug |
+| --- | --- |
+| [acknowledged_stop_vanishes](bug-acknowledged_stop_vanishes.md) | An acknowledged stop with a released id vanished |
+| [added_parameter_withdraws_range](bug-added_parameter_withdraws_range.md) | Adding a parameter withdrew the ranges of the others |
+| [automatic_retest_ignores_fleet_change](bug-automatic_retest_ignores_fleet_change.md) | An automatic retest cleared values that were never pushed |
+| [backup_fails_in_short_outage](bug-backup_fails_in_short_outage.md) | A backup that started during a short outage failed |
+| [bit_flip_lifts_amplitude_reduction](bug-bit_flip_lifts_amplitude_reduction.md) | A flipped bit lifted an amplitude reduction |
+| [bit_flip_lifts_revocation](bug-bit_flip_lifts_revocation.md) | A flipped bit lifted a revocation |
+| [blackout_change_skips_scheduled_sweep](bug-blackout_change_skips_scheduled_sweep.md) | Removing a blackout skipped the week's scheduled sweep |
+| [changes_cursor_switches_baseline](bug-changes_cursor_switches_baseline.md) | A cursor of `/v1/changes` switched its baseline |
+| [cli_list_truncated_silently](bug-cli_list_truncated_silently.md) | `vantra audit` and `vantra holds` did not mark a truncated list |
+| [client_hangs_on_upload](bug-client_hangs_on_upload.md) | `ApiClient` hung on a large change to a paused node |
+| [client_sends_nan_as_null](bug-client_sends_nan_as_null.md) | The Python client sent NaN as null, which removed a limit |
+| [close_fails_recording_apply](bug-close_fails_recording_apply.md) | `Agent.close()` failed every `apply` that calls `record_parameters` |
+| [close_in_signal_handler_deadlocks](bug-close_in_signal_handler_deadlocks.md) | `Agent.close()` in a signal handler could hang the tuner |
+| [copied_state_frees_live_sender](bug-copied_state_frees_live_sender.md) | A copy of the state directory released a live sender's lease |
+| [corrupt_archive_blocks_sweeps](bug-corrupt_archive_blocks_sweeps.md) | A corrupt archived map kept every later sweep from ending |
+| [corrupt_incarnation_breaks_restore](bug-corrupt_incarnation_breaks_restore.md) | One corrupt record made every later backup unusable |
+| [corrupt_record_disables_stop](bug-corrupt_record_disables_stop.md) | A corrupt epoch record disabled emergency stops |
+| [crash_loop_disables_guardrail](bug-crash_loop_disables_guardrail.md) | A tuner in a crash loop counted as guarding, although it never read |
+| [cursor_survives_restore](bug-cursor_survives_restore.md) | A cursor from before a restore returned another map under the same revision |
+| [damaged_evidence_index_ends_worker](bug-damaged_evidence_index_ends_worker.md) | One damaged byte of `items.sqlite` ended the worker again and again |
+| [damaged_evidence_is_never_repaired](bug-damaged_evidence_is_never_repaired.md) | A damaged copy of evidence was never repaired |
+| [dated_reading_breaks_guardrail](bug-dated_reading_breaks_guardrail.md) | A guardrail violation in a `DatedReading` never reached the service |
+| [dated_reading_stalls_async_ramp](bug-dated_reading_stalls_async_ramp.md) | One exception froze an `AsyncAgent` in mid-ramp |
+| [delayed_violation_blames_next_sender](bug-delayed_violation_blames_next_sender.md) | A delayed violation was charged to the next sender, and its cause kept full amplitude |
+| [delayed_violation_keeps_amplitude](bug-delayed_violation_keeps_amplitude.md) | After a delayed violation, the sender kept its full amplitude for the rest of the round |
+| [deleted_range_stays_in_agent](bug-deleted_range_stays_in_agent.md) | An agent kept the range of a deleted diagnosis |
+| [deposed_leader_retries_resolved_alert](bug-deposed_leader_retries_resolved_alert.md) | A deposed leader fired a resolved alert again, for 24 hours |
+| [diagnosis_drops_reconfigured_receiver](bug-diagnosis_drops_reconfigured_receiver.md) | A new diagnosis widened a range into the harm of a receiver that it left out |
+| [diagnosis_outside_measurement_hours](bug-diagnosis_outside_measurement_hours.md) | The diagnosis that a schedule starts ignored the measurement hours |
+| [dwell_ignored_after_controller_write](bug-dwell_ignored_after_controller_write.md) | A hold's first move ignored the dwell time after a controller's write |
+| [dwell_ignored_after_failed_readback](bug-dwell_ignored_after_failed_readback.md) | One failed read-back reversed a push at once |
+| [eight_parameters_cancel](bug-eight_parameters_cancel.md) | With 8 or more parameters, four effects cancelled under every default probe |
+| [endless_blackout_breaks_status](bug-endless_blackout_breaks_status.md) | A blackout until the year 9999 broke the status and the metrics |
+| [error_codes_collapse_limits](bug-error_codes_collapse_limits.md) | A diagnosis fitted error codes as readings |
+| [etcd_only_node_ready_before_repair](bug-etcd_only_node_ready_before_repair.md) | Beside a node without workers, `/readyz` was 200 before evidence was repaired |
+| [exclusion_groups_disconnect_agents](bug-exclusion_groups_disconnect_agents.md) | Large exclusion groups kept every agent from connecting |
+| [expiry_hides_own_violation](bug-expiry_hides_own_violation.md) | A sender's own violation was forgotten if its lease expired |
+| [export_omits_outdated_mark](bug-export_omits_outdated_mark.md) | Exports and lists of pairs did not mark outdated verdicts |
+| [failed_readbacks_skip_ramp](bug-failed_readbacks_skip_ramp.md) | A hold that failed read-backs ended returned to the tuner's values in one step |
+| [failed_replace_blocks_restore](bug-failed_replace_blocks_restore.md) | A failed `--credentials replace` blocked the next restore |
+| [fence_disarmed_by_replacement_ramp](bug-fence_disarmed_by_replacement_ramp.md) | A replacement's ramp disarmed the fence |
+| [fenced_ramp_stuck_after_expiry](bug-fenced_ramp_stuck_after_expiry.md) | A fenced ramp back was rejected after the fence had ended the push |
+| [fleet_change_forgets_time_of_day](bug-fleet_change_forgets_time_of_day.md) | After a change of a channel's unit, a daily coupling was cleared at other hours |
+| [forked_worker_keeps_lock](bug-forked_worker_keeps_lock.md) | A forked worker kept the dead tuner's lock |
+| [frequent_timeouts_cleared](bug-frequent_timeouts_cleared.md) | A push that made timeouts 100 times as frequent was cleared |
+| [full_disk_hold_without_marker](bug-full_disk_hold_without_marker.md) | With a full state directory, a hold started without a marker |
+| [full_disk_makes_watchdog_overwrite_tuner](bug-full_disk_makes_watchdog_overwrite_tuner.md) | With a full state directory, the watchdog overwrote a running tuner |
+| [full_store_drops_guardrail](bug-full_store_drops_guardrail.md) | On a full store, a guardrail violation did not reach the sender |
+| [full_store_hides_second_process](bug-full_store_hides_second_process.md) | On a full store, other workers did not see a loop's second process |
+| [full_store_loses_amplitude_reduction](bug-full_store_loses_amplitude_reduction.md) | A violation on a full store was forgotten after the documented restart |
+| [full_store_restart_refuses_cancel](bug-full_store_restart_refuses_cancel.md) | Nodes that restarted on a full store refused status, pause and cancel |
+| [gain_change_clears_coupling](bug-gain_change_clears_coupling.md) | Couplings were cleared after a sensor's gain fell 1,000 times in mid-sweep |
+| [goal_change_keeps_limits](bug-goal_change_keeps_limits.md) | A reversed goal left limits current and the alert silent |
+| [guardrail_unread_during_ramp_back](bug-guardrail_unread_during_ramp_back.md) | An unheld loop's guardrail was not read during a round's last ramp back |
+| [hold_at_best_hides_harmful_coupling](bug-hold_at_best_hides_harmful_coupling.md) | Holding at the best trial hid a harmful coupling, or cleared it |
+| [hold_parameters_misstate_coupling](bug-hold_parameters_misstate_coupling.md) | With hold parameters, the map called a harmful coupling helpful |
+| [hold_parameters_restore_exceeds_cap](bug-hold_parameters_restore_exceeds_cap.md) | With hold parameters and a slew limit, the cap cut off the restore |
+| [hold_parameters_void_every_ramp](bug-hold_parameters_void_every_ramp.md) | Hold parameters with a slew limit voided every push to the farther extreme |
+| [hung_write_repeats_late](bug-hung_write_repeats_late.md) | A hung write was repeated with exponential backoff |
+| [hung_writes_disable_apply](bug-hung_writes_disable_apply.md) | After 8 hung calls, the agent never called `apply` again |
+| [interrupted_restore_never_ends](bug-interrupted_restore_never_ends.md) | An interrupted restore of a well-filled store never ended |
+| [invalid_stop_crashes_workers](bug-invalid_stop_crashes_workers.md) | A refused stop put a node's workers into a crash loop |
+| [ipv6_host_name_is_unreachable](bug-ipv6_host_name_is_unreachable.md) | Host names with only IPv6 addresses formed no cluster |
+| [joint_check_masked_by_third_parameter](bug-joint_check_masked_by_third_parameter.md) | A helpful third parameter masked the joint check of two others |
+| [joint_push_needs_no_confirmation](bug-joint_push_needs_no_confirmation.md) | A new joint push needed no confirmation |
+| [K6](bug-K6.md) | A watchdog and a late agent that ramped at once exceeded the slew limit |
+| [K9](bug-K9.md) | The undo log told histories apart by wall clock |
+| [K14](bug-K14.md) | The read limit could stay at 4 or 5 after a pause |
+| [K16](bug-K16.md) | The fault schedules had no slow or failing read-back, and the upgrade's refusals were unchecked |
+| [K17](bug-K17.md) | etcd 3.5.6 was accepted, and a backup's header could have the wrong format |
+| [killed_sidecar_leaves_command_running](bug-killed_sidecar_leaves_command_running.md) | A killed sidecar's command outlived its timeout |
+| [leader_restart_repeats_resolution](bug-leader_restart_repeats_resolution.md) | A leader's orderly restart repeated a resolution |
+| [lifted_blackout_counts_toward_deadline](bug-lifted_blackout_counts_toward_deadline.md) | Lifting a blackout charged its elapsed time to the deadline |
+| [limit_complete_despite_outdated_verdict](bug-limit_complete_despite_outdated_verdict.md) | A range stayed complete although a clearance was outdated |
+| [loosened_fleet_needs_no_confirmation](bug-loosened_fleet_needs_no_confirmation.md) | Six loosening fleet changes needed no confirmation |
+| [lost_violation_is_not_repeated](bug-lost_violation_is_not_repeated.md) | A violation that was sent during a failover was lost |
+| [malformed_header_logs_credential](bug-malformed_header_logs_credential.md) | A malformed header wrote the credential to the log |
+| [manual_sweep_drops_scheduled_start](bug-manual_sweep_drops_scheduled_start.md) | A manual sweep that ended before a delayed scheduled start cancelled that start |
+| [mean_harm_hidden_by_variance](bug-mean_harm_hidden_by_variance.md) | A harm of the mean was dropped beside a larger spread, and the limit allowed it |
+| [N1](bug-N1.md) | A later sweep under faults left a removed coupling undecided |
+| [new_harm_side_keeps_limits_current](bug-new_harm_side_keeps_limits_current.md) | A new harm on the other side left the limit current |
+| [no_retest_after_long_veto](bug-no_retest_after_long_veto.md) | No retest started after a long veto had ended |
+| [numpy_hold_cap_breaks_marker](bug-numpy_hold_cap_breaks_marker.md) | A numpy scalar as `max_hold_seconds` made every marker unsaveable |
+| [numpy_timestamp_disconnects_agent](bug-numpy_timestamp_disconnects_agent.md) | A numpy timestamp in a `DatedReading` disconnected the agent for good |
+| [offline_backup_ignores_node_cache](bug-offline_backup_ignores_node_cache.md) | `vantra backup --offline` did not find the node's etcd |
+| [old_node_drops_provisional_flag](bug-old_node_drops_provisional_flag.md) | An old node turned a provisional verdict into a final one with the same version |
+| [ops_assume_lost_learner](bug-ops_assume_lost_learner.md) | `--assume-lost` recovered no quorum if another node was a learner |
+| [ops_damaged_database](bug-ops_damaged_database.md) | One damaged etcd database prevented the quorum after a power loss |
+| [ops_empty_disk_stop](bug-ops_empty_disk_stop.md) | Without a quorum, a node with an empty disk accepted no stop |
+| [ops_leaked_key_returns](bug-ops_leaked_key_returns.md) | Renewing a certificate brought back a leaked signing key |
+| [ops_leftover_copy](bug-ops_leftover_copy.md) | An interrupted copy kept a node down on a nearly full disk |
+| [ops_predating_disk](bug-ops_predating_disk.md) | One disk from before a restore overwrote two intact disks |
+| [ops_renewed_restore](bug-ops_renewed_restore.md) | A restore formed no quorum after certificate renewals |
+| [ops_restore_added_loop](bug-ops_restore_added_loop.md) | After a restore, two senders pushed beside a loop that the backup lacked |
+| [ops_revoked_pending_request](bug-ops_revoked_pending_request.md) | A revoked operator completed a request whose body was delayed |
+| [ops_stale_upgrade_marker](bug-ops_stale_upgrade_marker.md) | The store switched to format 2 although an etcd-only node was rolled back |
+| [ops_zeroed_backup_sector](bug-ops_zeroed_backup_sector.md) | `vantra restore` accepted a damaged backup and restored a prefix of it |
+| [optuna_disturbed_failure_is_kept](bug-optuna_disturbed_failure_is_kept.md) | A disturbed attempt that raised failed its Optuna trial |
+| [optuna_samplers_leave_narrowed_range](bug-optuna_samplers_leave_narrowed_range.md) | Two Optuna samplers broke `narrow_range` |
+| [own_violation_halves_predecessor](bug-own_violation_halves_predecessor.md) | A loop's own violation left its uncoupled predecessor at half amplitude |
+| [partial_fixed_brute_force_raises](bug-partial_fixed_brute_force_raises.md) | `BruteForceSampler` inside a `PartialFixedSampler` still raised in a narrowed range |
+| [partial_stop_confirms_open_push](bug-partial_stop_confirms_open_push.md) | Without a quorum, a stop counted a loop as confirmed while its push was in force |
+| [partitioned_holds_exceed_fraction](bug-partitioned_holds_exceed_fraction.md) | Partitioned loops did not count toward `max_held_fraction` |
+| [pending_fleet_change_lost](bug-pending_fleet_change_lost.md) | An update with a matching `expected_version` discarded a saved change |
+| [piped_restore_stages_empty_file](bug-piped_restore_stages_empty_file.md) | A backup from a pipe was staged as an empty file |
+| [plan_refused_after_reordering](bug-plan_refused_after_reordering.md) | The plan of the applied file was refused after its resources were reordered |
+| [prometheus_gap_extends_max_age](bug-prometheus_gap_extends_max_age.md) | One gap in a series let a stale Prometheus sample count as a reading |
+| [prometheus_name_pattern_hides_stale_series](bug-prometheus_name_pattern_hides_stale_series.md) | A fresh series hid a stale one of another name |
+| [prometheus_name_pattern_ignores_scrape_interval](bug-prometheus_name_pattern_ignores_scrape_interval.md) | A name pattern lost half of its readings at a scrape interval of 60 s |
+| [prometheus_name_pattern_times_out](bug-prometheus_name_pattern_times_out.md) | A pattern with hundreds of metric names timed out |
+| [promoted_member_loses_write](bug-promoted_member_loses_write.md) | A write that a newly promoted member acknowledged was lost |
+| [provisional_verdict_complete_limit](bug-provisional_verdict_complete_limit.md) | A provisional verdict gave a complete range |
+| [provisional_verdict_resets_repeated_harm](bug-provisional_verdict_resets_repeated_harm.md) | A provisional verdict made the alerts forget the last sweep's harm |
+| [push_limit_ignores_quarantine](bug-push_limit_ignores_quarantine.md) | A new `max_concurrent_pushes` ignored a quarantined push |
+| [quarantine_blocks_other_resources](bug-quarantine_blocks_other_resources.md) | With `max_concurrent_pushes`, a quarantine denied leases on unrelated resources |
+| [quarantine_metric_lost_after_restart](bug-quarantine_metric_lost_after_restart.md) | `vantra_quarantines` was 0 after a restart without a quorum |
+| [ramp_back_not_marked_disturbed](bug-ramp_back_not_marked_disturbed.md) | Neighbours' trials were not disturbed during a sender's ramp back |
+| [range_withdrawn_without_resolution](bug-range_withdrawn_without_resolution.md) | An agent's range was withdrawn although the coupling was not resolved |
+| [readded_loop_resolved_without_bound](bug-readded_loop_resolved_without_bound.md) | A coupling was resolved without a bound after its loop had left the fleet |
+| [ready_before_evidence_repair](bug-ready_before_evidence_repair.md) | `/readyz` was 200 before evidence was repaired |
+| [reconnect_clears_standing_violation](bug-reconnect_clears_standing_violation.md) | A reconnection erased a standing violation |
+| [reduced_senders_cancel_each_other](bug-reduced_senders_cancel_each_other.md) | After one violation with two suspects, most experiments were cancelled |
+| [refused_release_takes_effect](bug-refused_release_takes_effect.md) | A release that was refused with 507 took effect |
+| [refuted_shape_loses_own_lag](bug-refuted_shape_loses_own_lag.md) | A refuted step response took the measured own lag with it |
+| [renamed_parameter_silences_alert](bug-renamed_parameter_silences_alert.md) | A renamed parameter left its harm removed for good |
+| [renewal_leaves_alert_firing](bug-renewal_leaves_alert_firing.md) | A certificate renewal left an alert firing |
+| [repeated_report_undoes_reset](bug-repeated_report_undoes_reset.md) | A repeated report of an old violation undid an amplitude reset |
+| [replaced_retest_is_not_archived](bug-replaced_retest_is_not_archived.md) | An automatic retest that `sweep start` replaced vanished |
+| [restart_erases_hold_time](bug-restart_erases_hold_time.md) | A tuner's restart erased its hold from the budget |
+| [restore_drifts_with_readback_offset](bug-restore_drifts_with_readback_offset.md) | A read-back's offset was added to the setpoint at every hold |
+| [restore_dropped_after_short_outage](bug-restore_dropped_after_short_outage.md) | An actuator outage at a hold's end dropped the restore for good |
+| [restore_forgets_retired_key](bug-restore_forgets_retired_key.md) | After a restore, a rolled-back node brought back a leaked signing key |
+| [restore_frees_paused_sender](bug-restore_frees_paused_sender.md) | A restore freed the resource of a paused sender with a second state directory |
+| [restored_node_json_reverts_quota](bug-restored_node_json_reverts_quota.md) | A replaced machine's outdated quota made the cluster refuse writes |
+| [revocation_accepts_wrong_id](bug-revocation_accepts_wrong_id.md) | `vantra credentials revoke --id` reported success for a wrong id or name |
+| [revocation_misses_later_generation](bug-revocation_misses_later_generation.md) | After a restore, revoking a name missed its later credentials |
+| [rollback_ignores_pending_fleet](bug-rollback_ignores_pending_fleet.md) | Applying the previous file did not withdraw a pending fleet |
+| [second_interrupt_abandons_ramp](bug-second_interrupt_abandons_ramp.md) | A second Ctrl-C abandoned the ramp back |
+| [second_lag_harm_dropped](bug-second_lag_harm_dropped.md) | A sender's slow harm was dropped if it also had a fast effect |
+| [second_retest_drops_scheduled_sweep](bug-second_retest_drops_scheduled_sweep.md) | Two retests in a row dropped the week's scheduled sweep |
+| [shared_read_is_refused_early](bug-shared_read_is_refused_early.md) | A read that joined a waiting read got 429 without having waited 0.4 s |
+| [short_cap_receiver_starves_sweep](bug-short_cap_receiver_starves_sweep.md) | A receiver with a short hold cap took every round while other pairs waited |
+| [shown_fleet_exceeds_size_limit](bug-shown_fleet_exceeds_size_limit.md) | `fleet apply` refused the output of `fleet show` |
+| [sidecar_error_reveals_password](bug-sidecar_error_reveals_password.md) | An error page could put the Base64 of the plant's password into the sidecar's log |
+| [sidecar_hold_ignores_unresolved_trial_write](bug-sidecar_hold_ignores_unresolved_trial_write.md) | A trial's unresolved write did not delay the hold |
+| [sidecar_password_encoding](bug-sidecar_password_encoding.md) | The sidecar encoded a URL's password as Latin-1 |
+| [sidecar_restores_scraped_value](bug-sidecar_restores_scraped_value.md) | The sidecar restored a stale Prometheus sample |
+| [sidecar_sends_unfilled_placeholder](bug-sidecar_sends_unfilled_placeholder.md) | The sidecar sent a literal placeholder to the actuator |
+| [sidecar_target_timeout_is_capped](bug-sidecar_target_timeout_is_capped.md) | An HTTP target's `timeout_seconds` was capped at 300 |
+| [sidecar_trial_returns_hold_sample](bug-sidecar_trial_returns_hold_sample.md) | An undisturbed sidecar trial returned a sample of the hold |
+| [sigterm_abandons_async_ramp](bug-sigterm_abandons_async_ramp.md) | One SIGTERM abandoned a push in a process with two `AsyncAgent`s |
+| [slew_failed_read_before_rise](bug-slew_failed_read_before_rise.md) | One failed read before a push made the agent jump to the extreme |
+| [slow_apply_voids_dwelling_push](bug-slow_apply_voids_dwelling_push.md) | With a dwell time, a slow `apply` voided pushes |
+| [slow_apply_voids_every_ramp](bug-slow_apply_voids_every_ramp.md) | With a slew limit, a slow `apply` voided every push |
+| [slow_decay_cleared](bug-slow_decay_cleared.md) | A coupling of 30 noise units with a slow decay was cleared |
+| [slow_leader_stalls_cluster](bug-slow_leader_stalls_cluster.md) | One node with a slow link stopped the whole cluster |
+| [slow_neighbor_inflates_noise_unit](bug-slow_neighbor_inflates_noise_unit.md) | A neighbour with a slow and a fast response raised `min_effect` 12 to 36 times |
+| [slow_release_cleared](bug-slow_release_cleared.md) | A coupling of 50 noise units that released two minutes late was cleared |
+| [small_harm_never_alerts](bug-small_harm_never_alerts.md) | A harm of 1.35 times `min_effect` that appeared after the first sweep often did not alert |
+| [stale_own_lag_clears_slow_coupling](bug-stale_own_lag_clears_slow_coupling.md) | An own lag from an earlier sweep was never dropped |
+| [stale_quantum_after_sensor_change](bug-stale_quantum_after_sensor_change.md) | A quantum from an earlier sweep was never unlearned |
+| [stalled_alert_outside_measurement_hours](bug-stalled_alert_outside_measurement_hours.md) | `VantraSweepStalled` fired while a sweep waited for its measurement hours |
+| [stalled_alertmanager_keeps_resolved_alert](bug-stalled_alertmanager_keeps_resolved_alert.md) | A stalled Alertmanager kept an ended alert for 24 hours |
+| [stalled_exports_block_client](bug-stalled_exports_block_client.md) | Stalled exports blocked another client although other nodes were idle |
+| [step_rounding_leaves_limits](bug-step_rounding_leaves_limits.md) | Rounding to `steps` took a write outside the owner's limits |
+| [stop_after_restore_never_confirms](bug-stop_after_restore_never_confirms.md) | After a restore, `vantra stop` listed every sender as unconfirmed without a reason |
+| [stop_id_collision_loses_scope](bug-stop_id_collision_loses_scope.md) | Of two acknowledged stops with one id, one scope was lost |
+| [stop_metric_is_zero_without_quorum](bug-stop_metric_is_zero_without_quorum.md) | `vantra_emergency_stops` was 0 after a restart without a quorum |
+| [stop_misses_reconnecting_agents](bug-stop_misses_reconnecting_agents.md) | The last live node disconnected its agents, so its stop reached them 12 s late |
+| [stop_waits_for_silent_nodes](bug-stop_waits_for_silent_nodes.md) | `vantra stop` was silent for over 30 s when a majority hung |
+| [strong_neighbor_inflates_noise_unit](bug-strong_neighbor_inflates_noise_unit.md) | A very strong neighbour raised `min_effect` |
+| [successive_partitions_stop_writes](bug-successive_partitions_stop_writes.md) | Without `pidfd_getfd`, two ready and connected nodes accepted no write |
+| [suggest_int_leaves_narrowed_range](bug-suggest_int_leaves_narrowed_range.md) | `suggest_int` drew below a narrowed range |
+| [suspect_labelled_helpful](bug-suspect_labelled_helpful.md) | A suspect was labelled helpful although its other push harmed |
+| [T1](bug-T1.md) | Several checks had been weakened to fit the code |
+| [T2](bug-T2.md) | Some tests depended on real time |
+| [terminated_backup_leaves_file](bug-terminated_backup_leaves_file.md) | A terminated backup left a file that was never deleted |
+| [tolerance_rejects_channel_with_colon](bug-tolerance_rejects_channel_with_colon.md) | `--tolerance` refused a channel with a colon |
+| [U1](bug-U1.md) | "Retest N pairs" retested other pairs than it showed |
+| [U3](bug-U3.md) | "Diagnose pair" silently replaced a tolerance |
+| [U4](bug-U4.md) | Harms, Limits and Undecided went stale without a notice |
+| [U5](bug-U5.md) | A limit claimed a sustained push that was made only at its other end |
+| [U6](bug-U6.md) | Loops under a confirmed stop were listed as held |
+| [U7](bug-U7.md) | Harms and Limits did not mention pairs without a verdict |
+| [U8](bug-U8.md) | Limits said "No limit is known" above that coupling's limit |
+| [U9](bug-U9.md) | A range that two channels of one receiver set named only one |
+| [U10](bug-U10.md) | The start dialog showed 17 hours for a sweep of 4 days |
+| [U11](bug-U11.md) | Under a loop filter, "Diagnose harmful couplings" diagnosed the whole fleet |
+| [U12](bug-U12.md) | A stop of a renamed resource had two scopes |
+| [U13](bug-U13.md) | A check read "Passed" above the displayed tolerance |
+| [U14](bug-U14.md) | The evidence of a slow channel seemed to contradict its size |
+| [U15](bug-U15.md) | The counts and times on Operations disagreed |
+| [U16](bug-U16.md) | The retest dialog, the reason filter and the map selector left things unsaid |
+| [U17](bug-U17.md) | Limits and Harms showed an old range, a wrong status and an unexplained order |
+| [U18](bug-U18.md) | A pair's page overstated its longest push and denied its measurement |
+| [unit_change_clears_coupling](bug-unit_change_clears_coupling.md) | Readings in an old unit cleared real couplings |
+| [unit_change_ends_alert](bug-unit_change_ends_alert.md) | A new unit resolved an alert and relabelled old sizes |
+| [unit_change_keeps_tolerance](bug-unit_change_keeps_tolerance.md) | A tolerance in W was reused in kW |
+| [unit_ignores_cache_directory](bug-unit_ignores_cache_directory.md) | Under the systemd unit, etcd was cached in the data directory |
+| [unreadable_database_keeps_node_down](bug-unreadable_database_keeps_node_down.md) | An unreadable etcd database kept its node down beside a quorum |
+| [unsaved_delivery_delays_resolution](bug-unsaved_delivery_delays_resolution.md) | A resolution came 10 minutes late if the alert's delivery had not been saved |
+| [unsaved_stop_is_acknowledged](bug-unsaved_stop_is_acknowledged.md) | A stop that no disk had was acknowledged like a saved one |
+| [upgrade_claims_untested_probes](bug-upgrade_claims_untested_probes.md) | After an upgrade during a sweep, a verdict claimed probes that were never pushed |
+| [variance_coupling_cleared_in_small_fleet](bug-variance_coupling_cleared_in_small_fleet.md) | A rise of the variance between two loops was mostly cleared |
+| [variance_harm_hidden_by_mean](bug-variance_harm_hidden_by_mean.md) | A harm of the variance was dropped, and the pair read as helpful |
+| [veto_ignored_while_waiting_for_dwell](bug-veto_ignored_while_waiting_for_dwell.md) | `can_participate` was not called while a push waited for its dwell time |
+| [veto_wait_exceeds_day](bug-veto_wait_exceeds_day.md) | With long trials, a sweep waited up to 83 hours for a vetoing loop |
+| [W6](bug-W6.md) | Whether a train's error codes were dropped depended on its draw |
+| [W8](bug-W8.md) | Two kinds of signal seemed to miss more than a tenth of their couplings |
+| [W10](bug-W10.md) | An alert did not restart after a withdrawn clearance, and an outage could hide one |
+| [W11](bug-W11.md) | A cleared pair that reopened read as uncoupled until its sweep gave up |
+| [watchdog_fails_recording_apply](bug-watchdog_fails_recording_apply.md) | The watchdog never released a lease if `apply` calls `record_parameters` |
+| [watchdog_ramp_exceeds_slew_with_steps](bug-watchdog_ramp_exceeds_slew_with_steps.md) | With `steps`, the watchdog exceeded the slew limit tenfold |
+| [watchdog_ramp_stalls_on_rounding](bug-watchdog_ramp_stalls_on_rounding.md) | The watchdog never left the extreme on an actuator that rounds |
+| [watchdog_restore_exceeds_cap](bug-watchdog_restore_exceeds_cap.md) | Under a slew limit, the watchdog's restore ended a whole ramp after the cap |
+| [weak_relays_false_coupling](bug-weak_relays_false_coupling.md) | Relays that were each below `min_effect` added up to a false coupling |
+| [zeroed_token_file_ends_node](bug-zeroed_token_file_ends_node.md) | A zeroed `bootstrap-token` file ended its node at each start |
