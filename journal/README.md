@@ -53,6 +53,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [ops_rolled_back_upgrade](bug-ops_rolled_back_upgrade.md) | After an upgrade from f012e28 was rolled back half-way, no sweep ran again |
 | [pending_restore_overwrites_tuner](bug-pending_restore_overwrites_tuner.md) | A restore that an outage interrupts overwrites a newer write of the tuner |
 | [ramp_misses_write_before_readback](bug-ramp_misses_write_before_readback.md) | A ramp back overwrites another writer's value if that came just before the step's read-back |
+| [released_stop_returns](bug-released_stop_returns.md) | A stop that nodes accepted without service time returns after its release |
 | [removed_probe_resolves_harm](bug-removed_probe_resolves_harm.md) | A harm counts as resolved after its probe is removed from the fleet file |
 | [restore_ignores_steps_beyond_extreme](bug-restore_ignores_steps_beyond_extreme.md) | A restore ignores `steps` if the tuner's value is beyond `low` or `high` |
 | [scraped_readback_voids_every_push](bug-scraped_readback_voids_every_push.md) | A read-back that was scraped too rarely passed the check, and voided every push |

@@ -40,3 +40,8 @@ def test_subset_covers_every_kind_and_target():
     faults += [fault for seed in READBACK_SEEDS for fault in generate_readback_schedule(seed).faults]
     assert {fault.kind for fault in faults} == set(Kind)
     assert {fault.target for fault in faults} == set(Target)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="released_stop_returns")
+def test_stop_that_nodes_accepted_without_service_time_stays_released():
+    assert run_schedule(generate_schedule(3100279)).violations == []
