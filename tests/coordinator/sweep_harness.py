@@ -36,6 +36,7 @@ class SweepHarness(Deployment):
         shape="quadratic",
         previous=None,
         active_hours=(0.0, 24.0),
+        seed=1,
         **settings,
     ):
         loops = loops or [build_loop(loop_id) for loop_id in "abc"]
@@ -46,7 +47,10 @@ class SweepHarness(Deployment):
             channels, (Coupling("a", "cap", "feed", "b", "draw", shape, gain, active_hours=active_hours),)
         )
         super().__init__(
-            Scenario(build_fleet(loops, **settings), plant), seed=1, node_count=node_count, previous=previous
+            Scenario(build_fleet(loops, **settings), plant),
+            seed=seed,
+            node_count=node_count,
+            previous=previous,
         )
 
     def run_script(self, script):
