@@ -8,7 +8,11 @@ either had ever shared a violation. It also counted planned predecessors that it
 
 **Fix.** It applies only between suspects of one violation, and an experiment that it denies does not count.
 
-**Cost.** The planner does not know the rule, so where it plans two such suspects in succession, the later experiment is still
-cancelled and planned again. Teaching it needs a new constraint in the scheduler's kernels; that was not tried.
+The planner keeps a suspect's resources free for that time after each of its jobs. With three suspects, a sweep had 7 cancelled
+experiments before, and has none.
 
-**Test.** `test_reduced_sender_gets_a_lease_unless_its_other_suspect_has_just_pushed` in `tests/coordinator/test_violation_attribution.py`.
+**Cost.** Those resources are idle for three lags and three trials after such a job. Suspects that share no resource, and reach the
+guardrail through a channel with several, are still only kept apart by the denial.
+
+**Test.** `test_reduced_sender_gets_a_lease_unless_its_other_suspect_has_just_pushed` in `tests/coordinator/test_violation_attribution.py`,
+and `test_no_experiment_is_cancelled_for_following_another_suspect` in `tests/coordinator/test_reduced_senders.py`.

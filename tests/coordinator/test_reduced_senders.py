@@ -8,7 +8,6 @@ from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 
 
-@pytest.mark.xfail(strict=True, reason="exploring_sender_blocks_guarded_hold")
 @pytest.mark.parametrize("seed", [2, 3])
 def test_loop_holds_although_the_trials_of_its_neighbor_violate_its_guardrail(seed):
     guarded = build_loop("b", channels=(Channel("draw", max=130.0, max_lag_seconds=0),))
@@ -20,7 +19,6 @@ def test_loop_holds_although_the_trials_of_its_neighbor_violate_its_guardrail(se
         assert await harness.read_reasons() == {"ab": UndecidedReason.GUARDRAIL}
 
 
-@pytest.mark.xfail(strict=True, reason="reduced_senders_cancel_each_other")
 def test_no_experiment_is_cancelled_for_following_another_suspect():
     guarded = build_loop("b", channels=(Channel("draw", max=130.0),), parameters={})
     harness = SweepHarness([build_loop("a"), guarded, build_loop("c"), build_loop("d")])

@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import Any, NamedTuple
 
 import numpy as np
+from msgspec.structs import astuple
 from numpy.typing import NDArray
 
 from vantra.experiment import demand
@@ -21,6 +22,7 @@ from vantra.planning.rounds.arrays import (
     iterate_row_slices,
     reduce_groups,
     round_nearest,
+    round_up,
     sort_distinct,
 )
 from vantra.planning.rounds.fleet import FleetArrays
@@ -202,6 +204,8 @@ class RoundDemand:
         loops, locks = gather_rows(fleet.locks, np.arange(len(constraints)))
         blocked = [fleet.lock_indexes[r] for r in request.blocked_resources if r in fleet.lock_indexes]
         self.pulse_limits[loops[np.isin(locks, blocked)]] = 0
+        seconds = np.array([astuple(c.guardrail_margins) for c in constraints], float).reshape(-1, 2)
+        self.guardrail_lead_cells, self.guardrail_gap_cells = round_up(seconds.T / fleet.cell_seconds)
         is_reduced = np.array([c.amplitude < 1 for c in constraints], bool)[loops]
         self._violators_by_lock = group_values(locks[is_reduced], loops[is_reduced], len(fleet.lock_indexes))
 

@@ -86,15 +86,18 @@ def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Par
     return Participants(np.arange(job_count), jobs.senders, np.maximum(befores, 1 + dwells), afters)
 
 
-def _merge_participants(fleet: FleetArrays, caps: IntArray, parts: list[Participants]) -> Participants:
+def _merge_participants(fleet: FleetArrays, demand: RoundDemand, parts: list[Participants]) -> Participants:
     """Return one sorted row per job and loop. Past the held limit, the last of `parts` is left out."""
-    rows = Participants._make(map(np.concatenate, zip(*parts, strict=True)))
+    caps, rows = demand.cap_cells, Participants._make(map(np.concatenate, zip(*parts, strict=True)))
     keys, first_rows, inverse = np.unique(
         rows.jobs * len(caps) + rows.loops, return_index=True, return_inverse=True
     )
     jobs, loops = np.divmod(keys, len(caps))
     afters = reduce_groups(np.maximum, inverse, rows.afters, np.zeros_like(keys))
     befores = reduce_groups(np.maximum, inverse, rows.befores, np.zeros_like(keys))
+    if (leads := demand.guardrail_lead_cells[loops]).any():
+        longest = reduce_groups(np.maximum, jobs, befores * (leads == 0), np.zeros(jobs.max() + 1, np.int64))
+        befores = np.maximum(befores, (longest[jobs] + leads) * (leads > 0))
     merged = Participants(jobs, loops, np.minimum(befores, caps[loops] - afters), afters)
     if fleet.held_limit == len(caps):
         return merged
@@ -137,4 +140,4 @@ def list_participants(
         receivers.select_rows(is_served),
         neighbors.select_rows(is_held),
     ]
-    return _merge_participants(fleet, caps, parts)
+    return _merge_participants(fleet, demand, parts)

@@ -106,7 +106,7 @@ def build_problem(
     )
     order = np.argsort(loops, kind="stable")
     return Problem(
-        lengths=jobs.lengths,
+        lengths=jobs.lengths + demand.guardrail_gap_cells[jobs.senders],
         earliest_starts=earliest_starts,
         latest_starts=latest_starts,
         values=costs + urgencies,

@@ -8,6 +8,16 @@ import msgspec
 from vantra.protocol.verdicts import ReceiverDemand
 
 
+class GuardrailMargins(msgspec.Struct, frozen=True):
+    """For a loop whose push has violated a guardrail."""
+
+    # It holds this long before the other loops of a job. Its trials may violate that guardrail too, and
+    # a loop with a standing violation ends its hold.
+    lead_seconds: float = 0.0
+    # Its locks stay free this long after each job. Another suspect of the violation gets no lease earlier.
+    gap_seconds: float = 0.0
+
+
 class LoopConstraint(msgspec.Struct, frozen=True):
     available_at: float = 0.0  # Service time at which the loop's rest is over.
     is_available: bool = True
@@ -18,6 +28,7 @@ class LoopConstraint(msgspec.Struct, frozen=True):
     # If not `is_available`: the loop is expected back soon, so the confirmations that need its hold wait.
     # Otherwise its neighbors are measured without it, and their `Hold.unavailable_loops` name it.
     is_awaited: bool = False
+    guardrail_margins: GuardrailMargins = GuardrailMargins()
 
 
 class RoundRequest(msgspec.Struct, frozen=True, kw_only=True):

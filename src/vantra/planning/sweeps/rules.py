@@ -7,7 +7,7 @@ import msgspec
 
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
-from vantra.planning.rounds.request import LoopConstraint
+from vantra.planning.rounds.request import GuardrailMargins, LoopConstraint
 from vantra.planning.sweeps.backoff import classify_failure, compute_retry_time, is_push_infeasible
 from vantra.planning.sweeps.blocking import BlockingCondition
 from vantra.planning.sweeps.ledger import DAY_SECONDS, WEEK_SECONDS, Failures, SweepAccount, SweepLedger
@@ -52,6 +52,7 @@ class FleetStatus(msgspec.Struct, frozen=True):
     analysis_errors: Mapping[str, tuple[float, str]] = {}
     skipped_seconds: float = 0.0  # Of the last day of service time, this much may not have passed.
     hold_caps: Mapping[str, float] = {}  # Of the loops whose agents have a `max_hold_seconds` of their own.
+    guardrail_margins: Mapping[str, GuardrailMargins] = {}  # Of the senders in `amplitudes`.
 
 
 class RoundConstraints(msgspec.Struct, frozen=True):
@@ -130,6 +131,7 @@ class SweepRules:
                     agent_cap, self._limit_hold_seconds(loop, account, hold_cap, now, conditions)
                 ),
                 remaining_pulses=self._limit_pulses(loop, account, now - status.skipped_seconds, conditions),
+                guardrail_margins=status.guardrail_margins.get(loop.id, GuardrailMargins()),
             )
             if conditions:
                 result.conditions[loop.id] = conditions
