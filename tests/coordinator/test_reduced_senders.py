@@ -32,3 +32,16 @@ def test_no_experiment_is_cancelled_for_following_another_suspect():
         sweep = await harness.finish_sweep()
         assert (await harness.read_verdicts())["ab"].amplitude == 0.5
         assert VoidReason.CANCELLED not in sweep.progress.voids
+
+
+@pytest.mark.parametrize(("second_amplitude", "expected"), [(1.0, 1.0), (0.5, 0.5)])
+def test_restoration_waits_only_if_the_reduced_cause_did_not_prevent_a_violation(second_amplitude, expected):
+    harness = SweepHarness([build_loop("a"), build_loop("b", channels=(Channel("draw", max=130.0),))])
+
+    @harness.run_script
+    async def run_test():
+        for amplitude in (1.0, second_amplitude):
+            await harness.call_service("amplitudes.record_violation", build_loop("a"), amplitude, "b", ("b",))
+            await harness.call_service("amplitudes.record_violation", build_loop("b"), 1.0, "b", ("a",))
+            await harness.finish_sweep()
+        assert (await harness.read_verdicts())["ba"].amplitude == expected

@@ -206,16 +206,18 @@ class Amplitudes(Observable[[str]]):
             record = _decode_entry(entry)
             sender = topology.loops.get(record.loop)
             due_at = record.reduced_at + (RESTORE_BACKOFF**record.restore_count - 1) * _WEEK_SECONDS
-            if not (sender and record.applies_to(sender)) or self._clock.get_time() < due_at:
+            if not (sender and record.applies_to(sender)):
                 continue
-            violations = [
-                x
-                for x in record.violations
-                if not await self._is_explained(record, x)
-                and (only_explained or await self._is_attributable(record, x))
-            ]
+            is_due, violations = self._clock.get_time() >= due_at, []
+            for x in record.violations:
+                if await self._is_explained(record, x):
+                    is_kept = not is_due and await self._has_reduced_suspect(x)
+                else:
+                    is_kept = only_explained or not is_due or await self._is_attributable(record, x)
+                if is_kept:
+                    violations.append(x)
             if len(violations) < len(record.violations):
-                record = replace(record, restore_count=record.restore_count + 1)
+                record = replace(record, restore_count=record.restore_count + is_due)
                 put = Put(entry.key, _CODEC.encode(_replace_violations(record, sender, violations)))
                 if revision := await self._store.commit(
                     [*compares, Compare(entry.key, entry.revision)], [put]
@@ -274,6 +276,14 @@ class Amplitudes(Observable[[str]]):
             for entry in filter(None, entries)
             for x in _decode_entry(entry).violations
         )
+
+    async def _has_reduced_suspect(self, violation: Violation) -> bool:
+        """Return whether another suspect pushed at a reduced amplitude, which did not prevent the violation.
+
+        Only then does the violation contradict an earlier explanation by that suspect.
+        """
+        entries = await self._store.get_many([AMPLITUDE_PREFIX + x for x in violation.other_suspects])
+        return any(_decode_entry(x).amplitude < REDUCTION_FACTOR for x in filter(None, entries))
 
     async def _load_verdicts(self, receiver: str) -> Sequence[Verdict]:
         state = (await ReceiverRepository(self._store).load_receiver(receiver)).state
