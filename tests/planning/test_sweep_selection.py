@@ -45,3 +45,12 @@ def test_pair_waits_for_its_time_of_day(interval_hours, expected_hour):
     assert due.next_start == (math.inf if is_due else 100 * DAY + expected_hour * HOUR)
     assert due.demands["b"].carried_senders == ((0,) if is_due else ())
     assert due.unreachable_senders == ({"b": ["a"]} if expected_hour == math.inf else {})
+
+
+@pytest.mark.parametrize(("void_fraction", "expected_hour"), [(0.0, 20), (0.4, 20), (0.96, 68), (1.0, 120)])
+def test_forecast_counts_the_days_whose_windows_faults_void(void_fraction, expected_hour):
+    topology, demands = open_demands()
+    demands["b"] = replace(demands["b"], required_windows={"a": ((int(20 * HOUR), int(22 * HOUR)),)})
+    intervals = [(100 * DAY + 12 * HOUR, 105 * DAY)]
+    due = select_due_demands(topology, demands, intervals, void_fraction, 105 * DAY)
+    assert due.last_start == pytest.approx(100 * DAY + expected_hour * HOUR, abs=HOUR)

@@ -53,7 +53,11 @@ def _print_status(status: dict[str, Any]) -> None:
             "quarantines": status["quarantine_count"],
             "blackout until": format_time(status["blackout_until"]),
             "next sweep": format_time(status["next_scheduled_at"]) or "not scheduled",
-            **(_describe_sweep(sweep) if sweep else {"sweep": "none; `vantra sweep start` starts one"}),
+            **(
+                _describe_sweep(sweep, status.get("next_round_at"))
+                if sweep
+                else {"sweep": "none; `vantra sweep start` starts one"}
+            ),
             "idle": status.get("idle_reason") and status["idle_reason"].replace("_", " "),
             "next round": format_time(status.get("next_round_at")),
         }
@@ -97,13 +101,14 @@ def _print_sweep(sweep: dict[str, Any]) -> None:
     _print_obstacles(sweep)
 
 
-def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
+def _describe_sweep(sweep: dict[str, Any], next_round_at: float | None = None) -> dict[str, object]:
     progress, finished_at = sweep["progress"], sweep["finished_at"]
     remaining_hours, deadline_seconds = (
         progress.get("remaining_held_loop_hours"),
         sweep.get("deadline_seconds"),
     )
-    deadline = None
+    end_at, deadline = progress.get("expected_end_at"), None
+    is_end_outdated = end_at and next_round_at and next_round_at > end_at
     if deadline_seconds and not finished_at:
         deadline = f"{deadline_seconds / 3600:.4g} h, of which {progress['active_seconds'] / 3600:.1f} used"
     return {
@@ -111,7 +116,7 @@ def _describe_sweep(sweep: dict[str, Any]) -> dict[str, object]:
         "started": format_time(sweep["started_at"]),
         "started by": sweep["started_by"],
         "duration": finished_at and format_duration(finished_at - sweep["started_at"]),
-        "expected end": format_time(progress.get("expected_end_at")),
+        "expected end": "after the next round" if is_end_outdated else format_time(end_at),
         "deadline": deadline,
         "measurement hours": ["{start}-{end}".format(**x) for x in sweep.get("measurement_hours", ())]
         or None,
