@@ -1,0 +1,95 @@
+"""Guardrail reports that are slow, delayed or missing."""
+
+import asyncio
+import math
+
+import pytest
+
+from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
+from tests.coordinator.test_amplitudes import read_amplitudes
+from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons
+from tests.coordinator.test_violation_attribution import complete_first_experiment
+from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
+from vantra.protocol.records import VoidReason
+from vantra.store.interface import Delete
+from vantra.store.rounds import get_header_key
+
+VIOLATION = GuardrailViolation("temperature", 51, 0)
+
+
+async def request_lease_after_reports(cluster, reports, silent_trials):
+    """The monitor sends `reports`, one a trial, and the sender asks for its lease `silent_trials` later."""
+    await cluster.start_fleet(build_fleet(MONITOR))
+    monitor, sender = await cluster.connect_agent(0, "monitor"), await cluster.connect_agent(1, "a")
+    (experiment,) = await cluster.save_round("a", delay=(len(reports) + silent_trials) * TRIAL_SECONDS + 2)
+    for report in reports:
+        await asyncio.sleep(TRIAL_SECONDS)
+        monitor.send_message(report)
+    await asyncio.sleep(silent_trials * TRIAL_SECONDS)
+    return await sender.acquire_lease(experiment)
+
+
+@pytest.mark.xfail(strict=True, reason="slow_read_lapses_standing_violation")
+@pytest.mark.parametrize("silent_trials", [1.8, 2.01])
+@run_on_cluster
+async def test_standing_violation_lasts_until_the_next_reading_is_overdue(cluster, silent_trials):
+    assert isinstance(await request_lease_after_reports(cluster, [VIOLATION], silent_trials), LeaseDenied)
+
+
+@pytest.mark.xfail(strict=True, reason="frozen_guardrail_allows_grant")
+@pytest.mark.parametrize("reports", [[VIOLATION], [GuardrailHeartbeat()] * 2])
+@run_on_cluster
+async def test_loop_that_falls_silent_before_a_push_prevents_its_grant(cluster, reports):
+    assert isinstance(await request_lease_after_reports(cluster, reports, 4), LeaseDenied)
+
+
+@pytest.mark.parametrize(
+    ("reports", "silent_trials"),
+    [([VIOLATION, GuardrailHeartbeat()], 1.8), ([], 4)],
+    ids=["ended", "e847266"],
+)
+@run_on_cluster
+async def test_lease_is_granted_if_no_report_is_overdue(cluster, reports, silent_trials):
+    assert isinstance(await request_lease_after_reports(cluster, reports, silent_trials), LeaseGranted)
+
+
+@pytest.mark.xfail(strict=True, reason="paused_node_replays_violation")
+@run_on_cluster
+async def test_delayed_report_ends_the_present_push_but_reduces_only_its_cause(cluster):
+    agents, first, second = await complete_first_experiment(cluster, "b")
+    await agents["b"].acquire_lease(second)
+    await cluster.sleep_until(second.start + 10)
+    agents["monitor"].send_message(GuardrailViolation("temperature", 51, first.end - 5, time_error=1.0))
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+    assert get_reasons(agents["b"]) == {VoidReason.GUARDRAIL_STALE}
+
+
+@pytest.mark.xfail(strict=True, reason="paused_node_replays_violation")
+@pytest.mark.parametrize(
+    ("offset_seconds", "time_error"), [(-10, 0.0), (1000, 0.0), (-1000, math.inf), (math.nan, 0.0), (0, -1e3)]
+)
+@run_on_cluster
+async def test_report_without_proof_of_a_delay_counts_at_its_arrival(cluster, offset_seconds, time_error):
+    agents, _, second = await complete_first_experiment(cluster, "b")
+    await agents["b"].acquire_lease(second)
+    await cluster.sleep_until(second.start + 2.1 * TRIAL_SECONDS - 10)
+    agents["monitor"].send_message(GuardrailHeartbeat())
+    await asyncio.sleep(10)
+    time = cluster.get_clock().get_time() + offset_seconds
+    agents["monitor"].send_message(GuardrailViolation("temperature", 51, time, time_error=time_error))
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"b": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="late_report_keeps_amplitude")
+@run_on_cluster
+async def test_report_that_is_repeated_long_after_its_round_reduces_the_sender(cluster):
+    _, first, _ = await complete_first_experiment(cluster, "b")
+    await cluster.store.commit([], [Delete(get_header_key(1))])
+    await asyncio.sleep(1000)
+    monitor = await cluster.connect_agent(2, "monitor")
+    age_seconds = cluster.get_clock().get_time() - first.end + 1
+    monitor.send_message(GuardrailViolation("temperature", 51, 0, age_seconds))
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
