@@ -4,6 +4,7 @@ import bisect
 import math
 from array import array
 from collections.abc import Iterable, Iterator
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -126,15 +127,16 @@ def _tabulate_measurements(
 
 def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[GuardrailViolation]:
     """Return the readings outside their limits, and then the missing ones. Each guards its own resources."""
+    build_violation = partial(GuardrailViolation, time=sample.time, time_error=sample.time_error)
     exceeded, missing = [], []
     for channel in guardrails:
         value = sample.values.get(channel.id)
         if value is None:
-            missing.append(GuardrailViolation(channel.id, math.nan, sample.time))
+            missing.append(build_violation(channel.id, math.nan))
         elif (channel.min is not None and value < channel.min) or (
             channel.max is not None and value > channel.max
         ):
-            exceeded.append(GuardrailViolation(channel.id, float(value), sample.time))
+            exceeded.append(build_violation(channel.id, float(value)))
     return exceeded + missing
 
 

@@ -131,6 +131,7 @@ class GuardrailViolation(Message, frozen=True):
     # In a report that a new session repeats: the time since the reading, and that from the violation's first.
     age_seconds: float = 0.0
     duration_seconds: float = 0.0
+    time_error: float | None = None  # Bound on the error of `time`. Without it, no delay in transit is seen.
 
 
 class SubmitObservation(Message, frozen=True):

@@ -61,6 +61,7 @@ class StopRelease(Input, frozen=True):
 class QuarantineRelease(Input, frozen=True):
     loop: Identifier
     reason: Reason
+    token: Annotated[int | None, msgspec.Meta(description="Fail if the loop has a later quarantine.")] = None
 
 
 class RestoreConfirmation(Input, frozen=True):
@@ -154,7 +155,9 @@ async def release_quarantine(context: RequestContext, body: QuarantineRelease) -
 
     The operator asserts that the actuator is at neutral and that the sender's process is dead.
     """
-    await context.coordinator.quarantines.release_quarantine(body.loop, context.actor, body.reason)
+    await context.coordinator.quarantines.release_quarantine(
+        body.loop, context.actor, body.reason, body.token
+    )
     return Acknowledgment()
 
 

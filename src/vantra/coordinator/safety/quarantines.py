@@ -20,6 +20,7 @@ from vantra.fleet.topology import Topology
 from vantra.leasing import rules
 from vantra.leasing.tokens import raise_token_offset
 from vantra.protocol.records import Lease, LeaseState, VoidReason
+from vantra.protocol.sweeps import ConflictError
 from vantra.store.codec import StoredFormatError
 from vantra.store.interface import Compare, Delete, Put, Store
 from vantra.store.leases import (
@@ -178,19 +179,25 @@ class Quarantines(Observable[[str]]):
             await self.mirror.wait_for_revision(version.revision)
         return self.list_alerts()
 
-    async def release_quarantine(self, loop: str, actor: str, reason: str) -> None:
-        """Free a loop's resources if an operator asserts that it is neutral and its process has exited."""
+    async def release_quarantine(self, loop: str, actor: str, reason: str, token: int | None = None) -> None:
+        """Free a loop's resources if an operator asserts that it is neutral and its process has exited.
+
+        That says nothing about a lease after `token`, which defaults to the loop's present one.
+        """
         validate_reason(reason)
         records = await self._read_quarantined_records(loop)
         if not records:
             raise LookupError(f"loop={loop!r} is not quarantined")
+        last_token = max(record.lease.token for record in records)
+        if token is not None and token < last_token:
+            raise ConflictError(f"loop={loop!r} has a later quarantine than {token=}: token={last_token}")
         while records:
             for record in records:
                 target = f"{loop} token={record.lease.token}"
                 await self._close_lease(
                     record, self._audit.build_put(actor, "release_quarantine", target, reason)
                 )
-            records = await self._read_quarantined_records(loop)
+            records = [x for x in await self._read_quarantined_records(loop) if x.lease.token <= last_token]
 
     async def accept_restore_proof(
         self, loop: str, epoch_id: int, highest_token: int, incarnation: str

@@ -12,7 +12,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.safety.amplitudes import Amplitudes, compute_push_values
-from vantra.coordinator.safety.guardrail_monitor import VIOLATION_TRIALS
+from vantra.coordinator.safety.guardrail_monitor import compute_report_timeout
 from vantra.coordinator.safety.guardrails import has_guardrail, list_guarded_resources
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.suspect_pushes import SuspectPush, SuspectPushes, ViolationReport
@@ -118,8 +118,9 @@ class ViolationRecorder:
         self._latest_intervals: dict[ChannelKey, tuple[float, float]] = {}
         # The last round in which the channel's violations were attributed to senders, and those senders.
         self._attributions: dict[ChannelKey, tuple[int, list[str]]] = {}
-        self._finished_rounds: dict[int, RoundIndex] = {}  # Those whose pushes can still cause a violation.
-        self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which that lasts.
+        # Those whose violations an agent can still report, and until when their pushes can cause one.
+        self._finished_rounds: dict[int, tuple[RoundIndex, float]] = {}
+        self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which they can.
         plans.feed.add_listener(self._retain_finished_round)
         presence.add_listener(self._record_alarms)
 
@@ -131,8 +132,10 @@ class ViolationRecorder:
             loops = filter(has_guardrail, topology.loops.values())
             delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
             self._retention = (topology, max(delays, default=0.0))
-        if seconds := self._retention[1] / self._clock.speed:
-            self._finished_rounds[index.plan.id] = index
+        if delay := self._retention[1]:
+            self._finished_rounds[index.plan.id] = index, self._clock.get_time() + delay
+            # A new session repeats the reports of this long.
+            seconds = (delay + topology.settings.max_hold_seconds) / self._clock.speed
             asyncio.get_running_loop().call_later(seconds, self._finished_rounds.pop, index.plan.id, None)
 
     def _record_alarms(self, loop_id: str) -> None:
@@ -143,7 +146,8 @@ class ViolationRecorder:
                 continue
             self._latest_intervals[key] = alarm.start, alarm.end
             round_id, senders = self._attributions.get(key, (0, []))
-            is_running = self._plans.get_round(round_id) or round_id in self._finished_rounds
+            _, effect_end = self._finished_rounds.get(round_id, (None, 0.0))
+            is_running = self._plans.get_round(round_id) or self._clock.get_time() < effect_end
             if senders and is_running and self._is_current(loop_id, alarm.end):
                 report = self._build_report(key, self._clock.get_time(), RECOVERY_TRIALS)
                 check = partial(self._check_outside_cause, report, senders)
@@ -160,7 +164,8 @@ class ViolationRecorder:
         trial_seconds = (
             topology.loops[loop_id].get_trial_seconds(topology.settings) if loop_id in topology.loops else 0.0
         )
-        return alarm_end - self._clock.get_time() >= (VIOLATION_TRIALS - REPORT_TRIALS) * trial_seconds
+        read_at = alarm_end - compute_report_timeout(trial_seconds, self._clock.speed)
+        return self._clock.get_time() - read_at <= REPORT_TRIALS * trial_seconds
 
     def _build_report(self, key: ChannelKey, time: float, extra_trial_count: int) -> ViolationReport:
         """Return the experiments that can act on the channel at `time`, if their leases say so too."""
@@ -180,7 +185,7 @@ class ViolationRecorder:
         self, loop_id: str, resources: set[str], since: float
     ) -> Iterator[tuple[str, Loop, float, float, float]]:
         """Yield the id, sender, amplitude, start and end of each push that may last until `since`."""
-        for index in (*self._finished_rounds.values(), *self._plans.list_rounds()):
+        for index in (*(x for x, _ in self._finished_rounds.values()), *self._plans.list_rounds()):
             loops = index.topology.loops
             overrun_seconds = QUARANTINE_DELAY_LEASES * index.topology.settings.lease_seconds
             for x in index.list_reaching_experiments(loop_id) if loop_id in loops else ():

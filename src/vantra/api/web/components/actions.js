@@ -64,7 +64,7 @@ export function createStopReleaseButton(stop, scope) {
   );
 }
 
-export function createQuarantineReleaseButton({ loop }) {
+export function createQuarantineReleaseButton({ loop, token }) {
   return createActionButton(
     {
       label: "Release quarantine",
@@ -79,7 +79,7 @@ export function createQuarantineReleaseButton({ loop }) {
           " The sender's process is dead and its actuator is at neutral.",
         ),
       ],
-      sendRequest: ({ reason }) => postJson("quarantines/release", { loop, reason }),
+      sendRequest: ({ reason }) => postJson("quarantines/release", { loop, reason, token }),
     },
     { "data-loop": loop },
   );
