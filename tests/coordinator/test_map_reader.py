@@ -33,7 +33,8 @@ from vantra.store.history import (
     LOOPS_PER_SHARD,
     MAX_HISTORY_BYTES,
 )
-from vantra.store.interface import CompactedError, Compare
+from vantra.store.interface import CompactedError, Compare, Delete, Put
+from vantra.store.receivers import COUPLING_HEAD_KEY, COUPLING_PREFIX
 
 
 @pytest.fixture
@@ -271,3 +272,13 @@ async def test_sharded_archive_is_read_by_pair_and_in_full_and_is_deleted(nodes)
     await archive_map(node, 2, MAX_HISTORY_BYTES)
     await node.history.delete_expired_sweeps(Compare("absent", 0))
     assert not (await node.store.get_range("history/map/0000000001")).entries
+
+
+@pytest.mark.xfail(strict=True, reason="repaired_receiver_blocks_map_reads")
+async def test_map_is_readable_after_a_write_that_changes_only_the_head(nodes):
+    """The repair of a corrupt receiver without couplings deletes a key that does not exist."""
+    await save_row(nodes[0], "b", build_verdict("a", "b", 5.0))
+    await nodes[1].maps.list_couplings(CouplingFilter())
+    await nodes[0].store.commit([], [Delete(COUPLING_PREFIX + "c"), Put(COUPLING_HEAD_KEY, b"")])
+    for node in nodes:
+        assert list_names((await node.maps.list_couplings(CouplingFilter())).items) == ["ab"]
