@@ -274,7 +274,6 @@ async def test_sharded_archive_is_read_by_pair_and_in_full_and_is_deleted(nodes)
     assert not (await node.store.get_range("history/map/0000000001")).entries
 
 
-@pytest.mark.xfail(strict=True, reason="repaired_receiver_blocks_map_reads")
 async def test_map_is_readable_after_a_write_that_changes_only_the_head(nodes):
     """The repair of a corrupt receiver without couplings deletes a key that does not exist."""
     await save_row(nodes[0], "b", build_verdict("a", "b", 5.0))

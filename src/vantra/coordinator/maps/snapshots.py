@@ -129,6 +129,8 @@ class MapSnapshots:
                             previous = CouplingView(self._index, self._index.revision).get_row(receiver)
                             couplings = restore_fields(couplings, previous.values())
                             self._index.replace_row(receiver, couplings, change.revision)
+                    # The head also changes if a repair deletes a row that does not exist.
+                    self._index.revision = max([self._index.revision, *(x.revision for x in changes)])
                     self._notify_readers()
             except StoreError:
                 await asyncio.sleep(RETRY_SECONDS)
