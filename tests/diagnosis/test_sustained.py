@@ -205,3 +205,23 @@ def test_trial_that_a_small_slow_part_makes_harmful_never_counts_as_harmless():
         assert [
             compute_harm_in_operation(diagnosis, create_sender(), a=x).harmful_share for x in positions
         ] == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3")
+@pytest.mark.parametrize(
+    ("compute_fast", "compute_slow", "seeds"),
+    [
+        (lambda a: 1.5 * a, lambda a: 2 * a, range(6)),
+        (lambda a: 0.5 * a, lambda a: 3 * a, range(6)),
+        (lambda a: 8 * max(-a, 0), lambda a: 5 * max(a, 0), range(2)),
+    ],
+    ids=["weak", "nearly_absent", "other_side"],
+)
+def test_slow_part_on_a_side_with_a_small_fast_harm_leaves_a_safe_limit(compute_fast, compute_slow, seeds):
+    for seed in seeds:
+        diagnosis, _ = diagnose_response(
+            compute_fast, seed=1000 * seed, slow_part=(compute_slow, Lag(300)), walk_sigma=0.1
+        )
+        high = diagnosis.limits[0].high
+        assert 0 < compute_fast(high) + compute_slow(high) <= 1.25 * MIN_EFFECT
+        assert not diagnosis.incomplete_receivers
