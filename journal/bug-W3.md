@@ -1,7 +1,5 @@
 # Limits were too often unsafe beside a small or reversed slow part
 
-Status: open for a slow part on a side whose short pulses harm by less than one tolerance. No test shows that case.
-
 - **Found by:** the measurements in [sustained-checks.md](sustained-checks.md).
 - **Symptom:** Over 1.25 tolerances were allowed by 7 of 80 limits for -4 + 12 noise units, and by 14 of 40 for 4 + 3 with a push
   of 570 s. At most 2.5% may be.
@@ -19,3 +17,15 @@ Status: open for a slow part on a side whose short pulses harm by less than one 
   prior of 0.5 with six holds: 4 of 40. Sides from 0.75 tolerances: 1 of 60, but the fleet kept 0.79.
 - **Test:** `tests/diagnosis/test_sustained.py`, `test_slow_part_near_the_noise_leaves_a_safe_limit`. The rates are from
   `benchmarks/slow_limits.py`.
+
+## Sides whose short pulses harm by less than one tolerance
+
+- **Symptom:** 6 of 21 limits were unsafe for 1.5 + 2 noise units, and 7 of 21 for 0.5 + 3.
+- **Cause:** The bound is a multiple of the short pulses' harm, so it exempted these sides. A side outside the harmful corners was never sustained.
+- **Fix:** These sides are sustained together at their limits, and their steady-state harm is estimated from those holds alone, with a prior of 0.5
+  for a slow part on the scale of the tolerance. The holds repeat until a harm of 1.25 tolerances is ruled out or confirmed, up to 12. The last hold
+  of a diagnosis checks the final limits. The rates are in [the table](../docs/diagnosis.md#slow-parts).
+- **Cost:** A response of 1.5 without a slow part takes 6.9 sustained holds instead of 1.3, and keeps 0.96 of its range instead of 0.99 (21 seeds).
+- **Rejected:** Adding these holds to the main fit, and bounding the slow part on the assumption that there is one. A time constant of half the push
+  is nearly a drift, so its error was still 1.2 noise units after 8 holds, and sides without any effect lost up to half of their range.
+- **Test:** `test_slow_part_on_a_side_with_a_small_fast_harm_leaves_a_safe_limit`.

@@ -32,9 +32,7 @@ def compute_harm_in_operation(diagnosis, sender, **positions):
 @pytest.mark.parametrize("max_hold_seconds", [900, 1800, 7200])
 def test_diagnosis_ends_with_a_push_at_the_limit_for_most_of_the_hold_cap(max_hold_seconds):
     diagnosis, experiments = diagnose_response(lambda a: 8 * a, max_hold_seconds=max_hold_seconds)
-    # Only pushes to the extreme, which bound a slow part, may follow.
-    *_, experiment = (x for x in experiments if not (x.is_sustained and x.push_values[-1] == {"a": 1}))
-    pulse, values = experiment.pulses[-1], experiment.push_values[-1]
+    pulse, values = experiments[-1].pulses[-1], experiments[-1].push_values[-1]
     (check,) = diagnosis.channels[0].sustained_checks
     assert values == check.values == {"a": diagnosis.limits[0].high}
     assert pulse.end - pulse.start == check.seconds == diagnosis.sustained_seconds > 0.6 * max_hold_seconds
@@ -207,7 +205,6 @@ def test_trial_that_a_small_slow_part_makes_harmful_never_counts_as_harmless():
         ] == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="W3")
 @pytest.mark.parametrize(
     ("compute_fast", "compute_slow", "seeds"),
     [

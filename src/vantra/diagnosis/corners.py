@@ -4,7 +4,7 @@ An orthant is a direction whose positions are -1 or 1. Its corner has each of th
 """
 
 import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Collection, Iterable, Mapping
 
 import numpy as np
 
@@ -121,6 +121,17 @@ def list_covering_orthants(
     while missing:
         orthants.append(extend_pair(min(missing)))
         missing.difference_update(list_covered_pairs(orthants[-1]))
+    return orthants
+
+
+def group_sides(case: Case, sides: Collection[Direction]) -> list[Direction]:
+    """Return few orthants that may be pushed, and that together have each of `sides` once."""
+    orthants, remaining = [], sorted(side[0] for side in sides)
+    while remaining:
+        groups = [[x for x in remaining if x in probe] for probe in case.probes if case.sender.probes]
+        group = max(groups or [remaining], key=len)
+        orthants.append(build_direction(dict(group)))
+        remaining = [x for x in remaining if x not in orthants[-1]]
     return orthants
 
 

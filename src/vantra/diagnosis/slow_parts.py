@@ -55,6 +55,8 @@ SEARCH_START_COUNT = 4
 MIN_SLOW_FRACTION = 0.2
 # The fit takes cubic time in a series' length, and more readings do not resolve a slow part better.
 MAX_READING_COUNT = 200
+# Of a slow part under a push on weak sides, of which short pulses say nothing.
+WEAK_SLOW_PROBABILITY = 0.5
 
 
 class SustainedEstimates(NamedTuple):
@@ -117,12 +119,33 @@ def estimate_sustained_effects(
     return SustainedEstimates(totals, float(weights @ is_slow), float(weights @ risks), slow_lag, *gains)
 
 
+def sample_weak_effects(target: Target, recordings: Sequence[Recording], lag: Lag) -> FloatArray | None:
+    """Sample the steady-state effect, in tolerances, of the push that each of `recordings` sustains.
+
+    The prior of its slow part is on the scale of the tolerance. Return None if the readings give no estimate.
+    """
+    pushes = sorted({push for recording in recordings for push in recording.get_measured_pushes()})
+    segments = [_thin_segment(x) for x in build_segments(target, recordings, pushes, lag)]
+    if not segments:
+        return None
+    model = _Model(target._replace(effects=()), segments, lag, np.zeros((len(pushes), 1)))
+    indexes = [pushes.index(recording.get_measured_pushes()[-1]) for recording in recordings]
+    weights = np.bincount(indexes, minlength=len(pushes)) / len(indexes)
+    fits = [
+        (x.deviance, float(weights @ x.effects), float(weights @ x.covariance @ weights))
+        for x in model.fit_unrelated()
+    ]
+    if fits[0][2] > 1 / MIN_INFORMATION:
+        return None
+    return _sample_mixture(fits) * target.summary.noise_unit / target.tolerance
+
+
 def _sample_mixture(fits: Sequence[tuple[float, float, float]]) -> FloatArray:
-    """Each fit has its deviance, and the mean and variance of its gain less 1."""
+    """Each fit has its deviance, and the mean and variance of the sampled variable."""
     deviances, means, variances = np.array(fits).T
     weights, rng = np.exp((deviances.min() - deviances) / 2), np.random.default_rng(0)
     indexes = rng.choice(len(fits), SAMPLE_COUNT, p=weights / weights.sum())
-    return np.asarray(rng.normal(1 + means[indexes], np.sqrt(variances[indexes])))
+    return np.asarray(rng.normal(means[indexes], np.sqrt(variances[indexes])))
 
 
 def _thin_segment(segment: Segment) -> Segment:
@@ -135,6 +158,7 @@ class _Model:
 
     def __init__(self, target: Target, segments: list[Segment], lag: Lag, samples: FloatArray) -> None:
         self._segments, self._lag, self._push_count = segments, lag, len(samples)
+        self._push_seconds = max(float(np.diff(x.edges).max()) for x in segments)
         self._weights, log_determinants, counts = zip(
             *(compute_weights(target, segment.times, lag) for segment in segments), strict=True
         )
@@ -164,21 +188,12 @@ class _Model:
 
     def fit_hypotheses(self) -> list[_Posterior]:
         """Return the hypothesis without a slow part first."""
-        lag, seconds = self._lag, max(float(np.diff(x.edges).max()) for x in self._segments)
-        transform = self._build_transform(np.zeros((self._push_count + len(self._segments), 0)))
-        probability = 1 - PROPORTIONAL_PROBABILITY - UNRELATED_PROBABILITY
-        posteriors = [self._fit_hypothesis(None, self._compute_products(lag), transform, probability)]
-        pending = {
-            Lag(x.time_constant * seconds, lag.delay + x.delay * seconds): share
-            for x, share in _SLOW_LAGS.items()
-        }
+        seconds, pending = self._push_seconds, self._scale_slow_lags()
+        posteriors = [self._fit_fast_part(1 - PROPORTIONAL_PROBABILITY - UNRELATED_PROBABILITY)]
         deviances: dict[Lag, float] = {}  # Without the lag's own probability.
         for step in (seconds / 16, seconds / 32, seconds / 32, seconds / 64, 0.0):
             for slow_lag, share in pending.items():
-                if (
-                    slow_lag not in deviances
-                    and slow_lag.total_seconds > lag.total_seconds + lag.time_constant
-                ):
+                if slow_lag not in deviances and self._is_slow(slow_lag):
                     products = self._compute_products(slow_lag)
                     fits = [self._fit_hypothesis(slow_lag, products, x, share * p) for x, p in self._priors]
                     deviances[slow_lag] = min(fit.deviance for fit in fits) + 2 * math.log(share)
@@ -198,6 +213,28 @@ class _Model:
             }
         return posteriors
 
+    def fit_unrelated(self) -> list[_Posterior]:
+        """Return the hypothesis without a slow part, and then those with an unrelated one."""
+        transform, _ = self._priors[-1]
+        return [self._fit_fast_part(1 - WEAK_SLOW_PROBABILITY)] + [
+            self._fit_hypothesis(x, self._compute_products(x), transform, WEAK_SLOW_PROBABILITY * share)
+            for x, share in self._scale_slow_lags().items()
+            if self._is_slow(x)
+        ]
+
+    def _fit_fast_part(self, probability: float) -> _Posterior:
+        transform = self._build_transform(np.zeros((self._push_count + len(self._segments), 0)))
+        return self._fit_hypothesis(None, self._compute_products(self._lag), transform, probability)
+
+    def _scale_slow_lags(self) -> dict[Lag, float]:
+        return {
+            Lag(x.time_constant * self._push_seconds, self._lag.delay + x.delay * self._push_seconds): share
+            for x, share in _SLOW_LAGS.items()
+        }
+
+    def _is_slow(self, slow_lag: Lag) -> bool:
+        return slow_lag.total_seconds > self._lag.total_seconds + self._lag.time_constant
+
     def sample_gains(self) -> tuple[FloatArray, FloatArray]:
         """Return `gains` and `slow_gains`, over the lags that `fit_hypotheses` has tried."""
         transform, ratio_index = self._gain_transform, self._push_count + 1
@@ -212,7 +249,7 @@ class _Model:
             deviance, solution, covariance = self._solve_model(products, transform, 0, row)
             deviance -= 2 * math.log(BOUNDING_PROBABILITY * share / share_sum)
             fits.append((deviance, (row @ solution).item(), covariance.item()))
-        return _sample_mixture(fits), _sample_mixture(fits[1:] or fits)
+        return 1 + _sample_mixture(fits), 1 + _sample_mixture(fits[1:] or fits)
 
     def _build_transform(self, factors: FloatArray) -> FloatArray:
         """The slow parts and the transients are `factors` times independent standard normal variables."""

@@ -6,7 +6,10 @@
    pulse's push.
 3. If that confirms it, sustain each side alone, add the slow part to its curve, and sustain the new corners.
 4. Repeat a check that is above the tolerance. If it fails, shrink its corner and check that.
-5. Narrow the limits for the slow parts that the readings do not rule out. After step 3, check them again.
+5. Narrow the limits for the multiples of the short pulses' harm that the readings do not rule out.
+6. On a weak side, short pulses do too little harm for that. Sustain those sides at their limits until their
+   harm is known to be within the margin. Otherwise go to step 3, or narrow their limits.
+7. Check the final limits, unless their check was the last hold.
 
 Each step uses only the recordings that the steps up to it ask for. So a later recording never changes an
 earlier step, and the limits that a check has passed can only shrink.
@@ -20,7 +23,14 @@ from typing import NamedTuple
 import numpy as np
 
 from vantra.diagnosis.cases import Case, Target, compute_harm
-from vantra.diagnosis.corners import build_corner, find_worst_sides, list_harmful_orthants, scale_levels
+from vantra.diagnosis.corners import (
+    build_corner,
+    find_masking_sides,
+    find_worst_sides,
+    group_sides,
+    list_harmful_orthants,
+    scale_levels,
+)
 from vantra.diagnosis.curves import SAMPLE_COUNT, Curve, Prior, fit_curve, select_points
 from vantra.diagnosis.directions import MAX_LEVEL, Direction, scale_direction, split_sides
 from vantra.diagnosis.limits import (
@@ -35,7 +45,7 @@ from vantra.diagnosis.limits import (
     is_check_ambiguous,
 )
 from vantra.diagnosis.recordings import Recording
-from vantra.diagnosis.slow_parts import SustainedEstimates, estimate_sustained_effects
+from vantra.diagnosis.slow_parts import SustainedEstimates, estimate_sustained_effects, sample_weak_effects
 from vantra.experiment.lag import FloatArray, Lag
 
 # The probabilities of a slow part at which it costs one more hold, and at which it is measured in full.
@@ -60,6 +70,12 @@ STEADY_EXCEEDANCE_PROBABILITY = 0.05
 # A limit is located to this many levels, or to `MAX_LOST_FRACTION` of itself. A slow part that could move it
 # further needs more holds.
 MAX_BOUND_LOSS_LEVELS = 7
+# The numbers of holds after which a push on weak sides is assessed. The last leaves an error of about a fifth
+# of the margin at a tolerance of 2 noise units.
+WEAK_HOLD_COUNTS = (1, 2, 3, 4, 6, 8, 12)
+# Of a harm beyond the margin, at which that push passes. Each assessment is another chance to pass, so this
+# is below a limit's usual probability. After the last one, it passes unless the harm is plausible.
+WEAK_EXCEEDANCE_PROBABILITY = 0.008
 
 
 class SustainedResult(NamedTuple):
@@ -116,23 +132,36 @@ class SustainedTest:
         self._case, self._target, self._lag = case, target, lag
         self._short_curves, self._max_levels = curves, max_levels
         self._max_level = max(max_levels.values(), default=0)
-        self._corners = set(strong_pushes)
+        self._short_levels, self._corners = levels, set(strong_pushes)
+        self._holds = [(x, corner) if x and x != corner else (corner,) for corner, x in strong_pushes.items()]
         self._recordings = [x for x in recordings if x.is_sustained]
         self._short_recordings = [x for x in recordings if not x.is_sustained]
         self._counts: dict[Direction, int] = {}  # How many recordings of each sustained push are in use.
         self._estimate_effects = functools.cache(self._fit_recordings)
         self._rng = np.random.default_rng(0)
         with suppress(_MissingResultError):
-            holds = [(x, corner) if x and x != corner else (corner,) for corner, x in strong_pushes.items()]
             orthants = [sum(split_sides(corner), ()) for corner in strong_pushes]
-            is_slow = bool(holds) and self._confirm_slow_part(holds)
-            if is_slow:
-                self._fit_slow_parts()
-                orthants += list_harmful_orthants(case, {target: self.curves}, self._max_level)
-            has_passed = self._check_limits(orthants)
-            if holds and has_passed:
-                self._bound_slow_part()
-            self.has_passed = has_passed and (not is_slow or self._check_limits(orthants))
+            is_slow = bool(self._holds) and self._confirm_slow_part(self._holds)
+            self.has_passed = self._verify_limits(orthants, is_slow)
+
+    def _verify_limits(self, orthants: list[Direction], is_slow: bool) -> bool:
+        """Run steps 3 to 7, and return whether the last check has passed."""
+        if is_slow:
+            self._fit_slow_parts()
+            harmful_orthants = list_harmful_orthants(self._case, {self._target: self.curves}, self._max_level)
+            orthants = [*orthants, *harmful_orthants]
+        if not self._check_limits(orthants):
+            return False
+        if self._counts:
+            self._bound_slow_part()
+        weak_pushes = self._list_weak_pushes(is_slow)
+        for push in weak_pushes:
+            if self._bound_weak_sides(push, is_slow):
+                return self._verify_limits(orthants, True)
+        corners = self._list_corners(orthants)
+        if corners and not is_slow and self._corners == set(corners) != {*self._counts, *weak_pushes}:
+            self._measure_pushes(self._holds, 1 + max(self._counts[corner] for corner in corners))
+        return self._check_limits(orthants)
 
     def _confirm_slow_part(self, holds: Sequence[tuple[Direction, ...]]) -> bool:
         estimates = self._measure_corners(holds)
@@ -193,6 +222,47 @@ class SustainedTest:
                     {side: find_steady_level(harms / allowance, FITTED_EXCEEDANCE_PROBABILITY)}
                 )
 
+    def _list_weak_pushes(self, is_slow: bool) -> list[Direction]:
+        """Return pushes to the short pulses' limits on the sides that neither help nor have a bound yet."""
+        if self._target.moment == "variance":  # Its estimates have no slow part.
+            return []
+        helpful_sides = find_masking_sides({self._target: self._short_curves}, self._short_levels)
+        sides = [
+            side
+            for side, curve in self._short_curves.items()
+            if self.levels[side] and self.curves[side] is curve
+            if side not in self.steady_levels and side not in helpful_sides
+        ]
+        return [
+            build_corner(x, self._short_levels)
+            for x in (sides if is_slow else group_sides(self._case, sides))
+        ]
+
+    def _bound_weak_sides(self, push: Direction, is_slow: bool) -> bool:
+        """Return True, with unchanged limits, if `push` confirms a slow part and `is_slow` is not set."""
+        for count in WEAK_HOLD_COUNTS:
+            if len(recordings := self._select_recordings(push)[:count]) < count:
+                self.requests = [(push,)]
+                raise _MissingResultError
+            if (effects := sample_weak_effects(self._target, recordings, self._lag)) is None:
+                if count >= MAX_ATTEMPT_COUNT:
+                    raise _MissingResultError
+                continue
+            harms = compute_harm(self._target.goal, effects)
+            risk = np.mean(harms > max(EXCEEDANCE_PROBABILITIES))
+            if risk <= WEAK_EXCEEDANCE_PROBABILITY:
+                return False
+            if risk > CONFIRMED_PROBABILITY and not is_slow:
+                self._counts[push] = max(self._counts.get(push, 0), count)
+                return True
+        if risk > PLAUSIBLE_PROBABILITY:
+            level = find_steady_level(
+                np.outer(harms, np.linspace(0, 1, MAX_LEVEL + 1)), WEAK_EXCEEDANCE_PROBABILITY
+            )
+            self.steady_levels |= scale_levels(push, level)
+            self._lower_levels(self.steady_levels)
+        return False
+
     def _is_bound_imprecise(self, gains: FloatArray) -> bool:
         """A gain that may be negative would turn the helpful sides into harmful ones."""
         probability = min(EXCEEDANCE_PROBABILITIES.values())
@@ -224,8 +294,7 @@ class SustainedTest:
         """The first reduction of a corner spares the parameters that do no harm by themselves."""
         harmful_sides = find_worst_sides(self._target.goal, self.curves, self._max_level)
         for count in range(MAX_REDUCTION_COUNT + 1):
-            corners = list(dict.fromkeys(filter(None, (build_corner(x, self.levels) for x in orthants))))
-            if not (failures := self._list_failures(corners)):
+            if not (failures := self._list_failures(self._list_corners(orthants))):
                 return True
             for result in failures:
                 factor = HARMLESS_FRACTION * self._target.tolerance / (abs(result.effect) + result.error)
@@ -233,6 +302,9 @@ class SustainedTest:
                 harmful_levels = {x: level for x, level in levels.items() if x in harmful_sides and not count}
                 self._lower_levels(harmful_levels or levels)
         return False
+
+    def _list_corners(self, orthants: Sequence[Direction]) -> list[Direction]:
+        return list(dict.fromkeys(filter(None, (build_corner(x, self.levels) for x in orthants))))
 
     def _lower_levels(self, levels: Mapping[Direction, int]) -> None:
         self.levels |= {side: min(level, self.levels[side]) for side, level in levels.items()}

@@ -27,6 +27,8 @@ EXPECTED_REFINEMENT_PULSES = 28
 # A corner whose largest harm is below this many tolerances needs about this many holds to bound a slow part.
 MAX_BOUNDED_SIZE = 3.0
 EXPECTED_BOUNDING_COUNT = 3
+# The holds that rule out a slow part on sides without an effect. Two pushes cover all of those sides.
+EXPECTED_WEAK_HOLD_COUNT = 3
 MAX_SAMPLED_SENDERS = 500
 
 
@@ -48,6 +50,11 @@ def _list_expected_requests(case: Case, scan: list[Direction]) -> list[PushReque
             for lags in harmed_targets.values()
             if max(target.compute_size() for target in lags) < MAX_BOUNDED_SIZE
             for _ in range(EXPECTED_BOUNDING_COUNT)
+        ),
+        *(
+            PushRequest(scan[:1], lags, is_sustained=True)
+            for lags in harmed_targets.values()
+            for _ in range(EXPECTED_WEAK_HOLD_COUNT * min(len(case.sender.parameters), 2))
         ),
         *(PushRequest(scan + checks, lags) for lags in groups),
         PushRequest(scan[:1] * EXPECTED_REFINEMENT_PULSES, {worst: worst.expected_lag}),
