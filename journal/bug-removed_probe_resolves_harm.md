@@ -1,14 +1,14 @@
-# A harm counts as resolved after its probe is removed from the fleet file
-
-Status: open
+# A harm counted as resolved after its probe was removed from the fleet file
 
 - **Found by:** an independent test of fleet changes on a real cluster.
 - **Symptom:** After a diagnosis, `probes` was reduced to the harmless side, with the same `low`, `high` and plant. The next sweep
   listed the coupling as `resolved` and ended its alert. The agent's range went from [-1, 0.38] back to [-1, 1], where the harm is
-  7 tolerances, while `vantra limits` still listed the limit. A narrower `high` probably acts alike; that was not run.
-- **Cause:** `is_resolved`, `is_effect_ruled_out` and the diagnosis's `_is_resolved` compare the amplitudes of two verdicts, but
-  not whether the clearance made the harmful push.
-- **Proposed fix, untried:** A verdict names a probe only by its index. It needs the pushed values, or the fleet record a history
-  of probes, so that a clearance resolves only the effects whose pushes it covers.
-- **Test:** the expected failure `test_clearance_without_the_harmful_probe_keeps_the_range` in
-  `tests/fleet/test_changed_clearances.py`.
+  7 tolerances. A narrower `high`, a replaced probe and a removed channel acted alike, and so did a new diagnosis after any of them.
+- **Cause:** The rules compared the amplitudes of two verdicts, but not their pushes, which a verdict names only by index.
+- **Fix:** The fleet record keeps each sender's earlier parameters and probes. A verdict rules out or shrinks only an effect whose push it
+  covers, in the changes, the alerts and the ranges. A new diagnosis keeps the harms that it cannot measure in `retained_verdicts`, and stays
+  within their range on those sides. The time of day of a response moves with its probe when the probes are reordered.
+- **Rejected:** Pushed values in each verdict. That repeats them for every pair, and stored verdicts would still lack them.
+- **Cost:** One entry in the fleet record per change of a sender, which is never deleted. An alert or a range whose push has left the fleet
+  ends only after a retest with that push. Changes that 7e6012e has activated have no entry, and are compared by amplitude.
+- **Tests:** `tests/fleet/test_changed_clearances.py`, which also has the changes that must still resolve a coupling.

@@ -32,7 +32,8 @@ class EncoderPool:
     """The children start on demand."""
 
     def __init__(self, export_format: str, record: FleetRecord) -> None:
-        self._record = replace(record, fleet=Fleet((), ()), unit_changes={})  # A row needs only its times.
+        # A row needs only its times.
+        self._record = replace(record, fleet=Fleet((), ()), unit_changes={}, probe_changes={})
         self._export_format = export_format
         self._executor: ProcessPoolExecutor | None = None
         self._has_failed = False

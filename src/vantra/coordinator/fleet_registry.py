@@ -26,7 +26,7 @@ class FleetVersion:
     def __init__(self, version: int, record: FleetRecord) -> None:
         self.version = version
         self.record = replace(record, fleet=share_equal_values(record.fleet))
-        self.topology = Topology(self.record.fleet, record.unit_changes)
+        self.topology = Topology(self.record.fleet, record.unit_changes, record.probe_changes)
         self.owners = frozenset(loop.owner for loop in self.record.fleet.loops)
 
 

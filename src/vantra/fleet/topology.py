@@ -3,8 +3,10 @@
 from collections.abc import Mapping, Sequence
 
 import msgspec
+from msgspec.structs import replace
 
-from vantra.fleet.model import Fleet, Loop
+from vantra.fleet.model import Fleet, Loop, Parameter
+from vantra.fleet.probes import Level
 
 
 class UnitChange(msgspec.Struct, frozen=True, array_like=True):
@@ -15,12 +17,26 @@ class UnitChange(msgspec.Struct, frozen=True, array_like=True):
     time: float
 
 
+class ProbeChange(msgspec.Struct, frozen=True, array_like=True):
+    """A loop had these `parameters` and `probes` until `time`, when it changed or left the fleet."""
+
+    parameters: dict[str, Parameter]
+    probes: tuple[dict[str, Level], ...]
+    time: float
+
+
 class Topology:
     """An immutable view of one fleet version. Sequences of loop ids are sorted."""
 
-    def __init__(self, fleet: Fleet, unit_changes: Mapping[str, Sequence[UnitChange]] | None = None) -> None:
-        """`unit_changes` are those of earlier fleet versions, by loop id and the oldest first."""
+    def __init__(
+        self,
+        fleet: Fleet,
+        unit_changes: Mapping[str, Sequence[UnitChange]] | None = None,
+        probe_changes: Mapping[str, Sequence[ProbeChange]] | None = None,
+    ) -> None:
+        """The changes are those of earlier fleet versions, by loop id and the oldest first."""
         self._unit_changes = unit_changes or {}
+        self._probe_changes = probe_changes or {}
         self.fleet = fleet
         self.settings = fleet.settings
         self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
@@ -45,6 +61,12 @@ class Topology:
         units = {x.channel: x.old_unit for x in reversed(changes) if time <= x.time}
         current = {channel.id: channel.unit for channel in self.loops[loop_id].channels}
         return {channel: unit for channel, unit in units.items() if current.get(channel) != unit}
+
+    def find_sender(self, loop_id: str, time: float) -> Loop:
+        """Return the loop with the parameters and probes that it had at `time`, if that is recorded."""
+        loop = self.loops[loop_id]
+        change = next((x for x in self._probe_changes.get(loop_id, ()) if time <= x.time), None)
+        return replace(loop, parameters=change.parameters, probes=change.probes) if change else loop
 
     def list_observed_resources(self, loop_id: str) -> list[str]:
         """Return the resources that reach at least one channel of the loop."""

@@ -184,6 +184,12 @@ class DiagnosisRecord(Diagnosis, frozen=True):
     fleet_version: int = 0  # Whose goals the limits follow; 0 if not recorded.
     # When each of `tolerances` was given, which determines its unit. Empty if not recorded.
     tolerance_times: tuple[float, ...] = ()
+    # Earlier couplings, with only the harms that the fleet's probes and channels cannot measure again.
+    # `limits` stay within their ranges, but they leave the diagnosis current and complete.
+    retained_verdicts: tuple[Verdict, ...] = ()
+
+    def list_protected_receivers(self) -> list[str]:
+        return sorted({*self.receivers, *(verdict.receiver for verdict in self.retained_verdicts)})
 
     def list_incomplete_receivers(self) -> dict[str, str]:
         """Return the reason for each of `receivers` that the limits may not protect."""

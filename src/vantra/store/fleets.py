@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from vantra.fleet.model import Fleet
-from vantra.fleet.topology import UnitChange
+from vantra.fleet.topology import ProbeChange, UnitChange
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import VerdictRow, build_verdict_row
 from vantra.store.chunks import list_chunked_deletes, load_chunked, save_chunked
@@ -37,6 +37,7 @@ class FleetRecord(msgspec.Struct, frozen=True):
     # By loop id, the last fleet version that changed a channel's goal.
     goal_change_versions: dict[str, int] = {}
     unit_changes: dict[str, tuple[UnitChange, ...]] = {}  # By loop id, the oldest first.
+    probe_changes: dict[str, tuple[ProbeChange, ...]] = {}  # Likewise.
 
     def get_change_time(self, sender: str, receiver: str) -> float:
         return max(

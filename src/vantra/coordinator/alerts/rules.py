@@ -5,6 +5,7 @@
   or else reach it in two consecutive sweeps.
 - It ends when a final verdict no longer has the harm or shows it below `min_effect`, when a limit has removed
   it, when the pair or the channel leaves the fleet, or when a new goal makes the effect harmless.
+  A verdict that has not made the harmful push does not end it.
   It restarts if the clearance that has ended it is withdrawn.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
   last significant one, so small steps add up.
@@ -16,7 +17,7 @@ from collections.abc import Collection, Iterator, Sequence
 
 from msgspec.structs import astuple, replace
 
-from vantra.coordinator.maps.change_rules import list_effect_changes
+from vantra.coordinator.maps.change_rules import is_push_covered, list_effect_changes
 from vantra.coordinator.maps.effects import (
     MARGIN_STANDARD_ERRORS,
     find_channel,
@@ -134,6 +135,12 @@ def _iterate_coupling_alerts(
         change, alert = None, firing.get((AlertKind.COUPLING, *key))
         is_converted = alert is not None and alert.unit != channel.unit
         if reference:
+            if (
+                harm
+                and not _is_covered(topology, reference, verdict)
+                and not is_above_min_effect(receiver, harm)
+            ):
+                harm = None  # It is the effect of another or a smaller push.
             change = _find_change(topology, reference, verdict, harm, is_converted)
         if change == "resolved" or key in removed_harms or channel.id not in channel_ids:
             continue
@@ -157,7 +164,11 @@ def _iterate_coupling_alerts(
         if harm and (change or not reference):
             reference = replace(
                 verdict,
-                effects=(harm,),
+                effects=tuple(
+                    x
+                    for x in reversed(effects)
+                    if (x.channel, x.moment) == key and is_effect_harmful(receiver, x)
+                ),
                 bounds=(),
                 earlier_bounds=(),
                 tokens=(verdict.token,),
@@ -180,11 +191,16 @@ def _find_change(
         return None
     if harm and reference.is_provisional:
         return "refined"
-    if not harm and verdict.effects and verdict.amplitude >= reference.amplitude:
+    is_covered = _is_covered(topology, reference, verdict)
+    if not harm and verdict.effects and is_covered:
         return "resolved"  # `effects` has every effect of at least `min_effect`.
     if is_converted:  # A clearance rules out every effect of at least `min_effect`.
-        return "resolved" if verdict.amplitude >= reference.amplitude else None
+        return "resolved" if is_covered else None
     return next((x.kind for x in list_effect_changes(topology, reference, verdict) if x.before), None)
+
+
+def _is_covered(topology: Topology, reference: Verdict, verdict: Verdict) -> bool:
+    return is_push_covered(topology, reference.effects[0], reference, verdict)
 
 
 def _build_identity(

@@ -55,7 +55,7 @@ def list_running_pairs(
 async def load_protected_verdicts(snapshot: MapSnapshot, diagnosis: DiagnosisRecord) -> list[Verdict]:
     """Return the diagnosed couplings that are not resolved. `snapshot` is from `open_map`."""
     view, sender = snapshot.view_couplings(), diagnosis.sender
-    pairs = [(sender, x) for x in diagnosis.receivers if sender not in view.get_row(x)]
+    pairs = [(sender, x) for x in diagnosis.list_protected_receivers() if sender not in view.get_row(x)]
     clearances = {x.receiver: x for x in (await snapshot.load_clearances(pairs)).values()}
     return list_protected_verdicts(snapshot.fleet, diagnosis, clearances)
 

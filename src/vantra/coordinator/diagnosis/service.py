@@ -139,7 +139,7 @@ class DiagnosisService:
         summaries = {
             x.sender: x
             async for x in self.repository.iterate_summaries()
-            if x.sender in loops and (not loop or loop in (x.sender, *x.receivers))
+            if x.sender in loops and (not loop or loop in (x.sender, *x.list_protected_receivers()))
         }
         incomplete, rows = await load_incomplete_receivers(snapshot, summaries, sweeps), []
         for sender, summary in summaries.items():

@@ -4,7 +4,13 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
-from vantra.coordinator.diagnosis.validity import list_valid_limits, may_harm, needs_retest
+from vantra.coordinator.diagnosis.validity import (
+    list_measurable_effects,
+    list_unmeasurable_harms,
+    list_valid_limits,
+    may_harm,
+    needs_retest,
+)
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.protocol.diagnoses import UNDECIDED_REASON, DiagnosisRecord, ParameterLimit, Tolerance
 from vantra.protocol.verdicts import Verdict
@@ -63,10 +69,12 @@ def retain_protection(
     limits = {x.parameter: x for x in list_valid_limits(fleet, previous) if x.is_narrowed}
     causes = {cause[0] for x in limits.values() for cause in (x.low_cause, x.high_cause) if cause}
     measured = set(diagnosis.receivers) - diagnosis.incomplete_receivers.keys()
+    diagnosis = _retain_unmeasurable_harms(fleet, limits, protected, diagnosis)
     unmeasured = [
         old
         for old in protected
         if old.receiver not in measured
+        and list_measurable_effects(fleet, old)
         and (old.receiver in causes or may_harm(fleet, old))
         and not _is_only_helpful(fleet, couplings.get(old.receiver), old.amplitude)
     ]
@@ -79,6 +87,44 @@ def retain_protection(
         receivers=tuple(sorted({*diagnosis.receivers, *omitted})),
         incomplete_receivers=diagnosis.incomplete_receivers | dict.fromkeys(omitted, UNDECIDED_REASON),
         verdicts=(*diagnosis.verdicts, *omitted.values()),
+    )
+
+
+def _retain_unmeasurable_harms(
+    fleet: FleetVersion,
+    limits: Mapping[str, ParameterLimit],
+    protected: Sequence[Verdict],
+    diagnosis: DiagnosisRecord,
+) -> DiagnosisRecord:
+    """Keep `diagnosis` within `limits` on the sides of the harmful pushes that no sweep can repeat."""
+    retained, sides = [], set[tuple[str, str]]()
+    for old in protected if limits else ():
+        if harms := list_unmeasurable_harms(fleet, old):
+            retained.append(replace(old, effects=harms))
+            sender = fleet.topology.find_sender(old.sender, old.decided_at)
+            probes = (
+                sender.list_probes()[x.probe_index] for x in harms if x.probe_index < sender.probe_count
+            )
+            sides.update(side for probe in probes for side in probe.items())
+
+    def retain_sides(limit: ParameterLimit) -> ParameterLimit:
+        other = limits.get(limit.parameter, limit)
+        narrowed = _intersect_limits(limit, other)
+        # Where the fleet's extreme has moved inside the range, the earlier one keeps that end narrowed.
+        if (limit.parameter, "low") in sides and other.low != other.configured_low:
+            configured = other if narrowed.low == limit.configured_low else limit
+            limit = replace(limit, low=narrowed.low, configured_low=configured.configured_low)
+            limit = replace(limit, low_cause=narrowed.low_cause or other.low_cause)
+        if (limit.parameter, "high") in sides and other.high != other.configured_high:
+            configured = other if narrowed.high == limit.configured_high else limit
+            limit = replace(limit, high=narrowed.high, configured_high=configured.configured_high)
+            limit = replace(limit, high_cause=narrowed.high_cause or other.high_cause)
+        return limit
+
+    return replace(
+        diagnosis,
+        limits=tuple(map(retain_sides, diagnosis.limits)),
+        retained_verdicts=tuple(dict.fromkeys(retained)),
     )
 
 

@@ -13,11 +13,19 @@ from vantra.coordinator.maps.change_rules import (
     is_resolved,
     list_effect_changes,
     list_harm_changes,
+    list_successor_channels,
 )
-from vantra.coordinator.maps.effects import is_harmful, list_shared_resources
+from vantra.coordinator.maps.effects import (
+    find_receiver,
+    is_above_min_effect,
+    is_effect_harmful,
+    is_harmful,
+    list_shared_resources,
+)
+from vantra.fleet.coverage import list_covering_probes
 from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import DiagnosisRecord, ParameterLimit
-from vantra.protocol.verdicts import Verdict
+from vantra.protocol.verdicts import Effect, Verdict
 
 
 def may_harm(fleet: FleetVersion, verdict: Verdict) -> bool:
@@ -77,21 +85,55 @@ def list_valid_limits(fleet: FleetVersion, diagnosis: DiagnosisRecord) -> list[P
 def list_protected_verdicts(
     fleet: FleetVersion, diagnosis: DiagnosisRecord, clearances: Mapping[str, Verdict]
 ) -> list[Verdict]:
-    """Return the diagnosed couplings of the fleet that none of `clearances`, by receiver, resolves."""
-    return [
-        old
-        for old in diagnosis.verdicts
-        if is_candidate_pair(fleet.topology, old.sender, old.receiver)
-        and not (old.receiver in clearances and _is_resolved(fleet, old, clearances[old.receiver]))
-    ]
+    """Return the diagnosed couplings of the fleet that none of `clearances`, by receiver, resolves.
+
+    If a clearance resolves all that can be measured again, only the other harms of the coupling remain.
+    """
+    protected = []
+    for old in (*diagnosis.verdicts, *diagnosis.retained_verdicts):
+        if not is_candidate_pair(fleet.topology, old.sender, old.receiver):
+            continue
+        if old.receiver not in clearances or not _is_resolved(fleet, old, clearances[old.receiver]):
+            protected.append(old)
+        elif harms := list_unmeasurable_harms(fleet, old):
+            protected.append(replace(old, effects=harms))
+    return protected
+
+
+def list_unmeasurable_harms(fleet: FleetVersion, old: Verdict) -> tuple[Effect, ...]:
+    """Return the possible harms of `old` whose channel has left the fleet, or whose push no probe covers."""
+    receiver = fleet.topology.loops[old.receiver]
+    return tuple(
+        effect
+        for effect in _list_reached_effects(fleet, old)
+        if not _is_measurable(fleet, old, effect)
+        and is_effect_harmful(receiver, effect) is not False
+        and is_above_min_effect(find_receiver(fleet.topology, old), effect, 0.0)
+    )
+
+
+def list_measurable_effects(fleet: FleetVersion, old: Verdict) -> tuple[Effect, ...]:
+    return tuple(x for x in _list_reached_effects(fleet, old) if _is_measurable(fleet, old, x))
+
+
+def _list_reached_effects(fleet: FleetVersion, old: Verdict) -> list[Effect]:
+    """An effect on a channel that the sender cannot reach needs no bound."""
+    sender, receiver = fleet.topology.loops[old.sender], fleet.topology.loops[old.receiver]
+    return [x for x in old.list_effects() if list_shared_resources(sender, receiver, x.channel)]
+
+
+def _is_measurable(fleet: FleetVersion, old: Verdict, effect: Effect) -> bool:
+    topology = fleet.topology
+    old_sender, sender = topology.find_sender(old.sender, old.decided_at), topology.loops[old.sender]
+    return bool(
+        list_successor_channels(effect.channel, old, [x.id for x in topology.loops[old.receiver].channels])
+        and list_covering_probes(old_sender, effect.probe_index, old.amplitude, sender, 1.0)
+    )
 
 
 def _is_resolved(fleet: FleetVersion, old: Verdict, clearance: Verdict) -> bool:
-    """An effect on a channel that has left the fleet, or that the sender cannot reach, needs no bound."""
-    topology = fleet.topology
-    sender, receiver = topology.loops[old.sender], topology.loops[old.receiver]
-    channels = {x.id for x in receiver.channels if list_shared_resources(sender, receiver, x.id)}
-    effects = tuple(effect for effect in old.list_effects() if effect.channel in channels)
+    """Return whether `clearance` resolves the effects of `old` that can be measured again."""
+    topology, effects = fleet.topology, list_measurable_effects(fleet, old)
     converted = topology.find_old_units(old.receiver, old.decided_at)
     return not fleet.record.is_verdict_outdated(clearance) and is_resolved(
         topology, replace(old, coupled=bool(effects), effects=effects), clearance, converted

@@ -6,11 +6,13 @@ from typing import Literal, NamedTuple
 
 from vantra.coordinator.maps.effects import (
     SIGNIFICANT_STANDARD_ERRORS,
+    find_channel,
     find_receiver,
     is_above_min_effect,
     is_effect_harmful,
     list_bounds,
 )
+from vantra.fleet.coverage import list_covering_probes
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import EXCESS_TRIALS, Effect, Verdict
 
@@ -27,37 +29,81 @@ class EffectChange(NamedTuple):
     after: Effect | None
 
 
-def is_effect_ruled_out(topology: Topology, effect: Effect, source: Verdict, other: Verdict) -> bool:
-    """Return whether `other` has a bound below `effect`, which is an effect of `source`."""
-    if other.is_withdrawn or other.amplitude < source.amplitude:
+def is_push_covered(topology: Topology, effect: Effect, source: Verdict, other: Verdict) -> bool:
+    """Return whether `other` has made the push of `effect`, which is an effect of `source`.
+
+    That includes the pushes under which `source` has the same effect with another size from `min_effect`.
+    """
+    old, new = (topology.find_sender(x.sender, x.decided_at) for x in (source, other))
+    receiver = find_receiver(topology, source)
+    return all(
+        any(
+            index < (other.probe_count or math.inf)
+            for index in list_covering_probes(old, x.probe_index, source.amplitude, new, other.amplitude)
+        )
+        for x in (effect, *source.list_effects())
+        if x == effect or (_get_group(x) == _get_group(effect) and is_above_min_effect(receiver, x, 0.0))
+    )
+
+
+def list_successor_channels(channel_id: str, source: Verdict, channel_ids: Collection[str]) -> list[str]:
+    """Return `channel_id` if `channel_ids` has it, or else those that may be its new name since `source`."""
+    known = {*(x.channel for x in source.list_effects()), *(x.channel for x in source.bounds)}
+    return [channel_id] if channel_id in channel_ids else [x for x in channel_ids if x not in known]
+
+
+def is_effect_ruled_out(
+    topology: Topology, effect: Effect, source: Verdict, other: Verdict, converted: Collection[str] = ()
+) -> bool:
+    """Return whether `other` has made the push of `effect`, an effect of `source`, with a bound below it.
+
+    The `converted` channels have another unit or name in each verdict, and are compared in noise units.
+    """
+    if other.is_withdrawn or not is_push_covered(topology, effect, source, other):
         return False
     trial_seconds = topology.loops[other.receiver].get_trial_seconds(topology.settings)
-    for bound in list_bounds(other):
-        if bound.channel == effect.channel:
+    bounds, channel_ids, size = list_bounds(other), [effect.channel], abs(effect.effect)
+    if is_converted := effect.channel in converted:
+        channel_ids = list_successor_channels(effect.channel, source, [x.channel for x in bounds])
+        # An effect of an earlier release has no noise unit, and counts as one of `min_effect`.
+        noise_unit = dict(source.noise_units).get(effect.channel)
+        size = size / noise_unit if noise_unit else topology.settings.min_effect
+    for bound in bounds:
+        if bound.channel in channel_ids:
             excess_seconds = max(0.0, (effect.lag_seconds or 0.0) - (bound.lag_seconds or 0.0))
             multiple = 1 + excess_seconds / (EXCESS_TRIALS * trial_seconds)
             if effect.moment == "variance":
                 multiple *= VARIANCE_BOUND_MULTIPLE
-            if multiple * bound.ruled_out_effect < abs(effect.effect):
+            if (
+                is_converted
+                and multiple * _compute_relative_min_effect(topology, other, bound.channel) <= size
+            ):
+                return True
+            if not is_converted and multiple * bound.ruled_out_effect < size:
                 return True
     return False
+
+
+def _compute_relative_min_effect(topology: Topology, clearance: Verdict, channel_id: str) -> float:
+    """Return the size in noise units that `clearance` rules out, or infinity if that is not recorded."""
+    min_effect = find_channel(topology.loops[clearance.receiver], channel_id).min_effect_absolute
+    if min_effect is None:
+        return topology.settings.min_effect
+    noise_unit = dict(clearance.noise_units).get(channel_id)
+    return min_effect / noise_unit if noise_unit else math.inf
 
 
 def is_resolved(topology: Topology, old: Verdict, new: Verdict, converted: Collection[str] = ()) -> bool:
     """Return whether `new` is uncoupled at full amplitude, with a bound below the coupling `old`.
 
-    Every harm must be ruled out, or every effect if none was harmful. The `converted` channels have
-    another unit in each verdict, so their sizes cannot be compared.
+    Every harm must be ruled out, or every effect if none was harmful.
     """
     effects = list(_group_effects(old).values())
     harms = [effect for effect in effects if is_effect_harmful(topology.loops[old.receiver], effect)]
     return (
         not new.coupled
         and new.amplitude == 1
-        and all(
-            effect.channel not in converted and is_effect_ruled_out(topology, effect, old, new)
-            for effect in harms or effects
-        )
+        and all(is_effect_ruled_out(topology, effect, old, new, converted) for effect in harms or effects)
     )
 
 
@@ -73,7 +119,8 @@ def list_effect_changes(
             if after and not before and _is_clear_harm(topology, after, new):
                 changes.append(EffectChange("new", None, after))
         elif before and after:
-            changes += _compare_sizes(before, after, new.amplitude - old.amplitude)
+            if abs(after.effect) > abs(before.effect) or is_push_covered(topology, before, old, new):
+                changes += _compare_sizes(before, after, new.amplitude - old.amplitude)
         elif before and is_effect_ruled_out(topology, before, old, new):
             changes.append(EffectChange("resolved", before, None))
         elif after and _is_new_effect(topology, after, old, new):
@@ -131,7 +178,11 @@ def _compare_sizes(before: Effect, after: Effect, amplitude_change: float) -> li
 def _group_effects(verdict: Verdict) -> dict[tuple[str, str, bool], Effect]:
     """Return the largest effect by channel, moment and direction."""
     effects = sorted(verdict.list_effects(), key=lambda effect: abs(effect.effect))
-    return {(effect.channel, effect.moment, effect.effect > 0): effect for effect in effects}
+    return {_get_group(effect): effect for effect in effects}
+
+
+def _get_group(effect: Effect) -> tuple[str, str, bool]:
+    return effect.channel, effect.moment, effect.effect > 0
 
 
 def _is_different(before: Effect, after: Effect) -> bool:

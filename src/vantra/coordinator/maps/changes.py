@@ -86,6 +86,9 @@ async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: Ru
             has_bound = not after.has_bounds
             if clearance:
                 converted = _list_converted_channels(before.fleet, after.fleet, old, clearance)
+                converted |= topology.find_old_units(old.receiver, old.decided_at).keys() - {
+                    bound.channel for bound in clearance.bounds
+                }
                 has_bound = is_resolved(topology, old, clearance, converted)
             kind = "resolved" if is_cleared and has_bound else "unconfirmed"
         change = Change(key, kind, before_statuses.get(pair, PairStatus.COUPLED), old, new, clearance)

@@ -7,7 +7,7 @@ from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
-from vantra.fleet.topology import Topology, UnitChange
+from vantra.fleet.topology import ProbeChange, Topology, UnitChange
 from vantra.planning.sweeps.scope import list_neighborhood, list_reconfigured_loops
 from vantra.protocol.records import Lease, LeaseState
 from vantra.store.fleets import FleetRecord
@@ -70,6 +70,11 @@ class FleetChange:
                 if not after or after.unit != before.unit:
                     change = UnitChange(before.id, before.unit, now)
                     unit_changes[loop_id] = (*unit_changes.get(loop_id, ()), change)
+        probe_changes = dict(old.probe_changes)
+        for loop_id in (*difference.invalidated_senders, *difference.removed_loops):
+            if (loop := self._current.topology.loops[loop_id]).parameters:
+                probe_change = ProbeChange(loop.parameters, loop.probes, now)
+                probe_changes[loop_id] = (*probe_changes.get(loop_id, ()), probe_change)
         senders = difference.invalidated_senders + difference.added_loops
         receivers = difference.invalidated_receivers + difference.added_loops
         return FleetRecord(
@@ -78,6 +83,7 @@ class FleetChange:
             self._update_change_times(old.receiver_change_times, receivers, now),
             goal_versions,
             unit_changes,
+            probe_changes,
         )
 
     def _update_change_times(

@@ -1,0 +1,36 @@
+"""Which probes of a loop repeat a push that it made under another configuration."""
+
+from vantra.fleet.model import Loop
+
+# Relative to the push. It absorbs the rounding of a value at a reduced amplitude.
+_VALUE_RESOLUTION = 1e-9
+
+
+def list_covering_probes(
+    old: Loop, probe_index: int, old_amplitude: float, new: Loop, new_amplitude: float
+) -> list[int]:
+    """Return the probes of `new` that move each parameter of a probe of `old` at least as far.
+
+    A parameter that `new` lacks does not count. A declared probe must move no other parameter, whose effect
+    could cancel the response. Default probes may, because further ones separate such effects.
+    """
+    if (old.parameters, old.probes) == (new.parameters, new.probes) or probe_index >= old.probe_count:
+        return [probe_index] if new_amplitude >= old_amplitude else []
+    old_push = _compute_moved_values(old, probe_index, old_amplitude)
+    old_push = {name: value for name, value in old_push.items() if name in new.parameters}
+
+    def is_covering(push: dict[str, float]) -> bool:
+        if old_push and new.probes and push.keys() != old_push.keys():
+            return False
+        return all(
+            name in push
+            and (push[name] - value) / (value - old.parameters[name].neutral) > -_VALUE_RESOLUTION
+            for name, value in old_push.items()
+        )
+
+    return [x for x in range(new.probe_count) if is_covering(_compute_moved_values(new, x, new_amplitude))]
+
+
+def _compute_moved_values(loop: Loop, probe_index: int, amplitude: float) -> dict[str, float]:
+    values = loop.compute_push_values(probe_index, amplitude)
+    return {name: value for name, value in values.items() if value != loop.parameters[name].neutral}
