@@ -9,11 +9,13 @@ from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra import AsyncAgent
 from vantra.agent.marker import MemoryMarkerStorage
 from vantra.fleet.model import Channel
+from vantra.protocol.diagnoses import DiagnosisRequest
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
 from vantra.simulation.virtual.network import SimulatedConnector
+from vantra.simulation.virtual.runner import start_diagnosis
 
 
 def set_agent_options(monkeypatch, loop_id, **changes):
@@ -29,9 +31,7 @@ def set_agent_options(monkeypatch, loop_id, **changes):
         ("a", 300, 30),
         ("a", 600, None),
         ("b", 300, None),
-        pytest.param(
-            "a", 300, None, marks=pytest.mark.xfail(strict=True, reason="local_hold_cap_voids_every_hold")
-        ),
+        ("a", 300, None),
     ],
 )
 def test_holds_fit_the_cap_of_an_agent(monkeypatch, loop_id, cap_seconds, max_lag_seconds):
@@ -44,6 +44,20 @@ def test_holds_fit_the_cap_of_an_agent(monkeypatch, loop_id, cap_seconds, max_la
         progress = (await harness.finish_sweep()).progress
         assert not progress.voids and not progress.receiver_voids
         await harness.assert_complete_map()
+
+
+@pytest.mark.parametrize("loop_id", "ab")
+def test_diagnosis_fits_the_cap_of_an_agent(monkeypatch, loop_id):
+    set_agent_options(monkeypatch, loop_id, max_hold_seconds=450)
+    harness = SweepHarness([build_loop(x) for x in "ab"])
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        progress = (await harness.finish_sweep(await start_diagnosis(harness, DiagnosisRequest()))).progress
+        view = await harness.call_service("diagnoses.get_diagnosis", "a")
+        assert (progress.voids, progress.receiver_voids, view.diagnosis.incomplete_receivers) == ({}, {}, {})
+        assert 225 < view.sustained_seconds < 450
 
 
 def test_configuration_of_an_agent_does_not_grow_with_the_exclusion_groups():

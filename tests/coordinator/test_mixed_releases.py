@@ -5,15 +5,19 @@ import zlib
 from typing import Any
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.map_harness import open_nodes, save_row
+from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from tests.coordinator.sweep_records import build_verdict
 from vantra.coordinator.maps.snapshots import MapSnapshots
+from vantra.coordinator.membership.election import Election, Heartbeat
 from vantra.coordinator.tasks import run_inline
-from vantra.detection.evidence import decode_evidence
+from vantra.detection.evidence import TEST_DTYPE, decode_evidence
 from vantra.detection.receiver import open_pairs, summarize_demand
+from vantra.fleet.model import Parameter
 from vantra.store.chunks import resolve_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import Put
@@ -59,6 +63,47 @@ async def test_version_keeps_its_fields_when_an_earlier_node_saves_the_receiver(
             assert (await snapshots.open_couplings(None)).view_couplings().get_row("m")["a"] == kept
             for task in tasks:
                 task.cancel()
+
+
+@pytest.mark.parametrize("is_down", [False, True])
+def test_sweep_has_only_the_probes_of_an_earlier_release_until_its_last_node_is_upgraded(
+    monkeypatch, is_down
+):
+    """7e6012e knows 8 of these 24 probes, and its planner fails from index 16."""
+    parameters = {name: Parameter(0.0, 1.0, 2.0) for name in ("cap", *"tuvwxyz")}
+    harness = SweepHarness([build_loop("a", parameters=parameters), build_loop("b")], node_count=3, gain=0.0)
+    build_heartbeat, codec, earlier_nodes = Election.build_heartbeat, Codec(Heartbeat), {harness.nodes[2].id}
+
+    def build_earlier_heartbeat(election):
+        put = build_heartbeat(election)
+        heartbeat = codec.decode(put.value)
+        is_upgraded = heartbeat.node_name not in earlier_nodes
+        return Put(put.key, codec.encode(replace(heartbeat, has_extended_format=is_upgraded)))
+
+    async def count_probes():
+        sweep = await harness.start_sweep()
+        while (
+            not (state := (await harness.call_service("receivers.load_receiver", "b")).state)
+            or not state.open_senders
+        ):
+            await asyncio.sleep(1)
+        probes = np.frombuffer(decode_evidence(state).channels[0].tests, TEST_DTYPE)["probe"]
+        await harness.finish_sweep(sweep)
+        return probes.max() + 1, (await harness.read_verdicts())["ab"].probe_count
+
+    @harness.run_script
+    async def run_test():
+        monkeypatch.setattr(Election, "build_heartbeat", build_earlier_heartbeat)
+        await asyncio.sleep(600)
+        if is_down:
+            await harness.start_fault("crash", "coordinator", harness.nodes[2].id)
+            await asyncio.sleep(600)
+        assert await count_probes() == (8, 8)
+        earlier_nodes.clear()
+        if is_down:
+            await harness.end_fault("crash", "coordinator", harness.nodes[2].id)
+        await asyncio.sleep(600)
+        assert await count_probes() == (24, 24)
 
 
 async def test_budgets_of_format_1_have_the_layout_of_the_first_release():

@@ -1,12 +1,8 @@
-"""Wrong verdicts and a stalled sweep that remain. Each has a journal entry named after its reason."""
+"""Wrong verdicts that remain. Each has a journal entry named after its reason."""
 
-import numpy as np
 import pytest
 
 from tests.detection.response_plant import TIMEOUT_VALUE, Response, ResponsePlant, ResponseSweep, find_effect
-from tests.detection.sweeps import StrictSweep, build_scenario
-from vantra.detection.receiver import summarize_demand
-from vantra.experiment.demand import REQUEST_DTYPE, decode_payload
 
 
 class CalmIntervalPlant(ResponsePlant):
@@ -56,12 +52,3 @@ def test_spread_that_follows_the_largest_recent_setpoint_is_not_cleared():
     verdicts = (ResponseSweep("ab", [response], seed).run_rounds(20).get(("a", "b")) for seed in range(10))
     bounds = [x.bounds[0].ruled_out_effect for x in verdicts if x and not x.coupled]
     assert not bounds
-
-
-@pytest.mark.xfail(strict=True, reason="mixed_upgrade_stalls_sweep")
-def test_requests_fit_the_probe_keys_of_the_released_planner():
-    """Requests do not depend on the leader's release, so a leader of 7e6012e may plan any of them."""
-    released_probe_key_count = 16  # `PROBE_KEY_COUNT` of 7e6012e.
-    sweep = StrictSweep(build_scenario("ab", [], parameters="stuvwxyz"), 0)
-    payload = decode_payload(summarize_demand(sweep.topology, sweep.states["b"]).payload)
-    assert np.frombuffer(payload.requests, REQUEST_DTYPE)["probe"].max() < released_probe_key_count

@@ -5,6 +5,7 @@ from contextlib import suppress
 
 from vantra.cluster.errors import ClusterError
 from vantra.store.format import (
+    EXTENDED_FORMAT_KEY,
     FIRST_FORMAT_VALUE,
     FORMAT_KEY,
     FORMAT_VALUE,
@@ -38,4 +39,6 @@ async def announce_upgrade(store: Store, node_name: str) -> None:
 
 
 async def initialize_format(store: Store) -> None:
-    await store.commit([Compare(FORMAT_KEY, 0)], [Put(FORMAT_KEY, FORMAT_VALUE)])
+    await store.commit(
+        [Compare(FORMAT_KEY, 0)], [Put(FORMAT_KEY, FORMAT_VALUE), Put(EXTENDED_FORMAT_KEY, b"")]
+    )

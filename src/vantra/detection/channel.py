@@ -49,11 +49,12 @@ class ChannelState:
         settings: Settings,
         policy: LagPolicy,
         list_probe_factors: Callable[[int], tuple[float, ...]],
+        agent_max_hold_seconds: float,
     ) -> None:
         self.model, self.configuration, self.settings, self.policy = model, configuration, settings, policy
         self.list_probe_factors = list_probe_factors  # By sender index.
         self.trial_seconds = loop.get_trial_seconds(settings)
-        self.max_hold_seconds = loop.get_max_hold_seconds(settings)
+        self.max_hold_seconds = min(loop.get_max_hold_seconds(settings), agent_max_hold_seconds)
         self.tests: Table = np.frombuffer(bytearray(model.tests), TEST_DTYPE)
         self._keys = self.tests["sender"].astype(np.int64) << 16 | self.tests["probe"]
         self._found_tests: dict[bytes, tuple[NDArray[np.intp], NDArray[np.bool_]]] = {}  # By the looks.

@@ -2,9 +2,11 @@
 
 import functools
 import itertools
+import math
 from typing import NamedTuple
 
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
@@ -14,7 +16,7 @@ from vantra.experiment.demand import LagPolicy, list_probe_factors
 from vantra.fleet.model import Channel
 from vantra.fleet.topology import Topology
 from vantra.protocol.reasons import UNFINISHED_REASONS
-from vantra.protocol.verdicts import ReceiverState
+from vantra.protocol.verdicts import ReceiverState, Verdict
 
 
 class Suspect(NamedTuple):
@@ -45,6 +47,7 @@ class Ledger:
                 self.settings,
                 self._combine_policies(x),
                 list_factors,
+                state.max_hold_seconds or math.inf,
             )
             for model, x in zip(self.evidence.channels, self.loop.channels, strict=False)
         ]
@@ -117,7 +120,10 @@ class Ledger:
         return tuple(x for x in indexes if self.is_open[x] and not self.pairs[x].is_confirmed)
 
     def store_evidence(self, state: ReceiverState) -> ReceiverState:
-        """Return `state` with the evidence. A channel without open or unfinished pairs drops its readings."""
+        """Return `state` with the evidence, and with the noise units in the verdicts of its version.
+
+        A channel without open or unfinished pairs drops its readings.
+        """
         is_unfinished = [state.undecided.get(x.sender) in UNFINISHED_REASONS for x in self.pairs]
         is_kept = self.is_open | np.array(is_unfinished, bool)
         for channel in self.channels:
@@ -126,4 +132,15 @@ class Ledger:
                 channel.model.segments, channel.model.noise.fitted_count = [], 0
                 tests = tests[channel.mark_uncleared(int(~LagRange(0)))]
             channel.model.tests = tests.tobytes()
-        return store_evidence(state, self.evidence)
+        verdicts = (self._add_noise_units(x) if x.version == state.version else x for x in state.verdicts)
+        return store_evidence(replace(state, verdicts=tuple(verdicts)), self.evidence)
+
+    def _add_noise_units(self, verdict: Verdict) -> Verdict:
+        """They make the sizes of two verdicts comparable after a change of a channel's unit."""
+        channel_ids = {effect.channel for effect in verdict.effects}
+        noise_units = tuple(
+            (x.model.id, float(x.model.noise.unit))
+            for x in self.channels
+            if x.model.id in channel_ids or x.configuration.min_effect_absolute
+        )
+        return replace(verdict, noise_units=noise_units) if noise_units else verdict

@@ -1,12 +1,17 @@
-"""Discard the evidence of a receiver that a fleet change has invalidated."""
+"""Adapt the evidence of a receiver to a change of the fleet, of its hold cap or of the nodes' releases."""
 
-from collections.abc import Collection, Set
+import math
+from collections.abc import Collection, Mapping, Set
 
 import numpy as np
 from msgspec.structs import replace
 
-from vantra.detection.evidence import TEST_DTYPE, decode_evidence, store_evidence
+from vantra.detection.evidence import TEST_DTYPE, ObservedResponse, decode_evidence, store_evidence
+from vantra.detection.inference.estimation import list_response_times
+from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import open_pairs
+from vantra.fleet.coverage import list_covering_probes
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.verdicts import ReceiverState
 
@@ -16,6 +21,64 @@ def discard_channels(state: ReceiverState, unchanged_ids: Collection[str]) -> Re
     evidence = decode_evidence(state)
     evidence.channels = [model for model in evidence.channels if model.id in unchanged_ids]
     return store_evidence(state, evidence)
+
+
+def reindex_responses(old: Topology, new: Topology, state: ReceiverState, senders: Set[str]) -> ReceiverState:
+    """Move the times of the responses to the changed `senders` to the probes that repeat their pushes."""
+    evidence, verdicts = decode_evidence(state), {verdict.sender: verdict for verdict in state.verdicts}
+
+    def reindex_response(response: ObservedResponse, before: Loop) -> ObservedResponse:
+        probes = list_covering_probes(before, response.probe, 1.0, new.loops[before.id], 1.0)
+        return replace(response, probe=probes[0]) if probes and response.probe not in probes else response
+
+    for pair in (x for x in evidence.pairs if x.sender in senders):
+        responses = [reindex_response(x, old.loops[pair.sender]) for x in pair.observed_responses]
+        if verdict := verdicts.get(pair.sender):
+            # The detector finds the verdict's own times by probe index.
+            before = new.find_sender(pair.sender, verdict.decided_at)
+            confirmed = [
+                ObservedResponse(x.channel, x.probe_index, int(time))
+                for x in verdict.list_effects()
+                for time in list_response_times(verdict, x.channel, x.probe_index)
+            ]
+            responses += [moved for x in confirmed if (moved := reindex_response(x, before)) != x]
+        pair.observed_responses = list(dict.fromkeys(responses))
+    return store_evidence(state, evidence)
+
+
+def discard_further_probes(state: ReceiverState, probe_counts: Mapping[str, int]) -> ReceiverState:
+    """Delete the tests beyond `probe_counts`, by sender, unless one of them is measured.
+
+    A verdict's `probe_count` is the number of its tests, so it does not claim the deleted ones.
+    """
+    evidence = decode_evidence(state)
+    counts = np.array([probe_counts.get(pair.sender, math.inf) for pair in evidence.pairs], float)
+    tables = [np.frombuffer(model.tests, TEST_DTYPE) for model in evidence.channels]
+    for tests in tables:
+        is_measured = np.isfinite(tests["error"]) & (tests["probe"] >= counts[tests["sender"]])
+        counts[tests["sender"][is_measured]] = math.inf
+    for model, tests in zip(evidence.channels, tables, strict=True):
+        model.tests = tests[tests["probe"] < counts[tests["sender"]]].tobytes()
+    return store_evidence(state, evidence)
+
+
+def apply_hold_cap(topology: Topology, state: ReceiverState, max_hold_seconds: float | None) -> ReceiverState:
+    """Record the cap of the receiver's agent. Pairs restart if that lengthens a lag bound."""
+    old = Ledger(topology, state)
+    state = replace(state, version=state.version + 1, max_hold_seconds=max_hold_seconds)
+    ledger = Ledger(topology, state)
+    for channel in ledger.channels:
+        channel.model.gains = b""
+    state = store_evidence(state, ledger.evidence)
+    if all(
+        x.compute_lag_bound(x.planned_ranges) <= y.compute_lag_bound(y.planned_ranges)
+        for x, y in zip(ledger.channels, old.channels, strict=True)
+    ):
+        return state
+    opened = set(state.open_senders)
+    return restart_pairs(
+        topology, state.receiver, state, state.sweep_id, opened | state.undecided.keys(), opened, 0.0
+    )
 
 
 def list_active_senders(state: ReceiverState) -> set[str]:

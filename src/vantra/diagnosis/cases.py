@@ -34,7 +34,7 @@ class Target(NamedTuple):
     effects: tuple[Effect, ...]  # Those of the verdict.
     verdict_amplitude: float
     neighbors: tuple[str, ...]  # Other senders that move the channel.
-    max_hold_seconds: float  # The lower of the sender's and the receiver's.
+    max_hold_seconds: float  # The lowest of the sender's, the receiver's and those of their agents.
 
     @property
     def goal(self) -> str | None:

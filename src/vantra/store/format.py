@@ -10,6 +10,8 @@ FORMAT_KEY = "format"
 FORMAT_VERSION = 2
 FORMAT_VALUE = b"%d" % FORMAT_VERSION
 FIRST_FORMAT_VALUE = b"1"
+# Exists while every node is known to be of a release with further default probes and with agents' hold caps.
+EXTENDED_FORMAT_KEY = FORMAT_KEY + "/extended"
 RESTORING = b"restoring"  # The value of `FORMAT_KEY` until a restore is complete.
 # By node name: renewed in format 1 by an upgraded node that has no worker, and so no heartbeat.
 UPGRADED_NODE_PREFIX = "cluster/upgraded/"

@@ -5,6 +5,7 @@ The store has the recordings and the finished senders. All else is derived, so a
 
 import asyncio
 import functools
+import math
 from collections import Counter
 from collections.abc import Mapping, Sequence
 from dataclasses import dataclass, field
@@ -38,7 +39,7 @@ from vantra.store.interface import Compare
 from vantra.store.sweeps import require_commit
 
 # The fraction of the hold cap for each attempt at a sustained push, by the number of earlier ones that were
-# void. Frequent faults, or a lower cap in an agent, would void every push of the full length.
+# void. Frequent faults, or a cap that an agent does not report, would void every push of the full length.
 SUSTAINED_CAP_FRACTIONS = (1.0, 1.0, 0.5, 0.5, *[0.25] * 8)
 
 
@@ -133,6 +134,7 @@ class DiagnosisWork:
         self._sweep_id = self._fleet_version = 0
         self._senders: dict[str, _OpenSender] = {}
         self._finished: dict[str, PairCounts] = {}
+        self._hold_caps: dict[str, float] = {}  # Of the agents, when they were last online.
 
     async def load_senders(self, sweep: Sweep, fleet_version: int, request: DiagnosisRequest) -> None:
         sweep_id = sweep.id
@@ -158,6 +160,25 @@ class DiagnosisWork:
         senders = (self._senders[x] for x in topology.loops if x in self._senders)
         counts = Counter(receiver for sender in senders for receiver in sender.list_open_receivers())
         return {x: ReceiverDemand(x, self._sweep_id, 0, counts[x], 0, 0, 0, b"") for x in sorted(counts)}
+
+    async def update_hold_caps(self, topology: Topology) -> None:
+        """Size each target's sustained pushes for the caps of the sender's and the receiver's agents."""
+        presence, caps = self._presence, self._hold_caps
+        caps.update((x, presence.get_max_hold_seconds(x)) for x in topology.loops if presence.is_online(x))
+
+        def get_cap(loop_id: str) -> float:
+            return min(
+                topology.loops[loop_id].get_max_hold_seconds(topology.settings), caps.get(loop_id, math.inf)
+            )
+
+        for loop_id in topology.loops.keys() & self._senders.keys():
+            sender = self._senders[loop_id]
+            targets = [
+                x._replace(max_hold_seconds=min(get_cap(loop_id), get_cap(x.receiver)))
+                for x in sender.case.targets
+            ]
+            if targets != list(sender.case.targets):
+                sender.case, sender.is_stale = Case(sender.case.sender, sender.case.verdicts, targets), True
 
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
         """Called before each round of `topology`. A diagnosis learns its lags from its own recordings."""

@@ -10,6 +10,7 @@ from vantra.coordinator.replication.peers import Peers
 from vantra.coordinator.timing import CoordinatorTiming
 from vantra.store.codec import Codec
 from vantra.store.format import (
+    EXTENDED_FORMAT_KEY,
     FIRST_FORMAT_VALUE,
     FORMAT_KEY,
     FORMAT_VALUE,
@@ -67,6 +68,17 @@ class Members:
             await self._store.commit([fence], [Put(MEMBERS_KEY, _NAMES_CODEC.encode(names))])
         if len(current) == len(heartbeats) and self._format.values.get("") in (None, FIRST_FORMAT_VALUE):
             await self._switch_format(fence, names)
+        elif writes := self._list_extension_writes():
+            await self._store.commit([fence], writes)
+
+    def _list_extension_writes(self) -> list[Put | Delete]:
+        """Record that every configured node has the extended format, or that one has been rolled back."""
+        heartbeats = self._election.heartbeats.values()
+        is_recorded = EXTENDED_FORMAT_KEY.removeprefix(FORMAT_KEY) in self._format.values
+        if not all(heartbeat.has_extended_format for heartbeat in heartbeats):
+            return [Delete(EXTENDED_FORMAT_KEY)] if is_recorded else []
+        is_complete = {heartbeat.node_name for heartbeat in heartbeats}.issuperset(self._peers.node_names)
+        return [Put(EXTENDED_FORMAT_KEY, b"")] if is_complete and not is_recorded else []
 
     async def _switch_format(self, fence: Compare, live_names: list[str]) -> None:
         """A configured node that is not known to be upgraded may return with its old release."""
@@ -77,6 +89,7 @@ class Members:
         writes: list[Put | Delete] = [
             Put(FORMAT_KEY, FORMAT_VALUE),
             Delete(UPGRADED_NODE_PREFIX, is_prefix=True),
+            *self._list_extension_writes(),
         ]
         if await self._store.commit([fence, guard], writes):
             logger.info("Every node is upgraded, so the store now has format %d", FORMAT_VERSION)

@@ -7,10 +7,17 @@ from collections.abc import Collection, Mapping, Sequence
 import msgspec
 from msgspec.structs import replace
 
+from vantra.coordinator.membership.election import may_run_earlier_release
 from vantra.coordinator.sweeps.context import ClusterState
 from vantra.coordinator.sweeps.opening import ReceiverUpdater, Transform
 from vantra.detection.receiver import abandon_pairs, apply_lag_policies, open_pairs, resume_pairs
-from vantra.detection.reconfiguration import discard_channels, list_active_senders, restart_pairs
+from vantra.detection.reconfiguration import (
+    apply_hold_cap,
+    discard_channels,
+    list_active_senders,
+    reindex_responses,
+    restart_pairs,
+)
 from vantra.fleet.difference import compute_difference, list_unchanged_channels
 from vantra.fleet.topology import Topology
 from vantra.planning.rounds.policies import LagTotals, update_policies
@@ -103,6 +110,21 @@ class SweepReceivers:
             lambda x, state: state and open_pairs(topology, x, state, state.sweep_id, ()),
         )
 
+    async def update_hold_caps(self, topology: Topology) -> None:
+        """Give each open receiver the cap of its agent, unless a node of an earlier release could drop it."""
+        presence, caps = self._cluster.presence, {}
+        for loop_id, demand in self.select_open_demands(topology).items():
+            seconds = presence.get_max_hold_seconds(loop_id)
+            cap = (
+                seconds if seconds < topology.loops[loop_id].get_max_hold_seconds(topology.settings) else None
+            )
+            if cap != demand.max_hold_seconds and presence.is_online(loop_id):
+                caps[loop_id] = cap
+        if caps and not await may_run_earlier_release(self._cluster.store):
+            await self._update_receivers(
+                topology, list(caps), lambda x, state: state and apply_hold_cap(topology, state, caps[x])
+            )
+
     async def update_lag_policies(self, topology: Topology, is_final: bool) -> bool:
         """Apply what the couplings show of each kind of resource. Return whether anything changed."""
         demands = [demand for x in topology.loops if (demand := self.demands.get(x))]
@@ -174,6 +196,7 @@ class SweepReceivers:
         changed_pairs = await run_blocking(list_changed_pairs, old, new, difference)
         scope = await run_blocking(expand_scope, new, sweep.scope) if sweep and sweep.scope else None
 
+        changed_senders = set(difference.invalidated_senders)
         changed_receivers = set(difference.invalidated_receivers)
 
         def reconcile_receiver(receiver: str, state: ReceiverState | None) -> ReceiverState | None:
@@ -185,6 +208,8 @@ class SweepReceivers:
             changed = changed_pairs[receiver]
             if state and receiver in changed_receivers:
                 state = discard_channels(state, list_unchanged_channels(old, new, receiver))
+            if state and state.evidence and not changed_senders.isdisjoint(changed):
+                state = reindex_responses(old, new, state, changed_senders)
             is_active = sweep and state and state.sweep_id == sweep.id
             if sweep and (scope is None or receiver in scope or is_active):
                 opened = changed if scope is None else changed.intersection(scope.get(receiver, ()))

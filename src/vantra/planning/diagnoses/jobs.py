@@ -69,7 +69,8 @@ def size_job(
 
     def compute_min_cap(target: Target) -> float:
         indexes = [fleet.loop_indexes[x] for x in (sender, target.receiver)]
-        seconds = (fleet.max_hold_seconds[indexes] - fleet.margin_seconds[indexes]).min()
+        caps = np.minimum(fleet.max_hold_seconds[indexes], target.max_hold_seconds)
+        seconds = (caps - fleet.margin_seconds[indexes]).min()
         return request.is_sustained * MIN_CAP_FRACTION * float(seconds) / fleet.cell_seconds - 2
 
     loops, targets, timing, min_cap = [sender], [], Timing(0, 0, 0, 0), 0.0
