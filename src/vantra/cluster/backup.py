@@ -21,7 +21,7 @@ from vantra.cluster.key_rotation import build_retirement_puts
 from vantra.cluster.store_format import READABLE_FORMATS, read_format
 from vantra.coordinator.safety.restore import start_new_epoch
 from vantra.files import open_atomically
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, RESTORING
+from vantra.store.format import EXTENDED_FORMAT_KEY, FIRST_FORMAT_VALUE, FORMAT_KEY, RESTORING
 from vantra.store.interface import (
     MAX_REQUEST_BYTES,
     MAX_TRANSACTION_OPERATIONS,
@@ -116,7 +116,9 @@ async def load_backup(
 
 
 def _is_data_key(key: str) -> bool:
-    return key not in (FORMAT_KEY, CURSOR_PIN_KEY) and not key.startswith((PIN_PREFIX, SIGNING_KEY_PREFIX))
+    return key not in (FORMAT_KEY, EXTENDED_FORMAT_KEY, CURSOR_PIN_KEY) and not key.startswith(
+        (PIN_PREFIX, SIGNING_KEY_PREFIX)
+    )
 
 
 async def _commit_fenced(store: Store, fence: Compare, operations: list[Put | Delete]) -> int:
