@@ -1,6 +1,7 @@
 """Seeded combinations of the agent's options, with one event at any moment, checked on the plant's log."""
 
 import asyncio
+import dataclasses
 import itertools
 import math
 import random
@@ -33,11 +34,13 @@ from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from vantra import DatedReading
 from vantra.fleet.model import Channel, Parameter
 from vantra.protocol.messages import CancelRound, GuardrailViolation, ReleaseLease, StopState
+from vantra.protocol.records import VoidReason
 from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
 from vantra.simulation.virtual.event_loop import Process, VirtualEventLoop
 
 SEED_COUNT = 600
+RAMP_SEED_COUNT = 100
 CAP_SECONDS = 1150.0
 PULSES = [(1100.0, 1280.0), (1460.0, 1640.0)]
 URGENT_EVENTS = ("stop", "veto", "abort", "violation")
@@ -64,6 +67,7 @@ class Case:
     event: str | None
     event_time: float
     save_seconds: float
+    limits: tuple[float, float] = (LOW, HIGH)
 
     @property
     def rate(self):
@@ -150,7 +154,7 @@ class CaseHarness(Harness):
             read_parameters=self.plant.read_parameters if case.has_readback else None,
             can_participate=lambda: not self.has_veto,
             steps={"setpoint": 0.5} if case.rounding == "steps" else None,
-            limits={"setpoint": (LOW, HIGH)},
+            limits={"setpoint": case.limits},
             **options,
         )
         agent = self.agent
@@ -199,20 +203,23 @@ class CaseHarness(Harness):
             case "rejected writes":
                 plant.rejects_write = lambda: get_time() < start + 8 * TRIAL_SECONDS
 
-    async def run_round(self):
+    async def start_round(self):
         case = self.case
         self.start_process()
         await asyncio.sleep(1)
         if case.has_watchdog:
             self.watchdog_task = asyncio.create_task(self.agent.create_watchdog().run())
         self.service.assign_round(*([PULSES] if case.is_sender else []), hold=(HOLD_START, case.hold_end))
-        await sleep_until(case.event_time)
+
+    async def run_round(self):
+        await self.start_round()
+        await sleep_until(self.case.event_time)
         await self.inject_event()
         await sleep_until(HOLD_START + CAP_SECONDS + 600)
 
 
 def check_limits(case, writes):
-    assert all(LOW <= write.value <= HIGH for write in writes)
+    assert all(case.limits[0] <= write.value <= case.limits[1] for write in writes)
     if case.rounding:
         assert all(write.value % 0.5 == 0 for write in writes)
     # A fence ends a push with one write. Only a paused agent leaves that to it, or one that cannot write.
@@ -319,6 +326,103 @@ def check_seed(seed):
 def test_options_keep_every_limit_and_deadline(first_seed):
     for seed in range(first_seed, first_seed + 50):
         check_seed(seed)
+
+
+async def wait_for_value(plant, since, predicate):
+    await sleep_until(since)
+    while not predicate(plant.value):
+        await asyncio.sleep(0.25)
+
+
+async def run_outage(harness, fails_reads):
+    """Return once the tuner has begun a trial. The actuator is offline until then."""
+    plant, trial_count = harness.plant, len(harness.trials)
+    plant.rejects_write, plant.fails_read = lambda: True, lambda: fails_reads
+    while len(harness.trials) == trial_count:
+        await asyncio.sleep(0.25)
+    # A write that was decided during the outage is rejected too.
+    end = get_time() + harness.case.apply_seconds + harness.case.read_seconds
+    plant.rejects_write, plant.fails_read = lambda: get_time() <= end, lambda: False
+
+
+async def check_value_beyond_an_extreme(case, rng):
+    value = rng.choice([LOW - 1.5, HIGH + 0.5, HIGH + 2])
+    case = dataclasses.replace(case, tuned_value=value, limits=(LOW - 2, HIGH + 2), rounding="steps")
+    harness = CaseHarness(dataclasses.replace(case, dwell_seconds=0, is_sender=False))
+    await harness.run_round()
+    check_limits(harness.case, harness.plant.writes)
+    assert len(harness.plant.writes) > 1 and harness.plant.value == value
+
+
+async def check_outage_during_the_restore(case, rng):
+    """The restore is completed, unless the tuner writes a value of its own."""
+    harness = CaseHarness(case := dataclasses.replace(case, tuned_value=HIGH, hold_value=None))
+    plant, threshold = harness.plant, rng.uniform(NEUTRAL + 1, HIGH - 2)
+    await harness.start_round()
+    await wait_for_value(plant, case.hold_end - 1, lambda value: value > threshold)
+    await run_outage(harness, fails_reads=rng.random() < 0.7)
+    if (expected := rng.choice([LOW, 17.0, 17.5, HIGH])) != HIGH:
+        plant.set_value(expected)
+    await asyncio.sleep(600)
+    assert plant.value == pytest.approx(expected, abs=abs(case.offset) + 1e-9)
+
+
+async def check_close_after_an_outage(case, rng):
+    harness = CaseHarness(case := dataclasses.replace(case, is_sender=True, has_watchdog=False))
+    await harness.start_round()
+    await wait_for_value(harness.plant, PULSES[0][0], lambda value: value == HIGH)
+    await run_outage(harness, fails_reads=False)
+    await asyncio.sleep(rng.uniform(0, case.ramp_seconds))
+    harness.tuner_task.cancel()
+    await harness.agent.close()
+    assert harness.plant.value == pytest.approx(case.tuned_value, abs=abs(case.offset) + 1e-9)
+
+
+async def check_watchdog_with_slow_reads(case, rng):
+    options = {"apply_seconds": 0, "read_seconds": rng.uniform(0, 0.45) * TRIAL_SECONDS, "is_sender": False}
+    case = dataclasses.replace(case, tuned_value=HIGH, hold_value=None, has_watchdog=True, **options)
+    harness = CaseHarness(dataclasses.replace(case, event=rng.choice(["pause", "kill"]), event_time=1300))
+    await harness.run_round()
+    cap_time = HOLD_START - TRIAL_SECONDS - case.ramp_seconds - case.dwell_seconds + CAP_SECONDS
+    assert harness.plant.get_value_at(cap_time) == pytest.approx(HIGH, abs=abs(case.offset) + 1e-9)
+
+
+async def check_other_writer_during_a_fall(case, rng):
+    options = {"is_sender": True, "read_seconds": min(case.read_seconds, 0.5), "apply_seconds": 0}
+    harness = CaseHarness(dataclasses.replace(case, tuned_value=LOW, **options))
+    plant, threshold = harness.plant, rng.uniform(HIGH - 1.5, HIGH)
+    await harness.start_round()
+    await wait_for_value(plant, PULSES[0][1] - 1, lambda value: value < threshold)
+    plant.set_value(value := rng.choice([NEUTRAL, NEUTRAL + 0.5]))
+    written_at = get_time()
+    await sleep_until(PULSES[1][0])
+    assert max(plant.list_values(since=written_at)) <= value + abs(case.offset)
+    assert harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@pytest.mark.parametrize(
+    "check_scenario",
+    [
+        check_value_beyond_an_extreme,
+        check_outage_during_the_restore,
+        check_close_after_an_outage,
+        pytest.param(
+            check_watchdog_with_slow_reads,
+            marks=pytest.mark.xfail(strict=True, reason="slow_readback_delays_watchdog_restore"),
+        ),
+        check_other_writer_during_a_fall,
+    ],
+)
+def test_options_survive_an_interrupted_ramp(check_scenario):
+    for seed in range(RAMP_SEED_COUNT):
+        rng = random.Random(f"ramp {seed}")
+        ramp_seconds = rng.choice([47, 90])
+        case = dataclasses.replace(draw_case(seed), event=None, has_readback=True, ramp_seconds=ramp_seconds)
+        try:
+            VirtualEventLoop().run_main(check_scenario(case, rng))
+        except AssertionError as error:
+            error.add_note(f"{seed=}: {case}")
+            raise
 
 
 @pytest.mark.parametrize("seed", range(10))

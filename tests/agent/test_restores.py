@@ -23,6 +23,7 @@ from tests.agent.harness import (
     start_harness,
     start_watchdog,
     use_virtual_time,
+    wait_until,
 )
 from vantra import DatedReading
 from vantra.fleet.model import Parameter
@@ -253,3 +254,80 @@ async def test_operator_cannot_widen_the_range_of_an_agent_without_limits():
     harness.service.assign_round([(PULSE_START, PULSE_END)])
     await sleep_until(HOLD_END)
     assert max(harness.plant.list_values()) <= HIGH
+
+
+@pytest.mark.parametrize("has_read_outage", [False, True])
+@use_virtual_time
+async def test_interrupted_restore_does_not_replace_a_newer_write_of_the_tuner(has_read_outage):
+    def is_offline():
+        return get_time() > HOLD_END - 1 and NEUTRAL + 1 < plant.value < HIGH
+
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, create_ramping_loop(), HIGH, is_recorded=False)
+    plant.rejects_write = is_offline
+    plant.fails_read = lambda: has_read_outage and is_offline()
+    harness.service.assign_round()
+    await sleep_until(HOLD_END + 300)
+    async with harness.agent.trial():
+        assert is_offline()
+        plant.rejects_write = plant.fails_read = lambda: False
+        plant.set_value(TUNED)
+    await run_idle_trials(harness.agent, HOLD_END + 700)
+    assert plant.value == TUNED
+
+
+@pytest.mark.parametrize("value", [HIGH - 1, HIGH + 2])
+@use_virtual_time
+async def test_restore_rounds_an_offset_reading_to_the_declared_step(value):
+    plant = Equipment(offset=0.05)
+    options = {"steps": {"setpoint": 1}, "limits": {"setpoint": (LOW - 4, HIGH + 4)}}
+    harness = await start_tuned_harness(plant, value=value, is_recorded=False, **options)
+    harness.service.assign_round()
+    await sleep_until(HOLD_END + 100)
+    assert plant.list_values() == [NEUTRAL, value]
+
+
+@pytest.mark.parametrize("have_trials_resumed", [False, True])
+@use_virtual_time
+async def test_close_finishes_the_ramp_back_after_an_outage(have_trials_resumed):
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, create_ramping_loop())
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 100)
+    assert plant.value == HIGH
+    plant.rejects_write = lambda: True
+    harness.agent.abort_experiment()
+    if have_trials_resumed:
+        await run_idle_trials(harness.agent, get_time() + TRIAL_SECONDS)
+    else:
+        await asyncio.sleep(TRIAL_SECONDS)
+    plant.rejects_write = lambda: False
+    await wait_until(lambda: plant.value < HIGH)
+    await harness.agent.close()
+    assert plant.value == TUNED
+
+
+@use_virtual_time
+async def test_actuator_that_stays_offline_does_not_block_close():
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, create_ramping_loop())
+    plant.rejects_write = lambda: get_time() > HOLD_END - 1
+    harness.service.assign_round()
+    await run_idle_trials(harness.agent, HOLD_END + 300)
+    async with asyncio.timeout(3 * TRIAL_SECONDS):
+        await harness.agent.close()
+
+
+@pytest.mark.parametrize("read_seconds", [0, 0.3 * TRIAL_SECONDS])
+@use_virtual_time
+async def test_watchdog_restores_by_the_cap_with_a_slow_readback(read_seconds):
+    plant = Equipment(read_seconds=read_seconds)
+    harness = await start_tuned_harness(plant, create_ramping_loop(rate=0.02), HIGH)
+    start_watchdog(harness, read_parameters=plant.read_parameters)
+    harness.service.assign_round()
+    await sleep_until(HOLD_START + 300)
+    assert plant.value == NEUTRAL
+    harness.agent.terminate()
+    harness.storage.acquire_lock()  # A paused process keeps its lock.
+    await sleep_until(plant.list_writes()[0].time + CAP_SECONDS)
+    assert plant.value == HIGH

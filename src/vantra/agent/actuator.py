@@ -18,7 +18,8 @@ from vantra.agent.actuation import Actuation, WriteRejectedError
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.marker import Marker
-from vantra.agent.ramp import RampSchedule, WriterDetector
+from vantra.agent.ramp import RampSchedule, StepReader, WriterDetector
+from vantra.agent.ramp_path import RampPath
 from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
 
 # A restore without a position is direct after this many failed calls. The end of a push does not wait.
@@ -54,6 +55,7 @@ class Move:
     yields_to_writer: bool = False  # The hold is over, so another writer's values are as good as `target`.
     verified_at: float = -math.inf  # Of the last read-back that matched.
     verified_until: float = -math.inf  # When that read-back is too old to end a phase.
+    earliest_start: float = -math.inf  # Until then, only the reads that its first write needs are made.
     planned_end: float = math.inf  # When the next move is due.
 
 
@@ -96,6 +98,7 @@ class Actuator:
         self.confirmed_move: Move | None = None  # The last one.
         self.changed_at = -math.inf
         self.confirmed_at = -math.inf
+        self.succeeded_at = -math.inf  # When a write last succeeded.
         self.late_writes: list[LateWrite] = []  # Those without a token that no confirmed move has replaced.
         self.late_write_count = 0  # Writes that may have added a push by overtaking one another.
         self.push_token: int | None = None
@@ -115,6 +118,8 @@ class Actuator:
         self._read_purpose = _ReadPurpose.POSITION
         self._schedule = RampSchedule(context)
         self._detector = WriterDetector(context)
+        self._path = RampPath(context)
+        self._step_reader = StepReader(context)
         self._attempted_values: Values | None = None  # Of every write since `_attempted_since`.
         self._attempted_since = math.inf
         self._is_mid_ramp = False  # The last write was short of its target, so no dwell time applies.
@@ -143,6 +148,11 @@ class Actuator:
         if call and call.kind is CallKind.APPLY and self._call_token is not None:
             return True
         return any(write.token is not None for write in self._unresolved_writes)
+
+    @property
+    def next_position(self) -> Values | None:
+        """`position` after the write that is in progress, if any."""
+        return self._call_position if self._call and self._call.kind is CallKind.APPLY else self.position
 
     @property
     def resolution_time(self) -> float:
@@ -194,6 +204,8 @@ class Actuator:
         self.move = self.position = None
         self._detector, self._is_mid_ramp = WriterDetector(self._context), False
         self._written_position, self._written_reading = {}, None
+        self._path = RampPath(self._context)
+        self._step_reader.cancel_read()
         self.rounded_readings.clear()
         self._confirming_readings.clear()
         self._settled_readings.clear()
@@ -262,6 +274,11 @@ class Actuator:
             return
         has_ramp = configuration.ramp_seconds > 0
         detects_writers = context.has_readback and not self.is_exclusive and (has_ramp or move.is_optional)
+        is_stepping = self._is_mid_ramp and self._is_continuing(move) and self.position is not None
+        if is_stepping and not (move.is_optional or move.has_other_writer) and self._schedule.has_slow_reads:
+            detects_writers = False  # The move has a deadline, and a process that resumes waits for it.
+        if is_stepping and context.has_readback and not detects_writers:
+            self._poll_step_reading(move)
         may_lose_position = self._is_mid_ramp and bool(self._unresolved_writes or move.failure_count)
         if (
             detects_writers or (may_lose_position and context.has_readback)
@@ -287,6 +304,8 @@ class Actuator:
         dwell_end = self.changed_at + configuration.loop.min_dwell_seconds
         if is_first_write and not ignores_dwell and not context.poll_deadline(dwell_end):
             return
+        if not context.poll_deadline(move.earliest_start - self._schedule.read_seconds):
+            return
         # After a pause, a watchdog or the fence may have moved the actuator.
         is_outdated = self.position is None or not self._schedule.is_recent(self._schedule.written_at)
         needs_reading = detects_writers or (has_ramp and context.has_readback and is_outdated)
@@ -294,12 +313,34 @@ class Actuator:
         if needs_reading and not self._schedule.is_recent(self._position_read_at):
             self._start_readback(move, _ReadPurpose.POSITION)
             return
+        if not context.poll_deadline(move.earliest_start):
+            return
         position = move.target
         if has_ramp and self.position is not None:
             seconds = self._schedule.compute_step_seconds(self._is_continuing(move))
             position = configuration.compute_ramp_step(self.position, position, seconds)
             position = configuration.owner_limits.clamp_values(position)
         self._start_write(move, position, is_marker_saved)
+
+    def _poll_step_reading(self, move: Move) -> None:
+        call = self._step_reader.poll_reading(self._schedule.written_at, self._next_call_time)
+        if call and call.measured_at >= self._path.started_at and move.target.keys() <= call.result.keys():
+            is_current = call.measured_at >= self._schedule.written_at
+            if self._check_step_reading(move, call.result) and is_current:
+                self.position = self._correct_reading(call.result)
+
+    def _check_step_reading(self, move: Move, reading: Values) -> bool:
+        """Return whether `reading`, which follows a step of `move`, shows the actuator off its ramp."""
+        if not self._is_mid_ramp:
+            return False
+        if not self._path.check_reading(reading):
+            return move.token is None and self._path.has_jumped(reading)
+        move.has_other_writer = True
+        if self.is_exclusive and move.is_fall and not self.list_mismatches(reading, move.target):
+            move.failure_count += 1  # A fence or a watchdog has ended the push, which leaves the hold intact.
+        elif self.is_exclusive and (move.token is not None or move.is_fall):
+            move.unexpected_reading = reading
+        return True
 
     def _is_continuing(self, move: Move) -> bool:
         """Return whether the last write was a step of `move`, and no pause has followed it."""
@@ -327,6 +368,8 @@ class Actuator:
             actuation = Actuation(values, token, self.push_deadline - context.now)
         if move.started_at is None:
             move.started_at = context.now
+        if configuration.ramp_seconds:
+            self._path.record_attempt(self.position, values)
         if values != self._attempted_values:
             self._attempted_values, self._attempted_since = values, context.now
         self._position_read_at, self._call_position = -math.inf, position
@@ -378,6 +421,8 @@ class Actuator:
             self._next_call_time = min(self._next_call_time, call.started_at + configuration.trial_seconds)
             return
         self.position = self._written_position = move.written_values = dict(position)
+        self._path.record_success(dict(actuation))
+        self.succeeded_at = context.now
         self._detector.reset_baseline()
         self._written_reading = None
         if actuation.revoked_token == self.revoked_token:
@@ -413,6 +458,7 @@ class Actuator:
             if is_complete and self._detector.has_changed(call.result, move.unexpected_reading or {}):
                 move.unexpected_reading = None  # The actuator is settling; another writer's value would last.
         elif self._read_purpose is _ReadPurpose.BASELINE:
+            self._schedule.read_seconds = read_at - call.started_at
             self._adopt_baseline(move, reading)
         else:
             self._position_read_at, self._schedule.read_seconds = read_at, read_at - call.started_at
@@ -423,12 +469,23 @@ class Actuator:
 
     def _adopt_baseline(self, move: Move, reading: Values | None) -> None:
         self._detector.record_reading(reading)
-        if self._is_continuing(move):
+        if reading and self._check_first_reading(move, reading):
+            self.position = self._correct_reading(reading)
+            self._skip_step()
+        elif self._is_continuing(move):
             self._written_reading = reading if self.position is self._written_position else None
         elif not self.is_exclusive:
             if reading and not self._is_reading_of(reading, self.position):
                 self.position = self._correct_reading(reading)
             self._skip_step()  # Another process's ramp shows within one step.
+
+    def _check_first_reading(self, move: Move, reading: Values) -> bool:
+        """Like `_check_step_reading`, for the first reading after a write, which has no baseline."""
+        if self._schedule.is_recent(self.succeeded_at):
+            return self._check_step_reading(move, reading)
+        has_other_writer = not self.is_exclusive and self._path.check_settled_reading(reading)
+        move.has_other_writer |= has_other_writer
+        return has_other_writer
 
     def _adopt_position(self, move: Move, reading: Values) -> None:
         detector, last_step = self._detector, self.position
@@ -440,6 +497,8 @@ class Actuator:
             is_moved = not self._is_reading_of(reading, last_step) and (
                 self.is_exclusive or not self._is_continuing(move)
             )
+            if not self.is_exclusive:
+                is_moved |= self._check_first_reading(move, reading)
         else:
             is_moved = detector.has_changed(reading, detector.baseline)
             # A write that failed may have taken effect.
@@ -536,6 +595,7 @@ class Actuator:
         self.rounded_readings |= rounded_readings
         self.record_confirming_reading(move, reading)
         self.record_settled_reading(reading)
+        self._path.record_attained_values(reading)
         return True
 
     def _may_be_rounded(self, name: str, value: float, move: Move) -> bool:
@@ -586,6 +646,8 @@ class Actuator:
         self.position, self.confirmed_move = move.target, move
         self.push_token = move.token
         self._position_read_at = -math.inf
+        self._path.clear_path()
+        self._step_reader.cancel_read()
 
     def _assume_watchdog_ramp(self) -> None:
         """Past the deadline a watchdog may have been ramping too, and its last step may still land."""

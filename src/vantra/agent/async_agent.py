@@ -368,10 +368,15 @@ class AsyncAgent:
     async def _finish_work(self, driver: Driver) -> None:
         machine = self._machine
         machine.context.now = self._clock.get_time()
+        machine.recovery.closed_at = min(machine.recovery.closed_at, machine.context.now)
         machine.close()
         self._start_sessions()
         driver.advance_machine()
-        await driver.wait_until(lambda: not machine.blocks_trials and not machine.controller.is_calling)
+        await driver.wait_until(
+            lambda: (
+                not (machine.blocks_trials or machine.recovery.blocks_close or machine.controller.is_calling)
+            )
+        )
         self._flush_deadline = self._flush_deadline or driver.event_loop.time() + FLUSH_TIMEOUT_SECONDS
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout_at(self._flush_deadline):

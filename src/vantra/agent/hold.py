@@ -23,6 +23,7 @@ from vantra.agent.marker import HoldMarker
 from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.outbox import Outbox
 from vantra.agent.position_monitor import PositionMonitor
+from vantra.agent.ramp import RAMP_STEPS_PER_TRIAL
 from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sender import Sender
 from vantra.agent.tuner_state import CLOCK_RATE_MARGIN, TunerState
@@ -407,10 +408,16 @@ class LocalHold:
     def _record_restore_progress(self) -> None:
         """Let a watchdog finish the ramp by the cap, but only if the agent dies or hangs."""
         context, configuration, marker = self._context, self._context.configuration, self.marker
-        restore, position = self._restore, self._actuator.position
-        if not (marker and restore and restore.started_at is not None and configuration.ramp_seconds):
+        restore, position = self._restore, self._actuator.next_position
+        if not (marker and restore and configuration.ramp_seconds):
             return
         seconds, trial_seconds = marker.restore_seconds, configuration.trial_seconds
+        # A slow write would return only after a watchdog has joined the ramp.
+        context.poll_deadline(
+            marker.compute_restore_time(trial_seconds) - trial_seconds / RAMP_STEPS_PER_TRIAL
+        )
+        if restore.started_at is None:
+            return
         if (
             position
             and context.now

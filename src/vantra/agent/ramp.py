@@ -3,7 +3,7 @@
 import math
 from collections import deque
 
-from vantra.agent.context import Context
+from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.readback import compute_tolerance
 
@@ -12,6 +12,8 @@ MAX_POSITION_AGE_STEPS = 2
 # `apply` may take this long. Any longer duration is a fault or a pause, with which no step catches up.
 MAX_WRITE_TRIALS = 0.5
 WRITE_DURATION_COUNT = 4
+# A read beside a ramp is planned to return this long before the next step.
+STEP_READ_LEAD_TRIALS = 0.05
 
 
 class RampSchedule:
@@ -27,6 +29,12 @@ class RampSchedule:
     @property
     def step_seconds(self) -> float:
         return self._context.configuration.settings.trial_seconds / RAMP_STEPS_PER_TRIAL
+
+    @property
+    def has_slow_reads(self) -> bool:
+        """Whether a write and the two reads of `WriterDetector` take longer than a late step catches up."""
+        write_seconds, step_seconds = self._write_durations[-1], self.step_seconds
+        return write_seconds + 2 * self.read_seconds > step_seconds + max(step_seconds, write_seconds)
 
     def is_recent(self, time: float) -> bool:
         """Return whether a position that was written or read at `time` is still reliable."""
@@ -59,6 +67,35 @@ class RampSchedule:
             max_seconds = min(max(call_seconds, step_seconds), 2 * step_seconds)
         # After a backward clock step, a negative duration would move away from the target.
         return min(max(self._context.now - self._started_at, 0.0), max_seconds)
+
+
+class StepReader:
+    """Reads the parameters just before each step of a ramp. No step waits for it."""
+
+    def __init__(self, context: Context) -> None:
+        self._context = context
+        self._call: Call | None = None
+        self._started_at = -math.inf
+        self._read_seconds = 0.0
+
+    def poll_reading(self, written_at: float, next_step_time: float) -> Call | None:
+        """Start a read if one is due, and return one that has succeeded."""
+        context, call = self._context, self._call
+        if call is None:
+            lead_seconds = STEP_READ_LEAD_TRIALS * context.configuration.settings.trial_seconds
+            time = next_step_time - self._read_seconds - lead_seconds
+            if self._started_at < written_at and context.now < next_step_time and context.poll_deadline(time):
+                self._call, self._started_at = context.start_call(CallKind.READ_PARAMETERS), context.now
+            return None
+        if context.poll_pending_call(call):
+            return None
+        self._call, self._read_seconds = None, context.now - call.started_at
+        return call if call.has_succeeded else None
+
+    def cancel_read(self) -> None:
+        if self._call:
+            self._context.abandoned_calls.append(self._call)
+            self._call = None
 
 
 class WriterDetector:

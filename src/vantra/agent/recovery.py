@@ -11,6 +11,9 @@ from vantra.agent.limits import Values
 from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker, Marker
 from vantra.agent.tuner_state import TunerState
 
+# A closing agent gives up a move that has had no successful write for this many call timeouts.
+CLOSE_TIMEOUT_CALLS = 2
+
 
 class Recovery:
     def __init__(self, context: Context, actuator: Actuator, tuner: TunerState) -> None:
@@ -29,6 +32,8 @@ class Recovery:
         self._targets: list[Values] = []
         self._started_at = math.inf
         self._cap_time = math.inf  # Trials resume by then, even if the restore keeps failing.
+        self.closed_at = math.inf  # When the agent began to close.
+        self.blocks_close = False
 
     @property
     def is_active(self) -> bool:
@@ -125,6 +130,21 @@ class Recovery:
 
     def advance(self, has_emergency_stop: bool) -> None:
         """Call only while the loop is configured and no hold controls the actuator."""
+        self._advance_move(has_emergency_stop)
+        self.blocks_close = self.closed_at < math.inf and self._poll_final_move()
+
+    def _poll_final_move(self) -> bool:
+        """Return whether a closing agent has to wait for a move, which it does while its writes succeed."""
+        context, configuration, move = self._context, self._context.configuration, self._actuator.move
+        if move is None or move.finished_at is not None or move.written_values == move.target:
+            return False
+        seconds = CLOSE_TIMEOUT_CALLS * context.call_timeout_seconds
+        if not move.ignores_dwell:
+            seconds += configuration.loop.min_dwell_seconds
+        timeout_time = max(self.closed_at, self._actuator.succeeded_at) + seconds
+        return not context.poll_deadline(min(timeout_time, self.closed_at + configuration.max_hold_seconds))
+
+    def _advance_move(self, has_emergency_stop: bool) -> None:
         context, actuator, tuner = self._context, self._actuator, self._tuner
         loop = context.configuration.loop
         knows_tuner_values = loop.parameters.keys() <= (tuner.values or {}).keys()

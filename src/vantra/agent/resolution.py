@@ -76,7 +76,9 @@ class Resolution:
         """Return the step or the extreme that is within the tolerance of `reading`, or else `reading`."""
         parameter = loop.parameters[name]
         clamped = sorted((parameter.low, reading, parameter.high))[1]
-        candidates = self._list_neighbors(loop, name, clamped) or [clamped]
+        candidates = self._list_neighbors(loop, name, reading)
+        if clamped != reading or not candidates:
+            candidates.insert(0, clamped)
         value = min(candidates, key=lambda candidate: abs(candidate - reading))
         return value if abs(value - reading) <= compute_tolerance(parameter, value) else reading
 
