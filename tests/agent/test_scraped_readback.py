@@ -8,7 +8,6 @@ from tests.agent.equipment import Equipment, create_ramping_loop
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
-    HOLD_START,
     LOOP,
     NEUTRAL,
     PULSE_END,
@@ -17,7 +16,6 @@ from tests.agent.harness import (
     TUNED,
     get_time,
     sleep_until,
-    start_watchdog,
     use_virtual_time,
 )
 from tests.agent.test_restores import start_tuned_harness
@@ -51,7 +49,6 @@ async def start_round(plant, loop=LOOP, pulses=((PULSE_START, PULSE_END),), **op
     return harness
 
 
-@pytest.mark.xfail(strict=True, reason="scraped_readback_voids_every_push")
 @pytest.mark.parametrize("is_recorded", [False, True])
 @pytest.mark.parametrize("loop", [LOOP, create_ramping_loop()])
 @use_virtual_time
@@ -65,7 +62,6 @@ async def test_push_counts(loop, is_recorded):
     assert plant.value == TUNED and not harness.agent.is_held
 
 
-@pytest.mark.xfail(strict=True, reason="scraped_readback_voids_every_push")
 @pytest.mark.parametrize(
     ("scrape_seconds", "rate", "is_recorded"),
     [(23, None, True), (30, 0.05, True), (60, None, True), (60, None, False), (60, 0.05, False)],
@@ -95,3 +91,58 @@ def test_senders_get_their_verdicts_from_the_real_service(scrape_seconds, rate, 
     async def run_test():
         await harness.finish_sweep()
         await harness.assert_complete_map()
+
+
+@pytest.mark.parametrize("pulse_seconds", [15, 200])
+@pytest.mark.parametrize("stuck_time", [PULSE_START - 1, PULSE_START + 1])
+@use_virtual_time
+async def test_actuator_that_ignores_an_edge_gives_no_evidence(stuck_time, pulse_seconds):
+    plant = ScrapedEquipment(60, phase=15)  # It has no sample from the short pulse.
+    plant.ignores_write = lambda: get_time() > stuck_time
+    harness = await start_round(plant, pulses=[(PULSE_START, PULSE_START + pulse_seconds)])
+    await sleep_until(HOLD_END + 100)
+    [observation] = harness.service.list_observations()
+    is_truncated = observation.end - SERVICE_OFFSET < PULSE_START + pulse_seconds
+    assert is_truncated or harness.service.list_void_reasons() == [VoidReason.ACTUATOR_ERROR]
+
+
+@pytest.mark.parametrize(("write_time", "value"), [(PULSE_START + 100, 20.0), (PULSE_END + 100, TUNED)])
+@use_virtual_time
+async def test_sample_of_another_writer_ends_the_hold_at_the_sample_before(write_time, value):
+    plant = ScrapedEquipment(60)
+    harness = await start_round(plant)
+    await sleep_until(write_time)
+    plant.set_value(value)
+    await sleep_until(HOLD_END)
+    [observation] = harness.service.list_observations()
+    assert observation.abort_reason is VoidReason.ACTUATOR_ERROR
+    assert write_time - 61 <= observation.end - SERVICE_OFFSET <= write_time
+
+
+@use_virtual_time
+async def test_release_has_the_rounded_value_that_a_sample_shows():
+    harness = await start_round(ScrapedEquipment(60, lambda value: min(value, HIGH - 0.4)))
+    await sleep_until(HOLD_END)
+    [release] = harness.service.list_messages(ReleaseLease)
+    assert (release.void_reason, release.applied_fraction) == (None, 0.9)
+
+
+@pytest.mark.parametrize("ending", ["watchdog", "restart", "abort"])
+@use_virtual_time
+async def test_sample_from_before_the_push_is_no_proof_of_neutral(ending):
+    plant = ScrapedEquipment(60, phase=PULSE_START - 1)
+    harness = await start_round(plant, max_apply_seconds=0)
+    await sleep_until(PULSE_START + 5)
+    plant.ignores_write = lambda: get_time() < PULSE_END
+    if ending == "abort":
+        harness.agent.abort_experiment()
+    else:
+        harness.agent.terminate()
+    if ending == "watchdog":
+        harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
+    elif ending == "restart":
+        await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=0)
+    await sleep_until(PULSE_END - 1)
+    assert plant.value == HIGH and not harness.service.list_messages(ReleaseLease)
+    await sleep_until(PULSE_END + 200)
+    assert plant.value <= NEUTRAL and harness.service.list_messages(ReleaseLease)

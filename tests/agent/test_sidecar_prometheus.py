@@ -11,11 +11,10 @@ import pytest
 from aiohttp import web
 
 from tests.agent.sidecar_harness import query_prometheus, start_prometheus
-from vantra import Actuation, DatedReading
+from vantra import DatedReading
 from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sidecar import prometheus
-from vantra.agent.sidecar.actuator import SidecarActuator
-from vantra.agent.sidecar.configuration import PrometheusSource, SidecarConfiguration, Source, Target
+from vantra.agent.sidecar.configuration import PrometheusSource
 from vantra.agent.sidecar.http_client import PlantError, fetch_body
 from vantra.agent.sidecar.promql import Selector, list_selectors
 from vantra.fleet.model import Channel
@@ -91,13 +90,6 @@ async def test_reading_is_missing_exactly_if_a_series_is_stale(live, monkeypatch
     reading = await query_prometheus(url, "2 * max_over_time(slow[5m])")
     assert (reading, reading.measured_at) == (14, pytest.approx(now - 40, abs=0.01))
     assert await query_prometheus(url, "sum(slow)", max_age_seconds=30) is None
-
-    sources = {"cap": Source(prometheus=PrometheusSource("slow", max_age_seconds=200, url=url))}
-    configuration = SidecarConfiguration("a", {}, Target(command=("true",)), sources, {"cap": (1, 9)})
-    actuator = SidecarActuator(configuration, live.directory)
-    assert await actuator.read_parameters() == {"cap": 7}
-    await actuator.write_parameters(Actuation({"cap": 9}))
-    assert await actuator.read_parameters() == {}
 
     failed_paths.add("/b")
     monkeypatch.setattr(prometheus, "fetch_body", fetch_body)

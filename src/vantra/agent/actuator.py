@@ -7,6 +7,8 @@ Invariants:
 - `push_token` is set from before the first write under a token until a write without a token is
   confirmed. It is set again if an earlier write under that token may have taken effect since.
 - A write that failed or timed out is unresolved until it returns or `max_apply_seconds` elapses.
+- A sample confirms only a write that precedes it. With a slow read-back, the planned moves of a hold count
+  once `apply` returns, and `SampleChecker` checks them afterwards. Any other move waits for a sample.
 - While a push may be in force, a reading confirms a move only if it tells the push from neutral.
 """
 
@@ -38,6 +40,7 @@ class Move:
     token: int | None = None  # Set if `target` is a push.
     ignores_dwell: bool = False
     is_fall: bool = False  # From a push to neutral; the steps of its ramp carry the push's token.
+    is_planned: bool = False  # A fall at its pulse's planned end.
     is_entry: bool = False  # From the tuner's parameters into a hold.
     is_optional: bool = False  # It ends no push, so a write of the tuner or a controller supersedes it.
     has_other_writer: bool = False  # Between two of its writes, a reading has shown another writer.
@@ -46,7 +49,9 @@ class Move:
     recheck_time: float = math.inf  # When to read again, before the write is repeated.
     written_values: Values | None = None  # Of its last successful write.
     started_at: float | None = None
+    written_at: float = math.inf  # When a write of `target` first succeeded.
     finished_at: float | None = None
+    is_deferred: bool = False  # It has finished without a sample.
     failure_count: int = 0  # Calls that raised or timed out.
     mismatch_count: int = 0  # Read-backs that differed from `target`.
     last_reading: Values | None = None  # Of the last read-back after a write.
@@ -106,6 +111,10 @@ class Actuator:
         self.push_levels: tuple[Values, ...] = ()  # The latest experiment's neutral, and then its targets.
         self.rounded_readings: dict[tuple[str, float], float] = {}  # By parameter and target.
         self._confirming_readings: dict[tuple[str, float], float] = {}  # Likewise, also within the tolerance.
+        # Each parameter and direction in which a read-back has confirmed a write, also in earlier holds.
+        self._confirmed_directions: set[tuple[str, bool]] = set()
+        self.hold_moves: list[Move] = []  # Those that have started in this hold, unless a sample refutes one.
+        self.unchecked_call: Call | None = None  # A read-back whose sample predates the last write.
         self.noisy_names: set[str] = set()  # Parameters whose read-back varies between two writes.
         self._settled_readings: dict[str, set[float]] = {}  # By parameter, since the agent took control.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
@@ -178,7 +187,7 @@ class Actuator:
         ):
             if name in target:
                 value = reading.get(name, math.nan)
-                error = abs(value - self._get_expected_reading(name, target[name]))
+                error = abs(value - self.get_expected_reading(name, target[name]))
                 is_close = error <= tolerance_factor * compute_tolerance(parameter, target[name])
                 if not is_close or self._is_ambiguous(name, value, target[name]):
                     names.append(name)
@@ -191,7 +200,7 @@ class Actuator:
     def get_applied_value(self, name: str, target: float) -> float:
         """Return the value that was in force after the last confirmed write of `target`."""
         if name in self.noisy_names:
-            return self._get_expected_reading(name, target)
+            return self.get_expected_reading(name, target)
         reading = self._confirming_readings.get((name, target), target)
         parameter = self._context.configuration.loop.parameters[name]
         offset = self._confirming_readings.get((name, parameter.neutral), math.inf) - parameter.neutral
@@ -209,6 +218,7 @@ class Actuator:
         self.rounded_readings.clear()
         self._confirming_readings.clear()
         self._settled_readings.clear()
+        self.hold_moves, self.unchecked_call = [], None
 
     def record_settled_reading(self, reading: Values) -> None:
         """Record values at which the actuator has come to rest. They bound its step."""
@@ -219,7 +229,38 @@ class Actuator:
     def record_confirming_reading(self, move: Move, reading: Values) -> None:
         move.last_reading = reading
         self._detector.record_reading(reading)
-        self._confirming_readings |= {(n, v): reading[n] for n, v in move.target.items() if n in reading}
+        for name in move.target.keys() & reading.keys():
+            self.record_confirming_value(name, move.target[name], reading[name])
+
+    def record_confirming_value(self, name: str, target: float, value: float) -> None:
+        self._confirming_readings[name, target] = value
+        parameter = self._context.configuration.loop.parameters.get(name)
+        is_push = any(level.get(name) == target for level in self.push_levels[1:])
+        if (
+            parameter
+            and is_push
+            and target != parameter.neutral
+            and (name, target) not in self.rounded_readings
+        ):
+            self._confirmed_directions.add((name, target > parameter.neutral))
+
+    def has_confirming_reading(self, name: str, target: float) -> bool:
+        return (name, target) in self._confirming_readings
+
+    def has_confirmed_push(self, target: Values) -> bool:
+        """Return whether a reading has shown `target`, or an earlier push in its direction."""
+        return all(
+            target[name] == parameter.neutral
+            or self.has_confirming_reading(name, target[name])
+            or (name, target[name] > parameter.neutral) in self._confirmed_directions
+            for name, parameter in self._context.configuration.loop.parameters.items()
+            if name in target
+        )
+
+    def distrust_writes(self) -> None:
+        """Call if a sample contradicts a write. The remaining moves of the hold then wait for one."""
+        self.hold_moves = []
+        self._confirmed_directions.clear()
 
     def revoke_token(self, token: int) -> None:
         self.revoked_token = max(token, self.revoked_token or 0)
@@ -368,6 +409,8 @@ class Actuator:
             actuation = Actuation(values, token, self.push_deadline - context.now)
         if move.started_at is None:
             move.started_at = context.now
+            if move.is_entry or (self.hold_moves and self.is_exclusive):
+                self.hold_moves.append(move)
         if configuration.ramp_seconds:
             self._path.record_attempt(self.position, values)
         if values != self._attempted_values:
@@ -427,6 +470,7 @@ class Actuator:
         self._written_reading = None
         if actuation.revoked_token == self.revoked_token:
             self.revoked_token = None
+        move.written_at = min(move.written_at, context.now) if position == move.target else math.inf
         if move is not self.move:
             return
         if position != move.target:
@@ -445,10 +489,15 @@ class Actuator:
         # A call is collected after its deadline only if the process was paused, so its result is that old.
         read_at = min(self._context.now, self._compute_call_deadline(call, move))
         is_complete = call.result is not None and move.target.keys() <= call.result.keys()
-        is_stale = self.position is not None and call.measured_at < min(self.changed_at, call.started_at)
+        changed_at = self.changed_at if self.position is not None else min(self.succeeded_at, move.written_at)
+        is_stale = call.measured_at < min(changed_at, call.started_at)
         reading = call.result if is_complete and not is_stale else None
         if move is not self.move:
             pass  # The next move starts its own read.
+        elif self._read_purpose is _ReadPurpose.VERIFICATION and (
+            call.measured_at < min(move.written_at, call.started_at)
+        ):
+            self._handle_early_sample(move, call)
         elif self._read_purpose is _ReadPurpose.VERIFICATION:
             self._position_read_at = read_at if is_complete else -math.inf
             self._verify_move(move, call.result)
@@ -466,6 +515,16 @@ class Actuator:
                 self._handle_missing_position(move)
             else:
                 self._adopt_position(move, reading)
+
+    def _handle_early_sample(self, move: Move, call: Call) -> None:
+        """The sample predates the write. It may even predate a push, and so proves nothing."""
+        is_planned = move.token is not None or move.is_planned or self.push_token is None
+        if self._context.has_slow_readback and self.is_exclusive and self.hold_moves and is_planned:
+            move.is_deferred, self.unchecked_call = True, call
+            self._confirm_move(move)
+        else:
+            move.mismatch_count += 1
+            self._delay_retry(move)
 
     def _adopt_baseline(self, move: Move, reading: Values | None) -> None:
         self._detector.record_reading(reading)
@@ -605,7 +664,11 @@ class Actuator:
             is_known = target == self.push_levels[0].get(name) if move.token else not move.follows_tuner
             if is_known or (name, target) in self.rounded_readings:
                 return False
-        parameter = self._context.configuration.loop.parameters[name]
+        return self.is_rounding(name, value, move)
+
+    def is_rounding(self, name: str, value: float, move: Move) -> bool:
+        """Return whether an actuator that shows `value` may have rounded the target of `move`."""
+        parameter, target = self._context.configuration.loop.parameters[name], move.target[name]
         if not is_plausible_rounding(parameter, target, value):
             return False
         step = self._context.configuration.owner_limits.steps.get(name)
@@ -621,19 +684,19 @@ class Actuator:
             return False
         return True
 
-    def _get_expected_reading(self, name: str, target: float) -> float:
+    def get_expected_reading(self, name: str, target: float) -> float:
         return self.rounded_readings.get((name, target), target)
 
     def _is_ambiguous(self, name: str, value: float, target: float) -> bool:
         """Return whether `value` is at least as near to the level that the move leaves as to `target`."""
         if self.push_token is None:
             return False
-        expected = self._get_expected_reading(name, target)
+        expected = self.get_expected_reading(name, target)
         p = self._context.configuration.loop.parameters[name]
         neutral, *targets = self.push_levels or ({name: level} for level in (p.neutral, p.low, p.high))
         is_rise = self.move is not None and self.move.token is not None
         levels = [neutral] if is_rise else [x for x in targets if x.get(name) != neutral.get(name)]
-        others = {self._get_expected_reading(name, x[name]) for x in levels if name in x} - {expected}
+        others = {self.get_expected_reading(name, x[name]) for x in levels if name in x} - {expected}
         return any(abs(value - other) <= abs(value - expected) for other in others)
 
     def _confirm_move(self, move: Move) -> None:
@@ -720,6 +783,6 @@ class Actuator:
     def _repeat_move(self) -> None:
         if self.move:
             self.move.finished_at = self.position = self._attempted_values = None
-            self._position_read_at = -math.inf
+            self._position_read_at, self.move.written_at = -math.inf, math.inf
             if self._call:  # It started earlier, so its success must not confirm `move`.
                 self._call_move = Move(self.move.target)

@@ -52,11 +52,6 @@ def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str,
         raise TypeError(f"expected a mapping from names to numbers or None, got {readings!r}") from None
 
 
-def compute_max_age(readings: Readings) -> float:
-    """Return the age of the oldest `DatedReading`, or 0."""
-    return max([0.0, *(x.age_seconds for x in readings.values() if type(x) is DatedReading and x.is_finite)])
-
-
 def collect_callbacks(**callbacks: Callable[..., Any] | None) -> dict[CallKind, Callable[..., Any]]:
     """Validate the callbacks that are set, and index them by kind."""
     for name, callback in callbacks.items():
@@ -175,6 +170,15 @@ class CallExecutor:
         if self._futures.pop(call, None):
             self._finish_call(call, future.result() if error is None else None, error)
 
+    def _record_sample_times(self, call: Call, readings: Readings) -> None:
+        context = self._context
+        for name, x in readings.items():
+            if type(x) is DatedReading and x.is_finite:
+                earliest = call.started_at - max(x.age_seconds, 0.0)
+                call.sample_times[name] = earliest, self._clock.get_time() - (x.read_at - x.measured_at)
+                call.measured_at = min(call.measured_at, earliest)
+                context.max_sample_age_seconds = max(context.max_sample_age_seconds, x.age_seconds)
+
     def _finish_call(self, call: Call, result: Any, error: BaseException | None) -> None:
         if error is None:
             try:
@@ -182,7 +186,7 @@ class CallExecutor:
                     call.result = convert_readings(result, keeps_dates=call.kind is CallKind.READ)
                     if call.kind is CallKind.READ_PARAMETERS:
                         self._context.resolution.observe_values(result)
-                        call.measured_at -= compute_max_age(result)
+                        self._record_sample_times(call, result)
                 elif call.kind is CallKind.APPLY and not self._context.has_readback:
                     self._context.resolution.observe_values(self._build_actuation(call))
                 elif call.kind is CallKind.CAN_PARTICIPATE:

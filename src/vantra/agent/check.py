@@ -8,13 +8,12 @@ from collections.abc import Callable, Iterator, Mapping
 from typing import Any, Literal, NamedTuple
 
 from vantra.agent.actuation import WriteRejectedError
-from vantra.agent.callbacks import compute_max_age, convert_readings
+from vantra.agent.callbacks import convert_readings
 from vantra.agent.context import CallKind, Context
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.hold import find_hold_problem
 from vantra.agent.limits import LoopConfiguration, OwnerLimits, Values
 from vantra.agent.marker import MarkerStorage
-from vantra.agent.push import MAX_EDGE_DELAY_TRIALS
 from vantra.agent.sampling import Sample, list_violations
 from vantra.agent.session import open_passive_session
 from vantra.agent.transport import Connector
@@ -98,9 +97,7 @@ def _check_state_directory(storage: FileMarkerStorage) -> CheckResult:
     return CheckResult("ok", "state_directory", f"{storage.directory} is writable; {state}")
 
 
-async def _check_callback(
-    context: Context, kind: CallKind, callback: Callable[[], Any], is_repetition: bool = False
-) -> list[CheckResult]:
+async def _check_callback(context: Context, kind: CallKind, callback: Callable[[], Any]) -> list[CheckResult]:
     loop = context.configuration.loop
     timeout = asyncio.timeout(context.call_timeout_seconds)
     try:
@@ -118,17 +115,6 @@ async def _check_callback(
         return list(_check_channels(loop, values))
     if kind is CallKind.READ_PARAMETERS and (missing := sorted(loop.parameters.keys() - values.keys())):
         return [CheckResult("error", kind, f"returned no finite value for {missing}")]
-    if kind is CallKind.READ_PARAMETERS and (age_seconds := compute_max_age(result)):
-        max_seconds = MAX_EDGE_DELAY_TRIALS * context.configuration.settings.trial_seconds
-        if age_seconds >= max_seconds:
-            detail = (
-                f"has a sample that is {age_seconds:.3g} s old, but a write must be confirmed within "
-                f"{max_seconds:g} s; scrape it more often, read the actuator directly, or raise trial_seconds"
-            )
-            return [CheckResult("error", kind, detail)]
-        if not is_repetition:  # A newer sample must replace this one in time.
-            await asyncio.sleep(max_seconds - age_seconds)
-            return await _check_callback(context, kind, callback, is_repetition=True)
     return [CheckResult("ok", kind, f"returned {values!r}")]
 
 

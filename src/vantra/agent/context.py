@@ -10,6 +10,9 @@ from vantra.agent.resolution import Resolution
 from vantra.protocol.messages import AgentMessage
 
 _TIME_RESOLUTION_SECONDS = 1e-6
+# The last read-back that can confirm an edge comes 3/8 of a trial after it. A source whose samples are
+# younger than this always has one by then.
+MAX_PROMPT_SAMPLE_AGE_TRIALS = 1 / 3
 
 
 class CallKind(StrEnum):
@@ -34,6 +37,7 @@ class Call:
         "kind",
         "measured_at",
         "result",
+        "sample_times",
         "started_at",
     )
 
@@ -42,6 +46,7 @@ class Call:
         self.arguments = arguments
         self.started_at = started_at
         self.measured_at = started_at  # Earlier if `read_parameters` has returned a `DatedReading`.
+        self.sample_times: dict[str, tuple[float, float]] = {}  # The earliest and latest of each of those.
         self.finished_at: float | None = None
         self.result: Any = None
         self.error: BaseException | None = None
@@ -65,6 +70,7 @@ class Context:
         self.configuration = configuration
         self.can_apply = CallKind.APPLY in callbacks
         self.has_readback = CallKind.READ_PARAMETERS in callbacks
+        self.max_sample_age_seconds = 0.0  # Of all results of `read_parameters`.
         self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
         self.has_controller = CallKind.RESUME_CONTROLLER in callbacks
         self.resolution = Resolution(configuration.owner_limits.steps, configuration.owner_limits.ranges)
@@ -85,6 +91,12 @@ class Context:
     @property
     def service_time(self) -> float:
         return self.now + self.clock.offset
+
+    @property
+    def has_slow_readback(self) -> bool:
+        """Whether `read_parameters` returns samples that are too rare for an edge to wait for one."""
+        max_seconds = MAX_PROMPT_SAMPLE_AGE_TRIALS * self.configuration.settings.trial_seconds
+        return self.max_sample_age_seconds > max_seconds
 
     @property
     def call_timeout_seconds(self) -> float:

@@ -190,6 +190,11 @@ class LocalHold:
             self.end_hold(VoidReason.NOT_STARTED if context.poll_deadline(start) else VoidReason.LOCAL_LIMIT)
             return
         takeover_time = start - configuration.trial_seconds - configuration.transition_seconds
+        if context.has_slow_readback and not self._tuner.has_recorded_values(context):
+            # The values to restore are known only from the first sample after the last trial.
+            hold_seconds = self.plan.end - self.plan.start + 2 * (start - takeover_time)
+            spare_seconds = max(0.0, configuration.max_hold_seconds - hold_seconds)
+            takeover_time -= min(context.max_sample_age_seconds + configuration.trial_seconds, spare_seconds)
         sync_time = takeover_time - 2 * configuration.trial_seconds
         if context.clock.measured_at < sync_time - configuration.trial_seconds and context.poll_deadline(
             sync_time

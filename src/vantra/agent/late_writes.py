@@ -19,6 +19,8 @@ class LateWriteMonitor:
         self.resumed_at = -math.inf  # When the tuner last regained the actuator from `Recovery`.
         self._watchdog_time = -math.inf
         self._call: Call | None = None
+        self._min_sample_time = -math.inf  # An earlier sample says nothing new about `_suspects`.
+        self._awaits_sample = False
         self._previous_matches: list[Values] = []
         self._suspects: list[Values] = []  # What `_call` looks for.
 
@@ -42,7 +44,12 @@ class LateWriteMonitor:
         if self._call:
             if context.poll_pending_call(self._call):
                 return False
-            reading, self._call = self._call.result, None
+            call, self._call = self._call, None
+            if call.measured_at < min(max(self._min_sample_time, actuator.succeeded_at), call.started_at):
+                self._awaits_sample = True
+                actuator.late_writes += [LateWrite(values, context.now) for values in self._suspects]
+                return self.poll_overwrite()
+            reading, self._awaits_sample = call.result, False
             # The tuner or a controller may have written newer values, so a match must last for a trial.
             matches = [x for x in self._suspects if not (reading and actuator.list_mismatches(reading, x))]
             has_lasted = reading and any(values in self._previous_matches for values in matches)
@@ -59,6 +66,8 @@ class LateWriteMonitor:
             return False
         self._suspects = [x.values for x in due_writes if x.values != self._tuner.compute_values(context)]
         if self._suspects and context.has_readback:
+            if not self._awaits_sample:
+                self._min_sample_time = max(write.time for write in due_writes)
             self._call = context.start_call(CallKind.READ_PARAMETERS)
             context.poll_pending_call(self._call)
             return False

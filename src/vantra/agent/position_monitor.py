@@ -5,6 +5,7 @@ Until then it is a deviation, which ends the hold at the agent's next write.
 
 A phase is evidence only up to its last matching read. So an edge and the hold's planned end wait for a
 current one (`Move.verified_until`), and any other end truncates the observation to `verified_at`.
+A slow read-back is current if it has its latest sample, but `verified_at` is that sample's time.
 """
 
 from collections import deque
@@ -12,6 +13,7 @@ from collections import deque
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.limits import Values
+from vantra.agent.sample_checker import SampleChecker
 
 # In trials since the previous read. From the first on, a read shares any wake-up, usually a channel read's.
 EARLIEST_READ_TRIALS = 0.4
@@ -50,6 +52,7 @@ class PositionMonitor:
         self._read_seconds = 0.0  # The expected duration.
         self._record_duration(read_seconds)
         self._deviations: Values = {}
+        self._sample_checker = SampleChecker(context, actuator, TOLERANCE_FACTOR)
         self.is_unreadable = False  # Reads have failed for `MAX_UNVERIFIED_TRIALS`.
 
     @property
@@ -59,6 +62,9 @@ class PositionMonitor:
     def advance(self) -> str | None:
         """Describe why the hold must end, if it must."""
         context, move, call = self._context, self._actuator.move, self._call
+        unchecked_call, self._actuator.unchecked_call = self._actuator.unchecked_call, None
+        if unchecked_call and (problem := self._check_samples(unchecked_call)):
+            return problem
         if self._deviations and move is not self._call_move:
             return _describe_other_writer(self._deviations, self._call_move)
         if move and move.has_other_writer and move.unexpected_reading:
@@ -66,6 +72,8 @@ class PositionMonitor:
         if call and call.finished_at is None and context.poll_pending_call(call):
             return None
         self._call = None
+        if call and context.has_slow_readback and (problem := self._check_samples(call)):
+            return problem
         if move is None or move.finished_at is None:
             return None
         previous_time = self._started_at
@@ -73,7 +81,9 @@ class PositionMonitor:
             previous_time = move.finished_at
         elif call:
             self._record_duration(context.now - previous_time)
-            if call.result == move.last_reading and not self._deviations:
+            if context.has_slow_readback and move.target.keys() <= (call.result or {}).keys():
+                self._record_current_read(move)
+            elif call.result == move.last_reading and not self._deviations:
                 self._record_verification(move)
             elif problem := self._check_reading(call.result or {}, move):
                 return problem
@@ -81,6 +91,13 @@ class PositionMonitor:
             self._call, self._call_move = context.start_call(CallKind.READ_PARAMETERS), move
             self._call.is_periodic, self._started_at = True, context.now
             context.poll_deadline(context.now + self._trial_seconds)
+        return None
+
+    def _check_samples(self, call: Call) -> str | None:
+        if move := self._sample_checker.find_contradiction(call):
+            self._actuator.distrust_writes()
+            return _describe_other_writer(call.result, move)
+        self.verified_at = max(self.verified_at, self._sample_checker.verified_at)
         return None
 
     def _check_reading(self, reading: Values, move: Move) -> str | None:
@@ -110,7 +127,11 @@ class PositionMonitor:
         self._read_seconds = min(sorted(self._read_durations)[-2:])
 
     def _record_verification(self, move: Move) -> None:
-        self.verified_at = move.verified_at = self._started_at
+        self.verified_at = self._started_at
+        self._record_current_read(move)
+
+    def _record_current_read(self, move: Move) -> None:
+        move.verified_at = self._started_at
         # The final read is skipped if another has just started, and delayed if another is in progress.
         move.verified_until = self._started_at + 2 * (self._read_seconds + self._lead_seconds)
 

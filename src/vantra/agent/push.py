@@ -57,6 +57,7 @@ class Push:
         self._rise: Move | None = None
         self._fall: Move | None = None
         self._applied_pulses: list[AppliedPulse] = []
+        self._deferred_targets: list[Values] = []
         self._extra_error = 0.0
         self.finished_at: float | None = None  # Of the last edge.
         # After a step of service time, the neighbors would not be watching their guardrails.
@@ -157,11 +158,14 @@ class Push:
             if is_last and self.token is not None:
                 self._actuator.revoke_token(self.token)
             self._fall = self._actuator.start_move(self._neutral, is_fall=True)
+            self._fall.is_planned = True
         if not self._poll_edge_end(self._fall, end):
             return
         self._applied_pulses.append(
             AppliedPulse(*self._bound_edge(self._rise), *self._bound_edge(self._fall))
         )
+        if self._rise.is_deferred:
+            self._deferred_targets.append(self._rise.target)
         self._rise = self._fall = None
         if is_last:
             self.finished_at = context.now
@@ -203,6 +207,10 @@ class Push:
         )
 
     def _complete_experiment(self) -> None:
+        if not all(map(self._actuator.has_confirmed_push, self._deferred_targets)):
+            self._context.warnings.append("voided a push: read_parameters has no sample from its pulses")
+            self.abort(VoidReason.ACTUATOR_ERROR)
+            return
         error = self._extra_error
         pulses = tuple(
             AppliedPulse(

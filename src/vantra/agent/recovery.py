@@ -165,7 +165,8 @@ class Recovery:
             if actuator.move and not has_push and self._is_superseded(actuator.move):
                 actuator.release_control()
             elif actuator.move:
-                actuator.move.target = tuner.compute_values(context)
+                if (target := tuner.compute_values(context)) != actuator.move.target:
+                    actuator.move.target, actuator.move.written_at = target, math.inf
                 actuator.move.follows_tuner = tuner.values_changed_at >= self._started_at
         elif actuator.move and actuator.move.has_other_writer:
             if context.has_controller and not (has_push or self.blocks_trials):

@@ -86,7 +86,8 @@ class TrialReporter:
                 return
             self._call = None
             if call.started_at > self._read_at:  # Otherwise the agent has written since.
-                self._record_reading(call.started_at, call.result)
+                is_stale = call.measured_at < min(self._actuator.succeeded_at, call.started_at)
+                self._record_reading(call.started_at, None if is_stale else call.result)
         if self._actuator.move is None and context.poll_deadline(self._read_at + interval):
             self._call = context.start_call(CallKind.READ_PARAMETERS)
             context.poll_pending_call(self._call)

@@ -12,7 +12,6 @@ from vantra.agent.actuation import Actuation
 from vantra.agent.async_agent import AsyncAgent
 from vantra.agent.callbacks import ControllerCallback
 from vantra.agent.file_storage import FileMarkerStorage
-from vantra.agent.sidecar.actuator import SidecarActuator
 from vantra.agent.sidecar.api import SidecarApi
 from vantra.agent.sidecar.configuration import Target, load_configuration
 from vantra.agent.sidecar.request_logs import get_server_logger
@@ -42,15 +41,15 @@ class Sidecar:
             ".key"
         )
         self._channels = SourceReader(configuration.channels)
-        actuator = SidecarActuator(configuration, directory)
-        self._apply = actuator.write_parameters if configuration.apply else None
+        parameters, target = SourceReader(configuration.read_parameters), configuration.apply
+        self._apply = functools.partial(apply_actuation, target, directory) if target else None
         credential_path = resolve_path(configuration.credential_file)
         self.agent = AsyncAgent(
             configuration.loop,
             configuration.endpoints,
             apply=self._apply,
             read=self._channels.read_values,
-            read_parameters=actuator.read_parameters if configuration.read_parameters else None,
+            read_parameters=parameters.read_values if configuration.read_parameters else None,
             can_participate=lambda: not self._veto_path.exists(),
             pause_controller=bind_hook(configuration.pause_controller),
             resume_controller=bind_hook(configuration.resume_controller),

@@ -1,0 +1,61 @@
+"""Compares the samples of a slow read-back, afterwards, with what the agent had written at their times."""
+
+import math
+
+from vantra.agent.actuator import Actuator, Move
+from vantra.agent.context import Call, Context
+from vantra.agent.readback import compute_tolerance
+
+# A scrape reads its value at most this long after its timestamp.
+SCRAPE_DURATION_TRIALS = 0.1
+# As for a direct read-back, the actuator may take this long to show a write.
+SETTLING_TRIALS = 0.5
+
+
+class SampleChecker:
+    def __init__(self, context: Context, actuator: Actuator, tolerance_factor: float) -> None:
+        self._context = context
+        self._actuator = actuator
+        self._tolerance_factor = tolerance_factor
+        self._matched_at: dict[str, float] = {}  # By parameter: the time of its last matching sample.
+
+    @property
+    def verified_at(self) -> float:
+        names = self._context.configuration.loop.parameters
+        return min((self._matched_at.get(name, -math.inf) for name in names), default=-math.inf)
+
+    def find_contradiction(self, call: Call) -> Move | None:
+        """Return the move that a value of `call` contradicts, if any. A sample from an edge says nothing."""
+        trial_seconds = self._context.configuration.settings.trial_seconds
+        moves = self._actuator.hold_moves
+        for name, value in (call.result or {}).items():
+            earliest, latest = call.sample_times.get(name, (call.started_at, self._context.now))
+            latest += SCRAPE_DURATION_TRIALS * trial_seconds
+            for previous, move, following in zip([None, *moves], moves, [*moves[1:], None], strict=False):
+                if name not in move.target or earliest < move.written_at:
+                    continue
+                if following and latest > (following.started_at or -math.inf):
+                    continue
+                if self._accept_sample(name, value, move, previous):
+                    self._matched_at[name] = earliest
+                elif earliest >= move.written_at + SETTLING_TRIALS * trial_seconds:
+                    return move
+        return None
+
+    def _accept_sample(self, name: str, value: float, move: Move, previous: Move | None) -> bool:
+        actuator, target = self._actuator, move.target[name]
+        parameter = self._context.configuration.loop.parameters[name]
+        expected = actuator.get_expected_reading(name, target)
+        origin = actuator.get_expected_reading(name, previous.target[name]) if previous else expected
+        if (
+            origin != expected
+            and abs(value - origin) <= abs(value - expected)
+            and not move.may_round_to_neutral
+        ):
+            return False
+        if abs(value - expected) > self._tolerance_factor * compute_tolerance(parameter, target):
+            if actuator.has_confirming_reading(name, target) or not actuator.is_rounding(name, value, move):
+                return False
+            actuator.rounded_readings[name, target] = value
+        actuator.record_confirming_value(name, target, value)
+        return True
