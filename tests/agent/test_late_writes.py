@@ -6,6 +6,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from tests.agent.equipment import Equipment
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
@@ -20,8 +21,10 @@ from tests.agent.harness import (
     get_time,
     sleep_until,
     start_harness,
+    start_watchdog,
     use_virtual_time,
 )
+from tests.agent.test_restores import start_tuned_harness
 from vantra import Actuation
 from vantra.protocol.messages import ReleaseLease
 from vantra.protocol.records import VoidReason
@@ -118,3 +121,44 @@ async def test_no_hold_starts_while_an_earlier_write_may_still_take_effect():
     await sleep_until(HOLD_START + 2600)
     assert harness.plant.list_values(since=HOLD_END + 500) == []
     assert harness.service.list_observations()[-1].abort_reason is VoidReason.ACTUATOR_ERROR
+
+
+@pytest.mark.xfail(strict=True, reason="watchdog_writes_in_undisturbed_trials")
+@use_virtual_time
+async def test_trial_with_a_write_of_the_watchdog_is_disturbed():
+    def record_write(actuation):
+        write_times.append(get_time())
+        return plant.apply(actuation)
+
+    plant, write_times, results = Equipment(), [], []
+    harness = await start_tuned_harness(plant)
+    start_watchdog(harness, apply=record_write, read_parameters=plant.read_parameters)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    plant.fails_read = lambda: PULSE_START + 50 < get_time() < HOLD_END
+    await sleep_until(PULSE_START + 50)
+    while get_time() < HOLD_END + 200:
+        async with harness.agent.trial() as trial:
+            write_count = len(write_times)
+            await asyncio.sleep(2)
+        if len(write_times) > write_count:
+            results.append(trial.is_disturbed)
+    assert results and all(results)
+    assert not trial.is_disturbed
+
+
+@pytest.mark.xfail(strict=True, reason="apply_of_another_agent_drops_record")
+@use_virtual_time
+async def test_apply_of_another_loop_may_run_a_trial():
+    """A supervisory loop writes through the tuner of an inner one."""
+
+    async def apply_outer_values(_actuation):
+        async with inner.agent.trial():
+            inner.plant.apply(Actuation({"setpoint": 20.0}))
+            inner.agent.record_parameters({"setpoint": 20.0})
+
+    inner = await start_harness()
+    outer = await start_harness(replace(LOOP, id="outer"), apply=apply_outer_values)
+    outer.service.assign_round()
+    inner.service.assign_round(hold=(3000, 3100))
+    await sleep_until(3200)
+    assert inner.plant.list_values(since=2900) == [NEUTRAL, 20.0]

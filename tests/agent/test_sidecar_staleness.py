@@ -67,3 +67,30 @@ async def test_request_does_not_grow_with_the_names_of_a_pattern(read_value, mon
     assert await read_value('sum({__name__=~"voltage_[0-9]+"})') == 140
     assert await read_value('sum({__name__=~"voltage_.*"})') is None
     assert max(query_lengths) < 4000
+
+
+@pytest.mark.xfail(strict=True, reason="instant_sum_omits_down_target")
+async def test_sum_is_missing_while_one_of_its_targets_is_down(live):
+    async def export_metrics(request):
+        if request.path in failed_paths:
+            raise web.HTTPServiceUnavailable
+        text = "fan 1\n" if request.path == "/a" else ""
+        return web.Response(text=text + ("" if request.path in removed_paths else "power 10\n"))
+
+    async def wait_for_value(query, expected):
+        async with asyncio.timeout(60):
+            while await query_prometheus(url, query) != expected:
+                await asyncio.sleep(0.2)
+
+    failed_paths, removed_paths, application = set(), set(), web.Application()
+    application.router.add_get("/{job}", export_metrics)
+    url = await start_prometheus(live, await live.start_server(application), "a", "b")
+    await wait_for_value("sum(power)", 20)
+    failed_paths.add("/b")
+    await wait_for_value('up{job="b"}', 0)
+    assert await query_prometheus(url, "sum(power)") is None
+    await wait_for_value("sum(fan)", 1)
+    await wait_for_value("sum(up)", 1)
+    removed_paths.add("/b")  # A series that a healthy target has dropped is no outage.
+    failed_paths.clear()
+    await wait_for_value("sum(power)", 10)

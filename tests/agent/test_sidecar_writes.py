@@ -1,6 +1,7 @@
 """A17: writes of the sidecar that may take effect after it has given up on them."""
 
 import asyncio
+import contextlib
 import os
 import signal
 import sys
@@ -11,9 +12,12 @@ import pytest
 
 from tests.agent.harness import wait_until
 from tests.agent.sidecar_harness import write_configuration
-from vantra import DatedReading
+from vantra import Actuation, DatedReading
+from vantra.agent.sidecar.configuration import Target
+from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.server import Sidecar
 from vantra.agent.sidecar.sources import SourceReader
+from vantra.agent.sidecar.targets import apply_actuation
 from vantra.protocol.messages import Availability
 
 WRITER = """
@@ -78,3 +82,30 @@ async def test_trial_returns_no_sample_from_before_its_start(live, monkeypatch):
         await asyncio.sleep(1)
         result = await (await session.post(f"/v1/trials/{trial['id']}/end")).json()
     assert result["readings"] == {"old": None, "new": 2, "undated": 3}
+
+
+@pytest.mark.xfail(strict=True, reason="privileged_command_outlives_timeout")
+async def test_no_write_succeeds_while_a_command_that_cannot_be_killed_is_running(tmp_path, monkeypatch):
+    """As with `sudo`, signals to the command are refused."""
+
+    def refuse_signal(group_id, _signal_number):
+        kill_group(group_id, 0)
+        raise PermissionError
+
+    kill_group = os.killpg
+    monkeypatch.setattr(os, "killpg", refuse_signal)
+    script = 'test "$0" = 1 || for i in $(seq 200); do test -e done || sleep 0.1; done; echo "$0" >> log'
+    target = Target(command=("sh", "-c", script, "{cap}"), timeout_seconds=2)
+    async with asyncio.timeout(15):
+        with pytest.raises(PlantError, match="timeout_seconds"):
+            await apply_actuation(target, tmp_path, Actuation({"cap": 9}))
+    with pytest.raises(PlantError, match="still running"):
+        await apply_actuation(target, tmp_path, Actuation({"cap": 1}))
+    (tmp_path / "done").touch()
+    await wait_until(lambda: "9" in (tmp_path / "log").read_text())
+    async with asyncio.timeout(60):
+        while True:  # Until the command has also exited.
+            with contextlib.suppress(PlantError):
+                await apply_actuation(target, tmp_path, Actuation({"cap": 1}))
+                break
+    assert (tmp_path / "log").read_text().split()[-1] == "1"

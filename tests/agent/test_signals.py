@@ -7,7 +7,7 @@ import sys
 import pytest
 
 from tests.agent.harness import HIGH, wait_until
-from vantra.protocol.messages import Availability, ReleaseLease
+from vantra.protocol.messages import Availability, Hello, ReleaseLease
 
 SYNCHRONOUS_TUNER = """
 import time, optuna_tuner
@@ -54,3 +54,18 @@ async def test_signals_that_the_application_handles_are_left_alone(live):
     await asyncio.sleep(0.5)
     tuner.send_signal(signal.SIGHUP)
     assert await tuner.stdout.readline() == b"reloaded\n"
+
+
+@pytest.mark.xfail(strict=True, reason="signal_in_another_thread_is_lost")
+async def test_signal_that_another_thread_receives_ends_the_process(live):
+    """The kernel may choose any thread, and does so if the main thread already has a signal pending."""
+    script = """
+import signal, threading, time, optuna_tuner
+with optuna_tuner.create_agent():
+    threading.Timer(0.5, signal.raise_signal, [signal.SIGTERM]).start()
+    time.sleep(1000)
+"""
+    tuner = await live.start_process(sys.executable, "-c", script)
+    await wait_until(lambda: live.service.list_messages(Hello))
+    async with asyncio.timeout(15):
+        assert await tuner.wait() == -signal.SIGTERM
