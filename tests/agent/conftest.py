@@ -18,7 +18,7 @@ from tests.agent.harness import EXAMPLE_DIRECTORY, ScriptedService, wait_until
 from vantra.fleet.loading import load_fleet
 from vantra.protocol import messages
 
-CREDENTIAL = "test-credential"
+CREDENTIAL = f"test-credential-{os.getpid()}"  # Agents of parallel tests are no duplicates of each other.
 
 
 class SocketConnection:

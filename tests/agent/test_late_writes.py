@@ -25,7 +25,7 @@ from tests.agent.harness import (
     use_virtual_time,
 )
 from tests.agent.test_restores import start_tuned_harness
-from vantra import Actuation
+from vantra import Actuation, AsyncAgent
 from vantra.protocol.messages import ReleaseLease
 from vantra.protocol.records import VoidReason
 from vantra.simulation.virtual.event_loop import Process
@@ -123,7 +123,6 @@ async def test_no_hold_starts_while_an_earlier_write_may_still_take_effect():
     assert harness.service.list_observations()[-1].abort_reason is VoidReason.ACTUATOR_ERROR
 
 
-@pytest.mark.xfail(strict=True, reason="watchdog_writes_in_undisturbed_trials")
 @use_virtual_time
 async def test_trial_with_a_write_of_the_watchdog_is_disturbed():
     def record_write(actuation):
@@ -146,7 +145,6 @@ async def test_trial_with_a_write_of_the_watchdog_is_disturbed():
     assert not trial.is_disturbed
 
 
-@pytest.mark.xfail(strict=True, reason="apply_of_another_agent_drops_record")
 @use_virtual_time
 async def test_apply_of_another_loop_may_run_a_trial():
     """A supervisory loop writes through the tuner of an inner one."""
@@ -157,7 +155,9 @@ async def test_apply_of_another_loop_may_run_a_trial():
             inner.agent.record_parameters({"setpoint": 20.0})
 
     inner = await start_harness()
-    outer = await start_harness(replace(LOOP, id="outer"), apply=apply_outer_values)
+    outer = Harness(replace(LOOP, id="outer"))
+    options = {"clock": outer.clock, "connector": outer.service, "marker_storage": outer.storage}
+    await AsyncAgent("outer", apply=apply_outer_values, read=outer.plant.read, **options).start()
     outer.service.assign_round()
     inner.service.assign_round(hold=(3000, 3100))
     await sleep_until(3200)

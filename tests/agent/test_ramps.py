@@ -320,7 +320,6 @@ async def test_slow_disk_does_not_delay_the_ramp_back_after_a_stop():
     assert harness.service.list_void_reasons() == [VoidReason.EMERGENCY_STOP]
 
 
-@pytest.mark.xfail(strict=True, reason="K3")
 @use_virtual_time
 async def test_agent_that_has_missed_its_deadline_resumes_in_time_after_a_stop():
     harness = await start_round(Equipment(), max_apply_seconds=200)
@@ -331,3 +330,8 @@ async def test_agent_that_has_missed_its_deadline_resumes_in_time_after_a_stop()
     harness.process.resume()
     await asyncio.sleep(2 * (TRIAL_SECONDS + RAMP_SECONDS))
     assert not harness.agent.is_held
+    async with harness.agent.trial() as trial:  # A step of a watchdog may still land.
+        assert trial.is_disturbed and not harness.service.list_messages(ReleaseLease)
+    harness.plant.set_value(NEUTRAL + 0.2)
+    await asyncio.sleep(300)
+    assert harness.plant.value == TUNED and harness.service.list_messages(ReleaseLease)

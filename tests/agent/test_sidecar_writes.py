@@ -13,6 +13,7 @@ import pytest
 from tests.agent.harness import wait_until
 from tests.agent.sidecar_harness import write_configuration
 from vantra import Actuation, DatedReading
+from vantra.agent.sidecar import command_guard
 from vantra.agent.sidecar.configuration import Target
 from vantra.agent.sidecar.http_client import PlantError
 from vantra.agent.sidecar.server import Sidecar
@@ -84,7 +85,6 @@ async def test_trial_returns_no_sample_from_before_its_start(live, monkeypatch):
     assert result["readings"] == {"old": None, "new": 2, "undated": 3}
 
 
-@pytest.mark.xfail(strict=True, reason="privileged_command_outlives_timeout")
 async def test_no_write_succeeds_while_a_command_that_cannot_be_killed_is_running(tmp_path, monkeypatch):
     """As with `sudo`, signals to the command are refused."""
 
@@ -94,6 +94,8 @@ async def test_no_write_succeeds_while_a_command_that_cannot_be_killed_is_runnin
 
     kill_group = os.killpg
     monkeypatch.setattr(os, "killpg", refuse_signal)
+    (guard_path := tmp_path / "guard.py").write_text("import sys; sys.stdin.read()")
+    monkeypatch.setattr(command_guard, "__file__", str(guard_path))
     script = 'test "$0" = 1 || for i in $(seq 200); do test -e done || sleep 0.1; done; echo "$0" >> log'
     target = Target(command=("sh", "-c", script, "{cap}"), timeout_seconds=2)
     async with asyncio.timeout(15):

@@ -56,7 +56,6 @@ async def test_signals_that_the_application_handles_are_left_alone(live):
     assert await tuner.stdout.readline() == b"reloaded\n"
 
 
-@pytest.mark.xfail(strict=True, reason="signal_in_another_thread_is_lost")
 async def test_signal_that_another_thread_receives_ends_the_process(live):
     """The kernel may choose any thread, and does so if the main thread already has a signal pending."""
     script = """

@@ -85,6 +85,7 @@ class _UnresolvedWrite:
     token: int | None
     failed_at: float
     expires_at: float
+    is_assumed: bool = False  # A watchdog may have made it.
     is_counted: bool = False  # In `Actuator.late_write_count`.
 
 
@@ -145,6 +146,11 @@ class Actuator:
         if self.push_token is not None or self.revoked_token is not None:
             return False
         return self._context.configuration.loop.fenced_actuator or not self.is_push_write_pending
+
+    @property
+    def awaits_only_watchdog(self) -> bool:
+        """Whether the push has ended, and only a step that a watchdog may have sent withholds the proof."""
+        return self.push_token is None and all(write.is_assumed for write in self._unresolved_writes)
 
     @property
     def is_push_write_pending(self) -> bool:
@@ -717,7 +723,9 @@ class Actuator:
         configuration, now = self._context.configuration, self._context.now
         if configuration.ramp_seconds and not configuration.loop.fenced_actuator:
             seconds = configuration.assumed_apply_seconds
-            self._unresolved_writes.append(_UnresolvedWrite(None, self.push_token, now, now + seconds))
+            self._unresolved_writes.append(
+                _UnresolvedWrite(None, self.push_token, now, now + seconds, is_assumed=True)
+            )
 
     def _delay_retry(self, move: Move) -> None:
         if move is self.move:

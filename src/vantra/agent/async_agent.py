@@ -24,6 +24,7 @@ from vantra.agent.driver import Driver
 from vantra.agent.endpoints import create_ssl_context, load_credential, parse_endpoints
 from vantra.agent.file_storage import FileMarkerStorage
 from vantra.agent.limits import OwnerLimits, Values
+from vantra.agent.local_duplicates import OfflineFlag
 from vantra.agent.machine import AgentMachine
 from vantra.agent.marker import MarkerStorage
 from vantra.agent.session import SessionRunner
@@ -32,13 +33,15 @@ from vantra.agent.transport import Connector
 from vantra.agent.trial import Trial
 from vantra.agent.watchdog import Watchdog
 from vantra.agent.websocket import WebSocketConnector
-from vantra.clock import Clock, MonotonicClock
+from vantra.clock import Clock, MonotonicClock, sleep_for
 from vantra.fleet.model import Loop
 from vantra.protocol.records import VoidReason
 
 # Event-loop seconds.
 FIRST_CONFIGURATION_TIMEOUT_SECONDS = 2.0
 FLUSH_TIMEOUT_SECONDS = 2.0
+
+OFFLINE_POLL_SECONDS = 0.5  # Until the duration of a trial is known.
 
 
 class RangeRequest(NamedTuple):
@@ -129,9 +132,14 @@ class AsyncAgent:
         self.owner_limits = OwnerLimits(
             None if limits is None else dict(limits), max_hold_seconds, max_apply_seconds, dict(steps or {})
         )
-        self._connector = connector or WebSocketConnector(
-            parse_endpoints(endpoints), load_credential(credential), create_ssl_context(ca_file)
-        )
+        self._offline_flag: OfflineFlag | None = None
+        if connector is None:
+            urls, credential = parse_endpoints(endpoints), load_credential(credential)
+            ssl_context = create_ssl_context(ca_file)
+            connector = WebSocketConnector(urls, credential, ssl_context)
+            certificates = ssl_context.get_ca_certs(binary_form=True) if ssl_context else []
+            self._offline_flag = OfflineFlag(loop_id, b"".join(certificates) or credential.encode())
+        self._connector = connector
         incarnation = f"{self._rng.getrandbits(64):016x}"
         self._machine = AgentMachine(
             loop_id, incarnation, self.owner_limits, frozenset(self._callbacks), self._clock.speed
@@ -141,6 +149,7 @@ class AsyncAgent:
         self.validate_write: Callable[[Values], None] | None = None  # For `check_wiring`; set by the sidecar.
         self._driver: Driver | None = None
         self._session_task: asyncio.Task[None] | None = None
+        self._duplicate_task: asyncio.Task[None] | None = None
         self._flush_deadline: float | None = None  # Event-loop time.
         self._is_closing = False
 
@@ -207,6 +216,8 @@ class AsyncAgent:
                 register_agent(self._start_close)
             machine.start(self._storage.load_marker(), self._storage.identify_lock())
             self._start_sessions()
+            if self._offline_flag:
+                self._duplicate_task = asyncio.create_task(self._monitor_duplicates(self._offline_flag))
             driver.advance_machine()
             # Without a marker, another process may hold the loop. The service voids that before a trial.
             with contextlib.suppress(TimeoutError):
@@ -250,6 +261,9 @@ class AsyncAgent:
             unregister_agent(self._start_close)
             if self._session_task:
                 self._session_task.cancel()
+            if self._duplicate_task and self._offline_flag:
+                self._duplicate_task.cancel()
+                self._offline_flag.set_flag(False)
 
     def trial(self) -> contextlib.AbstractAsyncContextManager[Trial]:
         """Return the context of one trial. Entering it waits out a hold, never the network.
@@ -284,7 +298,7 @@ class AsyncAgent:
         The agent restores them after a hold, and the service subtracts their effect on the neighbors.
         """
         machine, tuner = self._machine, self._machine.tuner
-        if is_inside_apply() or (machine.actuator.move and not tuner.running_trial_count):
+        if is_inside_apply(self.loop_id) or (machine.actuator.move and not tuner.running_trial_count):
             return  # A call from within `apply`: a push must never become the values to restore.
         converted, now = convert_parameters(values), self._clock.get_time()
         tuner.record_values(converted, now)
@@ -358,6 +372,22 @@ class AsyncAgent:
             sessions = SessionRunner(self._machine, driver, self._connector, self._clock, self._rng)
             self._session_task = asyncio.create_task(sessions.run_sessions())
             self._session_task.add_done_callback(self._handle_session_end)
+
+    async def _monitor_duplicates(self, flag: OfflineFlag) -> None:
+        """Neither the service nor a loop without `read_parameters` would notice such a process's writes."""
+        machine, context = self._machine, self._machine.context
+        while True:
+            flag.set_flag(not machine.is_connected and machine.tuner.trial_started_at > -math.inf)
+            can_miss_writer = machine.holds and context.can_apply and not context.has_readback
+            if can_miss_writer and machine.holds[0].blocks_trials and flag.is_set_elsewhere():
+                context.now = self._clock.get_time()
+                context.warnings.append(
+                    "ended a hold: another process of this loop runs trials on this machine"
+                )
+                machine.end_current_hold(VoidReason.ACTUATOR_ERROR)
+                self._advance_machine()
+            seconds = context.configuration.trial_seconds if machine.is_configured else OFFLINE_POLL_SECONDS
+            await sleep_for(self._clock, seconds)
 
     def _handle_session_end(self, task: asyncio.Task[None]) -> None:
         if not task.cancelled():

@@ -27,16 +27,18 @@ ControllerCallback = Callable[[], object]
 UNPACED_THREAD_COUNT = 64
 PACING_SECONDS_PER_THREAD = 0.5
 
-_current_write: contextvars.ContextVar[Call | None] = contextvars.ContextVar("current_write", default=None)
+# The loop's id and the call of each `apply` on whose behalf the current code runs.
+_current_writes: contextvars.ContextVar[tuple[tuple[str, Call], ...]] = contextvars.ContextVar(
+    "current_writes", default=()
+)
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 
 
-def is_inside_apply() -> bool:
-    """Return whether the caller runs on behalf of an unfinished write of an agent or a watchdog."""
-    call = _current_write.get()
-    return call is not None and call.finished_at is None
+def is_inside_apply(loop_id: str) -> bool:
+    """Return whether the caller runs on behalf of an unfinished write of the loop's agent or watchdog."""
+    return any(writer == loop_id and call.finished_at is None for writer, call in _current_writes.get())
 
 
 def convert_readings(readings: Readings, keeps_dates: bool = False) -> dict[str, float]:
@@ -114,6 +116,7 @@ class CallExecutor:
         on_finished: Callable[[Call], None],
     ) -> None:
         self._context = context
+        self._loop_id = context.configuration.loop.id
         self._callbacks = callbacks
         self._clock = clock
         self._on_finished = on_finished
@@ -146,11 +149,13 @@ class CallExecutor:
             self._finish_call(call, result, None)
 
     def _start_write(self, call: Call) -> Any:
-        token = _current_write.set(call)
+        # A timer inherits its context, so finished calls would accumulate.
+        writes = [write for write in _current_writes.get() if write[1].finished_at is None]
+        token = _current_writes.set((*writes, (self._loop_id, call)))
         try:
             return self._start_callback(call)
         finally:
-            _current_write.reset(token)
+            _current_writes.reset(token)
 
     def _start_callback(self, call: Call) -> Any:
         """Return the callback's result, or a future of it."""

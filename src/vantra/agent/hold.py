@@ -371,7 +371,9 @@ class LocalHold:
         timeout = EXIT_TIMEOUT_CALLS * context.call_timeout_seconds + 3 * transition_seconds
         # A delayed write must not replace the tuner's parameters, if the cap leaves time to wait.
         resolution_time = actuator.resolution_time
-        is_stopped = self._has_emergency_stop and actuator.has_neutral_proof
+        is_stopped = self._has_emergency_stop and (
+            actuator.has_neutral_proof or actuator.awaits_only_watchdog
+        )
         if is_stopped or resolution_time > self._get_latest_exit_time():
             resolution_time = -math.inf
         timeout_origin = max(self._exit_started_at, resolution_time)

@@ -22,6 +22,11 @@ class MarkerWriter:
         self._flag_call: Call | None = None  # Set while the marker on disk is flagged as obsolete.
         self._retry_time = -math.inf
 
+    @property
+    def is_watchdog_active(self) -> bool:
+        """Whether a watchdog may be repeating a write, as it does until a read-back confirms it."""
+        return self.is_overdue and not (self._flag_call and self._flag_call.has_succeeded)
+
     def adopt_marker(self, marker: Marker) -> None:
         """A watchdog may be ending the push or hold of the incarnation that saved `marker`."""
         self._watchdog_times = marker.list_watchdog_times()

@@ -37,12 +37,51 @@ _set_handler = ctypes.PYFUNCTYPE(ctypes.c_size_t, ctypes.c_int, ctypes.c_size_t)
 )
 
 
+class _SignalListener:
+    """Python runs handlers in the main thread, but does not wake it if another thread receives the signal.
+
+    An application that sets its own wakeup descriptor, as asyncio does, wakes the main thread through that.
+    """
+
+    def __init__(self) -> None:
+        self._descriptors: tuple[int, int] | None = None
+        os.register_at_fork(after_in_child=self._close_inherited_pipe)
+
+    def start_listening(self) -> None:
+        if self._descriptors is None:
+            self._descriptors = os.pipe()
+            os.set_blocking(self._descriptors[1], False)
+            threading.Thread(
+                target=self._read_signals, args=self._descriptors[:1], name="vantra-signals", daemon=True
+            ).start()
+        if (previous := signal.set_wakeup_fd(self._descriptors[1])) != -1:
+            signal.set_wakeup_fd(previous)
+
+    def _read_signals(self, descriptor: int) -> None:
+        while data := os.read(descriptor, 1):
+            if signal.getsignal(data[0]) is _handle_signal:
+                _handle_signal(data[0], None)
+
+    def _close_inherited_pipe(self) -> None:
+        if self._descriptors:
+            if (previous := signal.set_wakeup_fd(-1)) != self._descriptors[1]:
+                with contextlib.suppress(OSError, ValueError):
+                    signal.set_wakeup_fd(previous)
+            for descriptor in self._descriptors:
+                os.close(descriptor)
+            self._descriptors = None
+
+
+_signal_listener = _SignalListener()
+
+
 def install_signal_handlers() -> None:
     """Handle each terminating signal that has its default action. Only the main thread can."""
     if threading.current_thread() is threading.main_thread():
         for signal_number in TERMINATING_SIGNALS:
             if _get_handler(signal_number) == signal.SIG_DFL:
                 signal.signal(signal_number, _handle_signal)
+        _signal_listener.start_listening()
 
 
 def register_agent(start_close: StartClose) -> None:
@@ -98,7 +137,8 @@ def _handle_signal(signal_number: int, _frame: object) -> None:
         target=_close_agents, args=(signal_number,), name="vantra-shutdown", daemon=False
     )
     _shutdown_threads.append(thread)
-    thread.start()
+    if _shutdown_threads[0] is thread:  # The main thread and `_SignalListener` may both get here.
+        thread.start()
 
 
 def _close_agents(signal_number: int) -> None:

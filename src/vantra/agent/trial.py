@@ -39,7 +39,8 @@ class Trial:
         written_at = max(
             self._machine.written_at, context.watchdog_active_until, self._machine.tuner.unresolved_until
         )
-        return self._started_at < written_at + context.configuration.settling_seconds
+        is_settling = self._started_at < written_at + context.configuration.settling_seconds
+        return is_settling or self._machine.marker_writer.is_watchdog_active
 
     def freeze_result(self) -> None:
         """Called by the agent when the trial ends."""

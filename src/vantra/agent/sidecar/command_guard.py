@@ -18,6 +18,15 @@ def kill_process_groups(*group_ids: int) -> None:
             os.killpg(group_id, signal.SIGKILL)
 
 
+def is_privileged_group(group_id: int) -> bool:
+    """Return whether the group has processes, and all of them refuse this user's signals."""
+    try:
+        os.killpg(group_id, 0)
+    except OSError as error:
+        return isinstance(error, PermissionError)
+    return False
+
+
 def guard_command(timeout_seconds: float) -> None:
     deadline, descriptor, text = time.monotonic() + timeout_seconds, sys.stdin.fileno(), b""
     while select.select([descriptor], [], [], max(deadline - time.monotonic(), 0))[0]:

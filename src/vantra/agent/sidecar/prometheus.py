@@ -26,6 +26,8 @@ PROMETHEUS_LOOKBACK_SECONDS = 300.0
 INTERVAL_GAP_COUNT = 5
 # A pattern is split into at most this many names, which keeps a request within the 8 kB that proxies allow.
 MAX_SPLIT_NAME_COUNT = 8
+# A target that is down matters from when the query has a series of it within this range, until it is up.
+DOWN_TARGET_RANGE_SECONDS = 3600.0
 
 _PART_LABEL = "vantra_part"
 _NAME_PART_PREFIX = "name:"
@@ -63,6 +65,11 @@ def _select_name(selector: Selector, name: str) -> Selector:
     return dataclasses.replace(selector, text=f"{{{matcher}, {selector.text[1:]}")
 
 
+def _format_target(series: _Series) -> str:
+    job, instance = (msgspec.json.encode(series.metric.get(x, "")).decode() for x in ("job", "instance"))
+    return f"up{{job={job}, instance={instance}}}"
+
+
 def _build_age_error(selector: Selector, max_age_seconds: float) -> PlantError:
     return PlantError(f"a series of {selector.text} is older than max_age_seconds={max_age_seconds:g}")
 
@@ -76,6 +83,7 @@ class PrometheusReader:
         self._names: dict[int, list[str]] = {}  # Those that the selector of each index last matched, sorted.
         # By selector text: the time of its oldest sample, and the scrape interval before that.
         self._intervals: dict[str, tuple[float, float]] = {}
+        self._down_targets: list[str] = []  # Selectors of `up` for those whose series are missing.
 
     async def read_value(self) -> float:
         """Raises `PlantError` unless the query returns one value, and each of its series is fresh."""
@@ -95,6 +103,8 @@ class PrometheusReader:
                 await self._check_age(selector, oldest, now)
                 if selector.offset_seconds == least_offset:
                     sample_times += oldest, parts[f"newest{index}"]
+        if parts.get("down"):
+            await self._check_targets(selectors, now)
         large_indexes = [index for index, names in self._names.items() if len(names) > MAX_SPLIT_NAME_COUNT]
         for index in large_indexes:
             first = _select_name(self._selectors[index], self._names[index][0])
@@ -103,6 +113,19 @@ class PrometheusReader:
         if large_indexes or not sample_times:
             return float(value)
         return DatedReading(float(value), max(sample_times), now, max(sample_times) - min(sample_times))
+
+    async def _check_targets(self, selectors: list[Selector], now: float) -> None:
+        """A failed scrape ends the target's series at once, and an aggregation then omits them."""
+        queries = [f"{target} == 0" for target in self._down_targets] + [
+            f"(up == 0 and on(job, instance) {_format_selection(x, DOWN_TARGET_RANGE_SECONDS)}"
+            f" unless on(job, instance) {x.text})"
+            for x in selectors
+            if not (x.range_seconds or x.offset_seconds)
+        ]
+        series = await self._query_vector(" or ".join(queries), time=str(now)) if queries else []
+        self._down_targets = [_format_target(entry) for entry in series[:MAX_SPLIT_NAME_COUNT]]
+        if series:
+            raise PlantError(f"query={self._source.query!r} omits a target: {self._down_targets[0]} is 0")
 
     async def _check_age(self, selector: Selector, oldest: float, now: float) -> None:
         age_seconds = now - selector.offset_seconds - oldest
@@ -172,7 +195,7 @@ class PrometheusReader:
         return f"vector({query}\n)" if result_type == "scalar" else f"{query}\n"
 
     def _build_combined_query(self, value_query: str, selectors: list[Selector]) -> str:
-        parts = {"value": value_query}
+        parts = {"value": value_query, "down": "count(up == 0)"}
         for index, selector in enumerate(selectors):
             parts |= {f"{name}{index}": part for name, part in self._build_age_queries(selector)}
         for index, selector in enumerate(self._selectors):

@@ -18,6 +18,11 @@ from vantra.agent.sidecar.configuration import HttpTarget, Target
 from vantra.agent.sidecar.http_client import NotConnectedError, PlantError, StatusError, send_request
 from vantra.agent.sidecar.placeholders import fill_placeholders
 
+# By command: the process groups of runs that have failed. One that uses `sudo` cannot be killed.
+_failed_groups: dict[tuple[str, ...], list[int]] = {}
+# How long a timeout waits for the killed command to exit.
+KILL_TIMEOUT_SECONDS = 1.0
+
 
 def validate_values(target: Target, values: dict[str, float]) -> None:
     """Raises `WriteRejectedError` if `target` has a placeholder that `values` does not fill."""
@@ -86,6 +91,9 @@ async def _apply_by_command(
     arguments = [fill_placeholders(argument, values) for argument in command]
     environment = {name: value for name, value in os.environ.items() if not name.startswith("VANTRA_")}
     environment |= {name.upper().replace("-", "_"): value for name, value in headers.items()}
+    group_ids = _failed_groups.setdefault(tuple(command), [])
+    group_ids[:] = filter(command_guard.is_privileged_group, group_ids)
+    is_earlier_run_active = bool(group_ids)
     async with _start_guard(target.timeout_seconds) as guard:
         try:
             process = await asyncio.create_subprocess_exec(
@@ -106,8 +114,14 @@ async def _apply_by_command(
             await process.communicate(msgspec.json.encode(values) + b"\n")
         except asyncio.CancelledError:
             command_guard.kill_process_groups(process.pid, guard.pid)
-            await process.wait()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(process.wait(), KILL_TIMEOUT_SECONDS)
             raise
+        finally:
+            if process.returncode != 0:
+                group_ids += process.pid, guard.pid
     if process.returncode:
         error_type = WriteRejectedError if process.returncode == os.EX_DATAERR else PlantError
         raise error_type(f"command {command[0]!r} exited with status {process.returncode}")
+    if is_earlier_run_active:  # It may replace these values, which therefore prove nothing.
+        raise PlantError(f"an earlier run of command {command[0]!r} cannot be killed and is still running")
