@@ -6,12 +6,21 @@ Status: open
 
 **Cause.** Without `limits`, the fleet is the agent's only source of a safe range.
 
-**Options**, none of which was built:
+**Tried.** Two defaults, as prototypes in a sweep of three loops after an operator has widened their ranges:
+
+| default | widened 1.1 times | twice | ten times |
+| --- | --- | --- | --- |
+| Keep the first range that the process has seen | 0 of 6 pairs get a verdict | 0 of 6 | 0 of 6 |
+| Allow three times that range | 6 of 6 | 6 of 6 | 0 of 6 |
+
+Widening a range is documented use, so each default leaves some documented program without verdicts until its owner restarts it. And each accepts a harmful range that is
+within its factor, or that a restarted process sees first. No default can do better: a right and a wrong widening reach the agent as the same message. Neither was kept.
+
+**Other options:**
 
 | option | why not |
 | --- | --- |
 | Require `limits`, as the sidecar does | It breaks every embedded agent that follows the documentation without them. |
-| Keep the first range that the agent has seen | A legitimate wider range would be refused until someone deletes the marker, and a new state directory accepts any range. |
 | Stay within the values that the tuner has used | A converged tuner would allow no push, so its pairs would get no verdict. |
 
 The agent cannot tell a legitimate change of the fleet from a wrong one without a range from its owner. The documentation

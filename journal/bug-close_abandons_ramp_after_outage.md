@@ -1,17 +1,13 @@
-# `close()` abandons the ramp back from a push after an outage of the actuator
+# `close()` abandoned the ramp back from a push after an outage of the actuator
 
-Status: open
+**Found by** an independent test of ramps. It violated A6.
 
-**Found by** an independent test of ramps. It violates A6.
+**Symptom.** Writes were rejected during a push until trials resumed. The actuator recovered, SIGTERM came during the ramp back, and the agent stopped after 2 s with part of the push in force.
 
-**Symptom.** The loop has `max_slew_rate`. Writes are rejected during a push until the hold's exit timeout lets trials resume.
-The actuator recovers, and `close()` or SIGTERM comes during the ramp back. The agent stops after 2 s with part of the push in
-force. A watchdog finishes the ramp.
+**Cause.** `close()` waited only while trials were blocked, and a move that `Recovery` takes over from a hold blocks none.
 
-**Cause** (from reading the code). `AsyncAgent._finish_work` waits until trials are no longer blocked, and then for at most
-`FLUSH_TIMEOUT_SECONDS`. The move that `Recovery` takes over from the hold blocks no trials.
+**Fix.** It also waits for that move, with or without a ramp, until no write has succeeded for two trials, and for at most the hold cap.
 
-**Proposed fix** (untried). Also wait for a move of `Recovery` while its writes succeed, for at most the timeout of
-`Recovery._compute_timeout`, counted from the call of `close()`. An actuator that is still offline then cannot block the exit.
+**Cost.** If the actuator is still offline, `close()` takes two trials longer.
 
-**Test.** `test_close_finishes_the_ramp_back_after_an_outage` in `tests/agent/test_open_bugs.py`.
+**Tests.** `test_close_finishes_the_ramp_back_after_an_outage` and `test_actuator_that_stays_offline_does_not_block_close` in `tests/agent/test_restores.py`, and `check_close_after_an_outage` in `test_option_combinations.py`.

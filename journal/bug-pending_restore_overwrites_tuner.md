@@ -1,18 +1,18 @@
-# A restore that an outage interrupts overwrites a newer write of the tuner
+# A restore that an outage interrupted overwrote a newer write of the tuner
 
-Status: open
+**Found by** an independent test of ramps. It violated A5, and came with the fix of `restore_dropped_after_short_outage`.
 
-**Found by** an independent test of ramps. It violates A5, and came with the fix of `restore_dropped_after_short_outage`.
+**Symptom.** With `max_slew_rate` and without `record_parameters`, reads and writes failed from the middle of the restore until trials
+had resumed. The tuner wrote before the agent's next successful read, and the agent ramped back to the value from before the hold.
 
-**Symptom.** The loop has `max_slew_rate`, and `read_parameters` without `record_parameters`. Reads and writes fail from the
-middle of the restore's ramp until trials have resumed. If the tuner writes before the agent's next successful read, the agent
-ramps back to the value from before the hold. With `record_parameters`, or if only writes fail, the tuner's value stays.
+**Cause.** Other writers were detected against a reading from just after the last step. Without one, any value was taken for that step's rounding.
 
-**Cause** (from reading the code). Each successful step resets `WriterDetector.baseline`, and the read that would replace it
-fails. Without a baseline, `Actuator._adopt_position` adopts the new reading but does not set `has_other_writer`, so
-`Recovery._is_superseded` stays false.
+**Fix.** `RampPath` compares such a reading with the last write and those attempted since. If the actuator has been seen to round or lag,
+the reading is another writer's only if a value that the actuator is known to take lies between the two, since rounding passes none.
 
-**Proposed fix** (untried). Without a baseline, compare the reading with the last written and the last attempted values, allowing
-for rounding and offset, and set `has_other_writer` if it matches neither.
+**Limits.** A write within twice the read-back's tolerance of the last step looks like that step. If the outage outlasts the hold cap, a
+write of exactly neutral looks like a watchdog's late write. `record_parameters` settles both.
 
-**Test.** `test_interrupted_restore_does_not_replace_a_newer_write_of_the_tuner` in `tests/agent/test_open_bugs.py`.
+**Cost.** None.
+
+**Tests.** `test_interrupted_restore_does_not_replace_a_newer_write_of_the_tuner` in `tests/agent/test_restores.py`, and `check_outage_during_the_restore` in `test_option_combinations.py`.

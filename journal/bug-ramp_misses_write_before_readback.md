@@ -1,13 +1,16 @@
-# A ramp back overwrites another writer's value if that came just before the step's read-back
+# A ramp back overwrote another writer's value
 
-Status: open
+**Found by** a [stricter check](bug-T1.md) of interrupted ramps, in 3 of 20 schedules with a duplicate process. After a step to 21.4, another process wrote 18, and the agent's next step was 20.8.
 
-**Found by** a [stricter check](bug-T1.md) of interrupted ramps, in 3 of 20 schedules with a duplicate process. After a step to 21.4, another process writes 18, and the
-agent's next step is 20.8. That moves the plant away from neutral once more, faster than `max_slew_rate`. The values stay between the push and neutral.
+**Cause.** Within a hold, the agent did not read between steps. Outside one, it took the first reading after a step for that step's rounding.
 
-**Cause.** `_adopt_baseline` takes the first reading after an own step for the actuator's rounding of that step. A write in between becomes the baseline, and is never seen as a change.
+**Fix.** A read runs just before each step, and no step waits for it. `RampPath` keeps the path written since the last reading, and the values that the actuator has been seen to take.
+A lagging reading lies on the path, and rounding passes none of those values. Any other reading is another writer's: the ramp continues from it, and the push is void.
 
-**Considered.** Continuing from such a reading if it is at or past neutral. But when a rise is reversed, a lagging read-back also shows neutral, and the agent would then write neutral
-in one step. That would break the slew limit without any other writer, so it was not built. A fix needs the readings of earlier steps to tell a lag from a write.
+**Tried.** Continuing from any reading at the target. An actuator that rounds down shows neutral almost a step early, and the restore that followed exceeded the slew limit by that step.
 
-**Test.** `tests/agent/test_ramp_readback_race.py`, expected to fail.
+**Limits.** A write after the last read before a step is [K5](bug-K5.md). Without `steps`, a value within about 6% of the range from the path, plus the actuator's own step, passes for rounding.
+
+**Cost.** Up to five reads a trial during a ramp.
+
+**Tests.** `tests/agent/test_ramp_readback_race.py`, and `check_other_writer_during_a_fall` in `test_option_combinations.py`.

@@ -1,18 +1,16 @@
-# With a slow read-back, the watchdog's restore ends after the hold cap
+# With a slow read-back, the watchdog's restore ended after the hold cap
 
-Status: open
+**Found by** an independent test of ramps. It violated A12 and P7.
 
-**Found by** an independent test of ramps. It violates A12 and P7.
+**Symptom.** Beside a paused agent, and with reads of 0.3 trials, the watchdog ramped at half the rate: a ramp of 200 s ended 192 s after the cap.
 
-**Symptom.** The loop has `max_slew_rate`, and its agent is paused during a hold, so it keeps its lock. If `read_parameters` takes
-0.3 trials, the watchdog ramps at half the rate: in virtual time, a ramp of 200 s ends 192 s after the cap. It ends in time with
-reads of up to 0.2 trials (and an instant `apply`), or if the agent is dead.
+**Cause.** It read twice between steps to detect other writers, which takes longer than a late step may catch up. Its first two reads also began only when its first write was due.
 
-**Cause** (from reading the code). While the agent has the lock, the watchdog reads twice between steps to detect other writers.
-Once the two reads exceed `MAX_POSITION_AGE_STEPS` (0.4 trials), `Actuator._is_continuing` takes them for a pause, and
-`RampSchedule.compute_step_seconds` credits only one read and one write. The watchdog's lead time assumes the full rate.
+**Fix.** If the two reads do not fit, a move with a deadline makes them only before its first step, and then reads [beside its steps](bug-ramp_misses_write_before_readback.md).
+It returns to two reads once it sees another writer. The watchdog makes the first two ahead of time.
 
-**Proposed fix** (untried). Count the measured duration of both reads as part of the step, in `_is_continuing` and in the bounds of
-`compute_step_seconds`, so that only time outside the callbacks counts as a pause.
+**Rejected.** Crediting both reads to the step: a stair would be up to a whole trial's change.
 
-**Test.** `test_watchdog_restores_by_the_cap_with_a_slow_readback` in `tests/agent/test_open_bugs.py`.
+**Cost.** None.
+
+**Tests.** `test_watchdog_restores_by_the_cap_with_a_slow_readback` in `tests/agent/test_restores.py`, and `check_watchdog_with_slow_reads` in `test_option_combinations.py`.

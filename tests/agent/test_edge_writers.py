@@ -61,12 +61,14 @@ async def test_actuator_that_is_still_settling_is_no_other_writer(settling_secon
     assert harness.service.list_void_reasons() == [None]
 
 
-@pytest.mark.xfail(strict=True, reason="K5")
+@pytest.mark.parametrize(
+    "seconds", [0.1, pytest.param(0.01, marks=pytest.mark.xfail(strict=True, reason="K5"))]
+)
 @use_virtual_time
-async def test_writer_between_the_final_readback_and_an_edge_voids_the_push():
+async def test_writer_just_before_an_edge_voids_the_push(seconds):
     plant = Equipment()
     harness = await start_round(plant)
-    await sleep_until(PULSE_START - 0.1)
+    await sleep_until(PULSE_START - seconds)
     plant.set_value(NEUTRAL + 1)
     await sleep_until(HOLD_END + 30)
     assert plant.get_value_at(PULSE_START + 1) != HIGH or harness.service.list_void_reasons() != [None]

@@ -20,6 +20,8 @@ EARLIEST_READ_TRIALS = 0.4
 LATEST_READ_TRIALS = 1.1
 # A write of someone else lasts until the agent's next one, so the read just before an edge sees them all.
 FINAL_READ_LEAD_TRIALS = 0.05
+# The lead covers a timer's delay, which does not grow with the trial. Event-loop seconds.
+MAX_FINAL_READ_LEAD_SECONDS = 0.05
 # The hold ends after this long without a successful read.
 MAX_UNVERIFIED_TRIALS = 4
 # A write is confirmed after any number of attempts, but a single outlier would end a hold.
@@ -44,7 +46,8 @@ class PositionMonitor:
         configuration = context.configuration
         self._trial_seconds = min(configuration.trial_seconds, configuration.settings.trial_seconds)
         self._min_interval = EARLIEST_READ_TRIALS * self._trial_seconds
-        self._lead_seconds = FINAL_READ_LEAD_TRIALS * self._trial_seconds
+        self._retry_seconds = FINAL_READ_LEAD_TRIALS * self._trial_seconds
+        self._lead_seconds = min(self._retry_seconds, MAX_FINAL_READ_LEAD_SECONDS * context.speed)
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._started_at = context.now
@@ -142,5 +145,5 @@ class PositionMonitor:
             if previous_time < final_time - self._lead_seconds:
                 time = min(time, final_time)
             elif move.verified_until < max(move.planned_end, self._context.now):
-                time = previous_time + self._lead_seconds  # The final read has failed or expired.
+                time = previous_time + self._retry_seconds  # The final read has failed or expired.
         return self._context.poll_deadline(time)
