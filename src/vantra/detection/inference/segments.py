@@ -34,6 +34,7 @@ class Readings(NamedTuple):
     values: FloatArray
     is_stuck: bool  # Some readings were removed as stuck.
     codes: FloatArray  # The times and the values of the error codes, as two rows.
+    last_times: FloatArray  # That of the last reading, if any, also if it is in a guard cell.
 
 
 class ValidatedSegment(NamedTuple):
@@ -133,12 +134,13 @@ class SegmentBuilder:
         if len(indexes) > 3 and (len(indexes) >= sensor.BLOCK_LENGTH or not model.period_seconds):
             steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds
             model.period_seconds = max(round(steps), 1) * channel.trial_seconds
+        last_times = times[indexes[-1:]]
         indexes = indexes[~_mark_guard_cells(times[indexes], self._errors[indexes], pushes, channel.own_lag)]
         model.reading_count += int(sensor.mark_live_readings(model, values[indexes]).sum())
         model.sampled_seconds += max(self._observation.end - self._hold.start, 0.0)
         if incomplete := [push for push in pushes if type(push) is Push]:
             indexes = indexes[~_mark_intervals(times[indexes], incomplete)]
-        return Readings(times[indexes], values[indexes], bool(is_stuck.any()), codes)
+        return Readings(times[indexes], values[indexes], bool(is_stuck.any()), codes, last_times)
 
     def update_own_lag(self, channel: ChannelState, pushes: Sequence[Push], readings: Readings) -> None:
         own = [push for push in pushes if push.sender == self._observation.loop]
@@ -177,7 +179,7 @@ class SegmentBuilder:
         """`pushes` are those that reach the channel. Those of `cleared` senders count if they show."""
         ledger, origin = self._ledger, self._observation.start
         unmodelled = [x for x in pushes if type(x) is Push or x.sender not in ledger.sender_indexes]
-        times, values, _, codes = readings
+        times, values, _, codes, last_times = readings
         if unmodelled:
             is_kept = ~_mark_intervals(times, unmodelled)
             times, values, codes = (
@@ -185,7 +187,9 @@ class SegmentBuilder:
                 values[is_kept],
                 codes[:, ~_mark_intervals(codes[0], unmodelled)],
             )
-        neutral_times = times[~_mark_intervals(times, pushes)]
+        # A delay moves the guard cells of a ramp back over the closing phase, in every repetition.
+        neutral_times = np.union1d(times, last_times)
+        neutral_times = neutral_times[~_mark_intervals(neutral_times, pushes)]
         looks: list[tuple[int, int, bool]] = []
         pulses, look_pushes, voids = [], [], []
         for push in pushes:
