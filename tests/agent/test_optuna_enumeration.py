@@ -1,6 +1,7 @@
 """Samplers that enumerate their values never give the tuner one outside `narrow_range`."""
 
 import math
+from types import SimpleNamespace
 
 import optuna
 import pytest
@@ -9,6 +10,7 @@ from tests.agent.test_optuna import agent as agent
 from tests.agent.test_optuna import clock as clock
 from tests.agent.test_optuna import machine as machine
 from tests.agent.test_recommended_ranges import recommend_range
+from vantra.agent.integrations import optuna as integration
 from vantra.agent.integrations.optuna import wrap_objective
 
 pytestmark = pytest.mark.filterwarnings("ignore::optuna.exceptions.ExperimentalWarning", "ignore:The value")
@@ -61,3 +63,48 @@ def test_wrapped_sampler_enumerates_the_narrowed_range(agent, machine):
     recommend_range(machine, 17.5, 19.0)
     optuna.create_study(sampler=sampler).optimize(wrap_objective(agent, measure_cost), 13)
     assert sorted(applied) == [17.5, 18.0, 18.5, 19.0]
+
+
+@pytest.mark.xfail(strict=True, reason="brute_force_study_raises_after_diagnosis")
+@pytest.mark.parametrize("seed", range(3))
+def test_study_goes_on_if_other_parameters_follow_the_narrowed_one(agent, machine, seed):
+    def measure_cost(trial):
+        setpoint = trial.suggest_int("setpoint", *agent.narrow_range("setpoint", 16, 22))
+        mode = trial.suggest_int("mode", 0, 1)
+        applied.append((setpoint, mode, trial.suggest_categorical("fan", "ab") if mode else ""))
+        return setpoint
+
+    study, applied = optuna.create_study(sampler=optuna.samplers.BruteForceSampler(seed=seed)), []
+    study.optimize(wrap_objective(agent, measure_cost), 8)
+    recommend_range(machine, 17, 19)
+    study.optimize(wrap_objective(agent, measure_cost), 100)
+    allowed = {(x, *other) for x in (17, 18, 19) for other in [(0, ""), (1, "a"), (1, "b")]}
+    assert sorted(applied[8:]) == sorted(allowed.difference(applied[:8]))
+
+
+@pytest.mark.xfail(strict=True, reason="stepped_float_leaves_its_grid")
+@pytest.mark.parametrize(
+    ("step", "expected"), [(0.5, {17.5, 18.0}), (0.1, {17.5, 17.6, 17.7, 17.8, 17.9, 18.0})]
+)
+def test_stepped_float_stays_on_the_grid_of_its_full_range(agent, machine, step, expected):
+    def measure_cost(trial):
+        return trial.suggest_float("setpoint", *agent.narrow_range("setpoint", 16.0, 22.0), step=step)
+
+    recommend_range(machine, 17.43, 18.07)
+    study = optuna.create_study(sampler=optuna.samplers.RandomSampler(seed=1))
+    study.optimize(wrap_objective(agent, measure_cost), 40)
+    assert {round(x.value, 9) for x in study.trials} == expected
+    assert {x.distributions["setpoint"].low for x in study.trials} == {16.0}
+
+
+@pytest.mark.xfail(strict=True, reason="pruned_attempt_repeats_in_tight_loop")
+def test_disturbed_attempt_that_is_pruned_is_repeated_after_a_pause(agent, machine, monkeypatch):
+    def prune_trial(trial):
+        machine.written_at = -math.inf if events else math.inf
+        events.append("attempt")
+        raise optuna.TrialPruned
+
+    events = []
+    monkeypatch.setattr(integration, "time", SimpleNamespace(sleep=events.append))
+    optuna.create_study().optimize(wrap_objective(agent, prune_trial), 1)
+    assert events == ["attempt", integration.FAILURE_RETRY_SECONDS, "attempt"]

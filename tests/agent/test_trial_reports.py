@@ -23,6 +23,7 @@ from tests.agent.harness import (
     use_virtual_time,
 )
 from vantra.protocol import messages
+from vantra.protocol.diagnoses import OPERATION_ROUND_ID
 
 
 def get_entries(harness):
@@ -101,3 +102,16 @@ async def test_node_that_cannot_decode_the_report_gets_none():
     harness.service.assign_round(hold=None, report=(100, 200))
     await run_trials(harness, 300)
     assert harness.service.list_messages(messages.ReportTrials) == []
+
+
+@pytest.mark.xfail(strict=True, reason="fast_tuner_harm_is_averaged_away")
+@pytest.mark.parametrize("trial_seconds", [0.05, 0.57])
+@use_virtual_time
+async def test_log_for_the_harm_in_operation_keeps_the_distribution_of_a_fast_tuner(trial_seconds):
+    harness = await start_harness()
+    harness.service.assign_round(hold=None, report=(100, 700), round_id=OPERATION_ROUND_ID)
+    await run_trials(harness, 701, trial_seconds=trial_seconds)
+    times, positions = get_entries(harness)
+    assert len(times) < 200
+    low, high = sorted(set(positions))
+    assert ((low + high) / 2, positions.count(high) / len(positions)) == pytest.approx((0.25, 0.5), abs=0.12)

@@ -318,3 +318,21 @@ async def test_alert_whose_delivery_was_not_saved_resolves_at_once(alertmanager,
     await save_alerts(store, {("a", "c"): alerts}, Compare("test/absent", 0))
     async with serve_api(tmp_path / "1", store, node_name="1", alertmanager=alertmanager.settings):
         await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
+
+
+@pytest.mark.xfail(strict=True, reason="stalled_alertmanager_keeps_resolved_alert")
+async def test_alert_whose_buffered_post_is_handled_after_the_query_is_not_announced(monkeypatch):
+    """A resumed Alertmanager handles a post that timed out at the same time as the next query."""
+    monkeypatch.setattr(delivery, "POLL_SECONDS", 0.01)
+    identity = AlertIdentity(AlertKind.COUPLING, "a", "b", "", "", "temperature", "mean")
+    alert, delivered = Alert(identity, "", 1.0, 1.0, resolved_at=2.0), []
+    publisher = delivery.AlertPublisher(None, AlertmanagerSettings(()), "east")
+    replies = iter([[], [{"labels": delivery._format_labels(alert, "east")}]])
+
+    async def send_request(*_, **__):
+        return json.dumps(next(replies)).encode()
+
+    monkeypatch.setattr(publisher, "_send_request", send_request)
+    state = SimpleNamespace(is_announced=lambda *_: False, record_delivery=lambda x, _: delivered.extend(x))
+    await publisher._record_unsaved_deliveries(None, delivery._parse_destination("http://a"), state, [alert])
+    assert delivered == [replace(alert, resolved_at=None)]
