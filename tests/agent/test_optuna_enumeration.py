@@ -65,7 +65,6 @@ def test_wrapped_sampler_enumerates_the_narrowed_range(agent, machine):
     assert sorted(applied) == [17.5, 18.0, 18.5, 19.0]
 
 
-@pytest.mark.xfail(strict=True, reason="brute_force_study_raises_after_diagnosis")
 @pytest.mark.parametrize("seed", range(3))
 def test_study_goes_on_if_other_parameters_follow_the_narrowed_one(agent, machine, seed):
     def measure_cost(trial):
@@ -82,7 +81,6 @@ def test_study_goes_on_if_other_parameters_follow_the_narrowed_one(agent, machin
     assert sorted(applied[8:]) == sorted(allowed.difference(applied[:8]))
 
 
-@pytest.mark.xfail(strict=True, reason="stepped_float_leaves_its_grid")
 @pytest.mark.parametrize(
     ("step", "expected"), [(0.5, {17.5, 18.0}), (0.1, {17.5, 17.6, 17.7, 17.8, 17.9, 18.0})]
 )
@@ -97,7 +95,6 @@ def test_stepped_float_stays_on_the_grid_of_its_full_range(agent, machine, step,
     assert {x.distributions["setpoint"].low for x in study.trials} == {16.0}
 
 
-@pytest.mark.xfail(strict=True, reason="pruned_attempt_repeats_in_tight_loop")
 def test_disturbed_attempt_that_is_pruned_is_repeated_after_a_pause(agent, machine, monkeypatch):
     def prune_trial(trial):
         machine.written_at = -math.inf if events else math.inf

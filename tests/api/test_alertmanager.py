@@ -320,7 +320,6 @@ async def test_alert_whose_delivery_was_not_saved_resolves_at_once(alertmanager,
         await alertmanager.wait_for_notification(COUPLING, "a", "c", "resolved")
 
 
-@pytest.mark.xfail(strict=True, reason="stalled_alertmanager_keeps_resolved_alert")
 async def test_alert_whose_buffered_post_is_handled_after_the_query_is_not_announced(monkeypatch):
     """A resumed Alertmanager handles a post that timed out at the same time as the next query."""
     monkeypatch.setattr(delivery, "POLL_SECONDS", 0.01)

@@ -6,7 +6,6 @@ from vantra.fleet.model import Parameter
 from vantra.fleet.positions import compute_position, compute_value
 
 
-@pytest.mark.xfail(reason="trials_beyond_neutral_count_as_harmless")
 @pytest.mark.parametrize("value", [-3.0, 0.0, 0.5, 2.0, 5.0])
 @pytest.mark.parametrize("bounds", [(0, 1, 2), (2, 0.5, 0), (0, 2, 2), (0, 0, 2), (2, 0, 0), (2, 2, 0)])
 def test_position_converts_back_to_its_value(bounds, value):

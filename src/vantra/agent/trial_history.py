@@ -2,6 +2,7 @@
 
 import bisect
 import math
+import random
 from array import array
 from collections.abc import Mapping
 
@@ -22,21 +23,24 @@ class TrialHistory:
         self.needed_since = math.inf  # The start of the earliest window that is still to be reported.
         self._times = array("d")
         self._columns: dict[str, array[float]] = {}
+        # As `_columns`, with one of the averaged entries instead of their mean.
+        self._samples: dict[str, array[float]] = {}
+        self._rng = random.Random(0)
 
     def append_entry(self, time: float, values: Mapping[str, float]) -> None:
         """Record that `values` took effect at `time`. Other parameters are unchanged, and NaN is unknown."""
         times, columns = self._times, self._columns
         for name in values.keys() - columns.keys():
-            columns[name] = array("d", [math.nan] * len(times))
+            columns[name], self._samples[name] = (array("d", [math.nan] * len(times)) for _ in range(2))
         if not times or time > times[-1]:
             if times and all(columns[name][-1] == value for name, value in values.items()):
                 return
             self._compact_entries(time)
             times.append(time)
-            for column in columns.values():
+            for column in (*columns.values(), *self._samples.values()):
                 column.append(column[-1] if column else math.nan)
         for name, value in values.items():
-            columns[name][-1] = value
+            columns[name][-1] = self._samples[name][-1] = value
 
     def append_trial(self, time: float, values: Mapping[str, float]) -> None:
         self.reported_names.update(values)
@@ -48,9 +52,13 @@ class TrialHistory:
     def clear(self) -> None:
         del self._times[:]
         self._columns.clear()
+        self._samples.clear()
 
-    def build_log(self, start: float, end: float) -> TrialLog:
-        """Return the entries that were in force from `start` to `end`, which are service times."""
+    def build_log(self, start: float, end: float, *, is_sampled: bool = False) -> TrialLog:
+        """Return the entries that were in force from `start` to `end`, which are service times.
+
+        With `is_sampled`, short entries keep their distribution, and otherwise their mean.
+        """
         context = self._context
         loop, offset = context.configuration.loop, context.clock.offset
         first = bisect.bisect(self._times, start - offset)
@@ -59,9 +67,9 @@ class TrialHistory:
         if not names or not last:
             return TrialLog(loop.id, end, [], {})
         times = [start, *(time + offset for time in self._times[first:last])]
-        positions = {}
+        positions, columns = {}, self._samples if is_sampled else self._columns
         for name, parameter in loop.parameters.items():
-            values = self._columns[name][max(first - 1, 0) : last] if name in names else ()
+            values = columns[name][max(first - 1, 0) : last] if name in names else ()
             padding = [math.nan] * (len(times) - len(values))
             positions[name] = padding + [compute_position(parameter, value) for value in values]
         return TrialLog(loop.id, end, times, positions)
@@ -74,6 +82,9 @@ class TrialHistory:
             for column in columns:
                 value = column.pop()
                 column[-1] += weight * (value - column[-1])
+            discarded_index = -2 if self._rng.random() < weight else -1
+            for column in self._samples.values():
+                del column[discarded_index]
         while len(times) > 2 * RECENT_ENTRY_COUNT and times[RECENT_ENTRY_COUNT] < self.needed_since:
-            for column in (times, *columns):
+            for column in (times, *columns, *self._samples.values()):
                 del column[:RECENT_ENTRY_COUNT]

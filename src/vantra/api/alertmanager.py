@@ -214,6 +214,10 @@ class AlertPublisher:
         """An alert may have arrived by a post that timed out, or whose leader died before saving that."""
         ended = [x for x in alerts if x.resolved_at and not tracker.is_announced(x, destination.key)]
         active = await self._load_firing_labels(session, destination) if ended else set()
+        if not active.issuperset(map(self._freeze_labels, ended)):
+            # After a stall, Alertmanager handles such a post at the same time as the first query.
+            await asyncio.sleep(POLL_SECONDS)
+            active |= await self._load_firing_labels(session, destination)
         tracker.record_delivery(
             (replace(x, resolved_at=None) for x in ended if self._freeze_labels(x) in active), destination.key
         )
@@ -224,12 +228,12 @@ class AlertPublisher:
     async def _load_firing_labels(
         self, session: aiohttp.ClientSession, destination: _Destination
     ) -> set[_Labels]:
-        """Return the alerts that fire in Alertmanager beyond an announcement; none if that is unknown."""
+        """Return the alerts that fire in Alertmanager beyond an announcement; none if it refuses that."""
         query = {"filter": f'alertname=~"{"|".join(_NAMES.values())}"'}
         try:
             body = await self._send_request(session, destination, "GET", params=query)
             alerts = msgspec.json.decode(body, type=list[_ActiveAlert])
-        except (aiohttp.ClientError, TimeoutError, msgspec.DecodeError) as error:
+        except (aiohttp.ClientError, msgspec.DecodeError) as error:
             self._coordinator.statistics.counters["alert_comparison_failures"] += 1
             failure = redact_urls(f"{destination.url}: {str(error) or type(error).__name__}")
             logger.warning("Cannot read the alerts of Alertmanager at %s", failure)

@@ -5,11 +5,15 @@ from vantra.fleet.model import Parameter
 
 def compute_position(parameter: Parameter, value: float) -> float:
     change = value - parameter.neutral
-    high_span, low_span = parameter.high - parameter.neutral, parameter.neutral - parameter.low
-    span = (high_span if change * (high_span + low_span) > 0 else low_span) or high_span + low_span
+    span = _get_span(parameter, is_high=change * (parameter.high - parameter.low) > 0)
     return change / span if span else 0.0
 
 
 def compute_value(parameter: Parameter, position: float) -> float:
-    span = parameter.high - parameter.neutral if position > 0 else parameter.neutral - parameter.low
-    return parameter.neutral + position * span
+    return parameter.neutral + position * _get_span(parameter, is_high=position > 0)
+
+
+def _get_span(parameter: Parameter, *, is_high: bool) -> float:
+    """A side whose extreme equals `neutral` has the scale of the other, because a tuner can go beyond it."""
+    span = parameter.high - parameter.neutral if is_high else parameter.neutral - parameter.low
+    return span or parameter.high - parameter.low

@@ -7,6 +7,7 @@ import logging
 import math
 import time
 from collections.abc import Callable, Iterator, Mapping
+from decimal import Decimal
 from numbers import Real
 from typing import Any, TypeVar, cast
 
@@ -47,14 +48,19 @@ def _replace_bounds(distribution: BaseDistribution, bounds: tuple[float, float])
 
 
 def _narrow_distribution(distribution: BaseDistribution, request: RangeRequest) -> BaseDistribution:
-    """Return `distribution` with the narrowed range. Optuna would truncate an integer's lower bound."""
-    low, high = request.narrowed_range
-    if isinstance(distribution, IntDistribution):
-        origin, step = int(request.full_range[0]), distribution.step
-        first, last = math.ceil((low - origin) / step), math.floor((high - origin) / step)
+    """Return `distribution` with the narrowed range, on the steps of the full one."""
+    if isinstance(distribution, IntDistribution | FloatDistribution) and distribution.step:
+        origin = (
+            int(request.full_range[0]) if isinstance(distribution, IntDistribution) else request.full_range[0]
+        )
+        # Optuna also computes a float's steps in decimal.
+        low, high, start, step = (
+            Decimal(str(x)) for x in (*request.narrowed_range, origin, distribution.step)
+        )
+        first, last = math.ceil(round((low - start) / step, 9)), math.floor(round((high - start) / step, 9))
         if first <= last:
-            low, high = origin + first * step, origin + last * step
-    return _replace_bounds(distribution, (low, high))
+            return _replace_bounds(distribution, (float(start + first * step), float(start + last * step)))
+    return _replace_bounds(distribution, request.narrowed_range)
 
 
 def _find_narrowing(agent: Agent, name: str, distribution: BaseDistribution) -> RangeRequest | None:
@@ -187,10 +193,22 @@ class _Suggestion:
         if request and not self._is_fixed(name):
             low, high = request.narrowed_range
             if not (low <= value <= high or math.isclose(value, low) or math.isclose(value, high)):
+                if isinstance(sampler, optuna.samplers.BruteForceSampler):
+                    self._suggest_following_parameters()
                 raise optuna.TrialPruned(f"{name}={value!r} is outside narrow_range ({low!r}, {high!r})")
         if agent and (values := _select_loop_values(agent, {name: value})):
             agent.announce_parameters(values)
         return value
+
+    def _suggest_following_parameters(self) -> None:
+        """`BruteForceSampler` raises if one trial ends at values after which another one went on."""
+        trial = self._trial
+        for other in trial.study.get_trials(deepcopy=False):
+            while trial.params.items() < other.params.items():
+                name = next(x for x in other.distributions if x not in trial.params)
+                optuna.Trial._suggest(trial, name, other.distributions[name])
+                if trial.params[name] != other.params[name]:
+                    return self._suggest_following_parameters()
 
     def _is_fixed(self, name: str) -> bool:
         """Return whether the owner has chosen the value, by `enqueue_trial` or a `PartialFixedSampler`."""
@@ -247,7 +265,7 @@ def wrap_objective(
                     logger.warning(
                         "repeating trial %d, whose disturbed attempt raised %r", trial.number, error
                     )
-                    time.sleep(FAILURE_RETRY_SECONDS)
+                time.sleep(FAILURE_RETRY_SECONDS)
             else:
                 if not agent_trial.is_disturbed:
                     return value
