@@ -104,7 +104,6 @@ async def test_node_that_cannot_decode_the_report_gets_none():
     assert harness.service.list_messages(messages.ReportTrials) == []
 
 
-@pytest.mark.xfail(strict=True, reason="fast_tuner_harm_is_averaged_away")
 @pytest.mark.parametrize("trial_seconds", [0.05, 0.57])
 @use_virtual_time
 async def test_log_for_the_harm_in_operation_keeps_the_distribution_of_a_fast_tuner(trial_seconds):
@@ -113,5 +112,5 @@ async def test_log_for_the_harm_in_operation_keeps_the_distribution_of_a_fast_tu
     await run_trials(harness, 701, trial_seconds=trial_seconds)
     times, positions = get_entries(harness)
     assert len(times) < 200
-    low, high = sorted(set(positions))
-    assert ((low + high) / 2, positions.count(high) / len(positions)) == pytest.approx((0.25, 0.5), abs=0.12)
+    assert set(positions) == {-1.0, 1.0}
+    assert positions.count(1.0) / len(positions) == pytest.approx(0.5, abs=0.12)

@@ -8,6 +8,7 @@ from vantra.agent.limits import Values
 from vantra.agent.neighbors import Window
 from vantra.agent.trial_history import TrialHistory
 from vantra.agent.tuner_state import TunerState
+from vantra.protocol.diagnoses import OPERATION_ROUND_ID
 from vantra.protocol.messages import ReportTrials
 
 READS_PER_TRIAL = 3
@@ -63,7 +64,9 @@ class TrialReporter:
             elif can_send:
                 if self._needs_readback() and self._actuator.move is None:
                     self._expire_reading(context.now)
-                context.messages.append(ReportTrials(round_id, self.history.build_log(start, end)))
+                # A harm is not linear in the parameters, so it does not follow from their mean.
+                log = self.history.build_log(start, end, is_sampled=round_id == OPERATION_ROUND_ID)
+                context.messages.append(ReportTrials(round_id, log))
                 del self._windows[round_id]
             elif context.poll_deadline(end - context.clock.offset + context.configuration.max_hold_seconds):
                 del self._windows[round_id]

@@ -32,13 +32,13 @@ class LazyTrialHistory(TrialHistory):
 
     def _extend_columns(self, times: list[float], series: Mapping[str, list[float]]) -> None:
         self._times.fromlist(times[:-1])
-        for name, column in self._columns.items():
+        for name, column in (*self._columns.items(), *self._samples.items()):
             column.fromlist(series[name][:-1] if name in series else [column[-1]] * (len(times) - 1))
         self.append_entry(times[-1], {name: x[-1] for name, x in series.items()})  # Drops old entries.
 
-    def build_log(self, start: float, end: float) -> TrialLog:
+    def build_log(self, start: float, end: float, *, is_sampled: bool = False) -> TrialLog:
         self._record_trials(min(start - self._context.clock.offset, self.needed_since))
-        return super().build_log(start, end)
+        return super().build_log(start, end, is_sampled=is_sampled)
 
 
 class _BatchingDriver(Driver):
