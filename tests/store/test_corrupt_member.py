@@ -1,7 +1,5 @@
 """A value that is corrupt on one member is read from another."""
 
-import pytest
-
 from tests.coordinator.sweep_records import build_state, build_verdict
 from vantra.cluster.local import LocalCluster
 from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
@@ -41,7 +39,6 @@ async def save_again_through_corrupt_member(store, prefix):
     return tuple((await intact.load_receiver("b")).state.verdicts)
 
 
-@pytest.mark.xfail(strict=True, reason="minority_bit_flip_deletes_verdict")
 async def test_save_keeps_the_verdicts_that_other_members_have_intact(tmp_path):
     async with LocalCluster(tmp_path, worker_count=0) as cluster:
         assert await save_again_through_corrupt_member(cluster.open_store(), VERDICTS_PREFIX) == VERDICTS

@@ -97,7 +97,7 @@ class BatchingStore:
         """With a `concurrency` above 1, that many batches are in flight, and commits may be reordered."""
         self._concurrency = concurrency
         self.get_range, self.watch = store.get_range, store.watch
-        self.compact, self.close = store.compact, store.close
+        self.compact, self.close, self.open_members = store.compact, store.close, store.open_members
         self._store = store
         self._reads = Batcher(self._read_batch)
         self._commits = Batcher(self._commit_batch)

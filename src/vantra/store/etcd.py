@@ -117,6 +117,7 @@ class EtcdStore:
     ) -> None:
         if not namespace:
             raise ValueError("namespace must not be empty")
+        self._endpoints, self._ssl_context = endpoints, ssl_context
         self._namespace = namespace.encode()
         self._null_write = {"request_delete_range": {"key": self._namespace + _UNUSED_KEY_SUFFIX}}
         self._progress_seconds = progress_seconds
@@ -195,6 +196,11 @@ class EtcdStore:
                             after_revision = changes[-1].revision
                             yield changes
             await asyncio.sleep(RETRY_SECONDS)
+
+    def open_members(self) -> list["EtcdStore"]:
+        return [
+            EtcdStore([x], self._ssl_context, namespace=self._namespace.decode()) for x in self._endpoints
+        ]
 
     async def compact(self, revision: int) -> None:
         try:

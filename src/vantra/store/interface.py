@@ -90,6 +90,9 @@ class Store(Protocol):
         Raises `CompactedError` if changes were discarded; the caller then reloads.
         """
 
+    def open_members(self) -> Sequence["Store"]:
+        """Return a client that reads only its own copy for each member, if copies can differ. Close each."""
+
     async def compact(self, revision: int) -> None: ...
 
     async def close(self) -> None: ...

@@ -99,6 +99,9 @@ class MemoryStore:
             self._watchers.remove(watcher)
             self._watcher_cache.clear()
 
+    def open_members(self) -> tuple[()]:
+        return ()
+
     async def compact(self, revision: int) -> None:
         if revision <= self._compacted_revision:
             return

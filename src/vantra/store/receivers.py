@@ -8,6 +8,7 @@ The evidence is a bundle of items outside etcd. It is written before the compare
 """
 
 import asyncio
+import logging
 from collections.abc import Sequence
 from contextlib import suppress
 
@@ -34,6 +35,7 @@ from vantra.store.interface import (
     Entry,
     Put,
     Store,
+    StoreError,
 )
 from vantra.store.items import Bundle, BundleName, BundleStore, BundleWrite
 from vantra.store.map_states import decode_map_state, decode_partial_state
@@ -49,6 +51,8 @@ from vantra.store.receiver_states import (
 )
 from vantra.store.undo_log import KeyGroup, SnapshotReader
 from vantra.store.verdict_parts import EMPTY_PARTS, PART_COUNT, VerdictParts, decode_part, verify_record
+
+logger = logging.getLogger(__name__)
 
 RECEIVER_PREFIX = "receiver/"
 VERDICTS_PREFIX = "verdicts/"
@@ -339,14 +343,43 @@ class ReceiverRepository:
         self, entry: MapEntry, base: SaveBase, has_current_format: bool
     ) -> EncodedReceiver:
         revision = entry.record.revision
-        with SkipCorruptRecord(entry.record.key):
-            record = await resolve_compressed(self.store, entry.record.key, entry.record.value, revision)
-            verify_record(decompress_value(record), entry.verdict_parts)
+        if record := await self._resolve_record(entry):
             state = EncodedState(record, base.bundle, entry.verdict_parts, has_current_format)
             return EncodedReceiver(state, revision, base)
-        absent = replace(ABSENT_STATE, has_current_format=has_current_format)
-        state = encode_state(await self._recover_state(entry), absent)
+        if copy := await self._load_intact_copy(entry):
+            state = EncodedState(copy[0], base.bundle, copy[1], has_current_format)
+        else:
+            absent = replace(ABSENT_STATE, has_current_format=has_current_format)
+            state = encode_state(await self._recover_state(entry), absent)
         return EncodedReceiver(replace(state, is_recovered=True), revision, base)
+
+    async def _resolve_record(self, entry: MapEntry) -> bytes | None:
+        """Return the compressed record, or None if it or a verdict part is corrupt."""
+        key, value, revision = entry.record.key, entry.record.value, entry.record.revision
+        with SkipCorruptRecord(key):
+            record = await resolve_compressed(self.store, key, value, revision)
+            verify_record(decompress_value(record), entry.verdict_parts)
+            return record
+        return None
+
+    async def _load_intact_copy(self, entry: MapEntry) -> tuple[bytes, VerdictParts] | None:
+        """Ask each member, because a save of a recovered state would replace the intact copies too."""
+        receiver = entry.record.key.removeprefix(RECEIVER_PREFIX)
+
+        async def load_copy(member: Store) -> tuple[bytes, VerdictParts] | None:
+            repository = ReceiverRepository(member)
+            try:
+                for copy in await repository.load_map_entries([receiver]):
+                    is_same_save = copy.record.revision == entry.record.revision
+                    if is_same_save and (record := await repository._resolve_record(copy)):
+                        return record, copy.verdict_parts
+            except StoreError as error:
+                logger.warning("Cannot read a member's copy of receiver=%r: %s", receiver, error)
+            finally:
+                await member.close()
+            return None
+
+        return next(filter(None, await asyncio.gather(*map(load_copy, self.store.open_members()))), None)
 
     async def _resolve_current_state(self, entry: MapEntry) -> ReceiverState:
         with SkipCorruptRecord(entry.record.key):

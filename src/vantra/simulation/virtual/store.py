@@ -122,6 +122,9 @@ class StoreClient:
                 raise CompactedError(f"revision {changes[0].revision} was compacted")
             yield changes
 
+    def open_members(self) -> tuple[()]:
+        return ()
+
     async def compact(self, revision: int) -> None:
         await self._send_request(lambda: self._data.compact(revision))
 
