@@ -331,3 +331,28 @@ async def test_watchdog_restores_by_the_cap_with_a_slow_readback(read_seconds):
     harness.storage.acquire_lock()  # A paused process keeps its lock.
     await sleep_until(plant.list_writes()[0].time + CAP_SECONDS)
     assert plant.value == HIGH
+
+
+@pytest.mark.parametrize("loop", [LOOP, create_ramping_loop()])
+@pytest.mark.parametrize(
+    "is_restored",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="restart_repeats_watchdog_restore")),
+    ],
+)
+@use_virtual_time
+async def test_restart_leaves_a_loop_alone_that_the_watchdog_has_restored(loop, is_restored):
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, loop)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 100)
+    harness.agent.terminate()
+    harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
+    await sleep_until(HOLD_START + (CAP_SECONDS + 100 if is_restored else 500))
+    assert plant.value == (TUNED if is_restored else NEUTRAL)
+    if is_restored:
+        plant.set_value(20.0)  # As an operator or a resumed controller does.
+    await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
+    await run_idle_trials(harness.agent, get_time() + 300)
+    assert plant.value == (20.0 if is_restored else TUNED)

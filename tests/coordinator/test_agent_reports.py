@@ -136,10 +136,12 @@ class UnseenProcess:
                     await asyncio.sleep(15)
 
 
-async def finish_overwritten_sweep(harness):
+async def finish_overwritten_sweep(harness, duplicate=None):
     """Return a sweep during which an unseen process has undone each push of "a", and that process."""
-    duplicate, client = UnseenProcess(harness), harness.loops["a"].plant_client
-    duplicate.task = harness.loops["a"].process.start_task(duplicate.run_trials())
+    client = harness.loops["a"].plant_client
+    if duplicate is None:
+        duplicate = UnseenProcess(harness)
+        duplicate.task = harness.loops["a"].process.start_task(duplicate.run_trials())
     duplicate.overwrite_push = lambda write: (
         write.actuation.token and client.overwrite_parameters({"cap": 1.0})
     )
@@ -179,3 +181,45 @@ def test_process_that_never_connects_clears_no_coupling_without_a_readback(monke
     async def run_test():
         await finish_overwritten_sweep(harness)
         assert (await harness.read_pairs())["ab"].status is not PairStatus.UNCOUPLED
+
+
+@pytest.mark.xfail(strict=True, reason="unconnected_duplicate_clears_coupling")
+def test_pairs_are_measured_again_once_a_process_that_lost_its_connection_is_back(monkeypatch):
+    set_agent_options(monkeypatch, "a", read_parameters=None)
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    @harness.run_script
+    async def run_test():
+        duplicate = UnseenProcess(harness)
+        duplicate.is_reachable = True
+        duplicate.task = harness.loops["a"].process.start_task(duplicate.run_trials())
+        await asyncio.sleep(60)
+        duplicate.is_reachable = False
+        duplicate.agent._driver.connection.close()
+        await asyncio.sleep(HOUR)
+        sweep, _ = await finish_overwritten_sweep(harness, duplicate)
+        duplicate.is_reachable = True
+        await asyncio.sleep(600)
+        harness.loops["a"].plant_client.write_listeners.remove(duplicate.overwrite_push)
+        duplicate.task.cancel()
+        await asyncio.sleep(HOUR)
+        retest = await harness.read_last_sweep()
+        assert retest.id > sweep.id
+        await harness.finish_sweep(retest)
+        await harness.assert_complete_map()
+
+
+@pytest.mark.xfail(strict=True, reason="restarted_tuner_misses_range")
+def test_restarted_agent_has_its_range_once_it_is_connected():
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        await harness.finish_sweep(await start_diagnosis(harness, DiagnosisRequest()))
+        restarted = UnseenProcess(harness)
+        restarted.is_reachable = True
+        harness.loops["a"].process.start_task(restarted.run_trials())
+        while not restarted.agent.is_connected:
+            await asyncio.sleep(0.0001)
+        assert restarted.agent.recommended_ranges
