@@ -335,3 +335,17 @@ async def test_agent_that_has_missed_its_deadline_resumes_in_time_after_a_stop()
     harness.plant.set_value(NEUTRAL + 0.2)
     await asyncio.sleep(300)
     assert harness.plant.value == TUNED and harness.service.list_messages(ReleaseLease)
+
+
+@use_virtual_time
+async def test_close_finishes_its_ramp_after_a_pause_of_the_process():
+    plant = Equipment()
+    harness = await start_round(plant)
+    await sleep_until(PULSE_END - 50)
+    closing = harness.process.start_task(harness.agent.close())
+    await asyncio.sleep(10)
+    harness.process.pause()
+    await asyncio.sleep(400)
+    harness.process.resume()
+    await closing
+    assert plant.value == TUNED

@@ -105,6 +105,7 @@ class Actuator:
         self.changed_at = -math.inf
         self.confirmed_at = -math.inf
         self.succeeded_at = -math.inf  # When a write last succeeded.
+        self.failed_write_started_at = -math.inf  # Of the last one that failed or timed out.
         self.late_writes: list[LateWrite] = []  # Those without a token that no confirmed move has replaced.
         self.late_write_count = 0  # Writes that may have added a push by overtaking one another.
         self.push_token: int | None = None
@@ -464,6 +465,7 @@ class Actuator:
                 context.warnings.append(f"apply({dict(actuation)!r}) timed out")
             if not _is_resolved(call):
                 self._add_unresolved_write(call, self._call_token)
+            self.failed_write_started_at = call.started_at
             self.position = None  # Even after a rejection, since a fence may have moved the actuator.
             move.failure_count += 1
             self._delay_retry(move)

@@ -11,9 +11,6 @@ from vantra.agent.limits import Values
 from vantra.agent.marker import RESTORE_LEAD_TRIALS, HoldMarker, Marker
 from vantra.agent.tuner_state import TunerState
 
-# A closing agent gives up a move that has had no successful write for this many call timeouts.
-CLOSE_TIMEOUT_CALLS = 2
-
 
 class Recovery:
     def __init__(self, context: Context, actuator: Actuator, tuner: TunerState) -> None:
@@ -138,11 +135,10 @@ class Recovery:
         context, configuration, move = self._context, self._context.configuration, self._actuator.move
         if move is None or move.finished_at is not None or move.written_values == move.target:
             return False
-        seconds = CLOSE_TIMEOUT_CALLS * context.call_timeout_seconds
-        if not move.ignores_dwell:
-            seconds += configuration.loop.min_dwell_seconds
-        timeout_time = max(self.closed_at, self._actuator.succeeded_at) + seconds
-        return not context.poll_deadline(min(timeout_time, self.closed_at + configuration.max_hold_seconds))
+        # Time alone is no sign of an outage, since the process may have been paused.
+        timeout_time = max(self.closed_at, self._actuator.succeeded_at) + context.call_timeout_seconds
+        is_offline = self._actuator.failed_write_started_at >= timeout_time and move.failure_count > 1
+        return not (is_offline or context.poll_deadline(self.closed_at + configuration.max_hold_seconds))
 
     def _advance_move(self, has_emergency_stop: bool) -> None:
         context, actuator, tuner = self._context, self._actuator, self._tuner
