@@ -221,3 +221,29 @@ def test_node_that_lost_its_quorum_delivers_a_stop_while_its_agents_look_for_ano
             )
             await asyncio.sleep(30)
             await harness.assert_no_holds(60)
+
+
+@pytest.mark.xfail(strict=True, reason="released_stop_returns")
+@pytest.mark.parametrize("wall_clock_error", [0, 3600])
+@run_on_cluster
+async def test_release_ends_an_earlier_copy_from_a_node_without_service_time(cluster, wall_clock_error):
+    await cluster.start_fleet()
+    cluster.wall_clock_error = wall_clock_error
+    await restart_without_quorum(cluster, 0)
+    for index in (0, 1):
+        await cluster.nodes[index].stops.create_stop(None, "", "operator", "s1")
+    await asyncio.sleep(10)
+    await cluster.nodes[1].stops.clear_stop("s1", "operator")
+    await asyncio.sleep(60)
+    assert await read_scopes_after_recovery(cluster) == {}
+
+
+@run_on_cluster
+async def test_release_does_not_end_a_later_copy_from_a_node_without_service_time(cluster):
+    await cluster.start_fleet()
+    await restart_without_quorum(cluster, 0)
+    await cluster.nodes[1].stops.create_stop(None, "", "operator", "s1")
+    await cluster.nodes[1].stops.clear_stop("s1", "operator")
+    await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")
+    await asyncio.sleep(600)
+    assert await read_scopes_after_recovery(cluster) == {"s1": ()}
