@@ -8,7 +8,7 @@ behind a partial result.
 
 **Fix.** A worker refuses the released ids that it knows. Otherwise an acknowledged copy is ended only by a release that certainly
 followed it in service time. A receipt in the store makes each copy count once. The cost: a copy from a node that had no service
-time, and that returns only after the release, brings the stop back.
+time, and that returns only after the release, brought the stop back, which was [fixed later](bug-released_stop_returns.md).
 
 **Tried.** By argument: released ids on disk miss a release that the node never saw, and wall clocks would let a slow clock end a
 stop.

@@ -1,15 +1,18 @@
-# A stop that nodes accepted without service time returns after its release
-
-Status: open.
+# A stop that nodes accepted without service time returned after its release
 
 **Found by** fault schedule 3100279, the only failure among at least 280 from seed 3100000 at aaaa884. It passes at 7e6012e.
 All nodes restarted without a quorum and acknowledged a stop. It was released once the quorum was back, but the sweep stayed
-stopped. Schedule 5067 once ended in the same state, and was not traced.
+stopped. Schedule 5067 once ended in the same state.
 
-**Cause**, from the calls and the code. Since [an acknowledged stop cannot vanish](bug-acknowledged_stop_vanishes.md), only a
-release that certainly followed a copy ends it. A node without service time cannot date its copy, so one that it saves after
-the release counts as a new request. The fault is on the safe side, and a second release ends the stop.
+**Cause.** Since [an acknowledged stop cannot vanish](bug-acknowledged_stop_vanishes.md), only a
+release that certainly followed a copy ends it. A node without service time could not date its copy, so one that it saved after
+the release counted as a new request.
 
-**Not tried.** The release could first collect the copies of every reachable node, and name them.
+**Fix.** A copy has the time of the node's monotonic clock, and that clock's domain. A node that finds a release waits for its
+service time, and converts the copy's time with the bound on the clocks' rates. That also dates a copy of an earlier timeline.
 
-**Test.** `test_stop_that_nodes_accepted_without_service_time_stays_released` in `tests/simulation/test_fault_schedules.py`.
+**Cost.** Two fields in the local file. A copy with a released id reaches the store only once its node has service time, and binds
+that node meanwhile. If its machine rebooted before the release and returns after it, the order is unknown, and the stop stays in force.
+
+**Tests.** `test_release_ends_an_earlier_copy_from_a_node_without_service_time` and its opposite in `tests/coordinator/test_stop_durability.py`, and
+`test_stop_that_nodes_accepted_without_service_time_stays_released` in `tests/simulation/test_fault_schedules.py`.

@@ -223,7 +223,6 @@ def test_node_that_lost_its_quorum_delivers_a_stop_while_its_agents_look_for_ano
             await harness.assert_no_holds(60)
 
 
-@pytest.mark.xfail(strict=True, reason="released_stop_returns")
 @pytest.mark.parametrize("wall_clock_error", [0, 3600])
 @run_on_cluster
 async def test_release_ends_an_earlier_copy_from_a_node_without_service_time(cluster, wall_clock_error):

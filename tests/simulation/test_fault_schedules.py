@@ -42,6 +42,5 @@ def test_subset_covers_every_kind_and_target():
     assert {fault.target for fault in faults} == set(Target)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="released_stop_returns")
 def test_stop_that_nodes_accepted_without_service_time_stays_released():
     assert run_schedule(generate_schedule(3100279)).violations == []

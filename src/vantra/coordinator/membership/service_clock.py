@@ -55,7 +55,7 @@ class ServiceClock:
         self.is_synchronized = False
         self.get_unix_time = get_unix_time
         self._max_rate_error = max_rate_error
-        self._clock_domain = clock_domain
+        self.clock_domain = clock_domain
         self._lower_offset = -math.inf
         self._upper_offset = math.inf
         self._rate_error = max_rate_error
@@ -79,6 +79,12 @@ class ServiceClock:
         self._last_time = max(self._last_time, estimate)
         drift = self._rate_error * abs(local_time - self._measured_at)
         return self._last_time, self._last_time - (local_time + self._lower_offset) + drift
+
+    def convert_past_time(self, local_time: float) -> float:
+        """Return an upper bound on the time that the current timeline assigns to the past `local_time`."""
+        elapsed_seconds = self.local_clock.get_time() - local_time
+        latest_time = sum(self.get_time_and_error()) + self._handover_error
+        return latest_time - (1 - self._max_rate_error) * elapsed_seconds
 
     def get_unix_offset(self) -> float:
         """Return service time minus this node's wall clock, in whole seconds; 0 on an accelerated clock."""
@@ -149,7 +155,7 @@ class ServiceClock:
             timeline,
             local_time + offset,
             offset,
-            self._clock_domain,
+            self.clock_domain,
             unix_time,
             handover_error,
             resumed_at=resumed_at,
@@ -176,4 +182,4 @@ class ServiceClock:
         return lower - drift, received_at - sent_at + drift
 
     def _shares_clock(self, record: TimeRecord) -> bool:
-        return bool(self._clock_domain) and record.clock_domain == self._clock_domain
+        return bool(self.clock_domain) and record.clock_domain == self.clock_domain

@@ -45,6 +45,9 @@ class StopCopy(msgspec.Struct, frozen=True):
     is_acknowledged: bool = False
     timeline: int = 0
     latest_time: float = math.inf  # Upper bound on the service time of the request.
+    # The request's time on a monotonic clock, from which a later timeline's service time follows.
+    clock_domain: str = ""
+    local_time: float = 0.0
 
 
 class _Release(msgspec.Struct, frozen=True):
@@ -86,25 +89,18 @@ def decode_stop(entry: Entry) -> Stop:
         return build_fallback_stop(entry.key.removeprefix(STOP_PREFIX))
 
 
-def _is_ended_by_release(copy: StopCopy, release_value: bytes) -> bool:
-    if not copy.is_acknowledged:
-        return True
-    try:
-        release = _RELEASE_CODEC.decode(release_value)
-    except StoredFormatError:  # The record of an earlier release of Vantra is empty.
-        return False
-    return (
-        covers_scope(release.resources, copy.stop.resources)
-        and copy.timeline == release.timeline
-        and copy.latest_time < release.earliest_time
-    )
-
-
 class StopRepository:
-    def __init__(self, store: Store, audit: AuditLog, clock: ServiceClock) -> None:
+    def __init__(self, store: Store, audit: AuditLog, clock: ServiceClock, process_id: str) -> None:
         self._store = store
         self._audit = audit
         self._clock = clock
+        self._clock_domain = clock.clock_domain or process_id
+
+    def build_copy(self, name: str, stop: Stop) -> StopCopy:
+        """Return the copy of a request that arrives now."""
+        clock = self._clock
+        latest_time, local_time = sum(clock.get_time_and_error()), clock.local_clock.get_time()
+        return StopCopy(name, stop, False, clock.timeline, latest_time, self._clock_domain, local_time)
 
     async def list_entries(self) -> list[Entry]:
         entries = (await self._store.get_range(STOP_PREFIX)).entries
@@ -180,4 +176,24 @@ class StopRepository:
         entry, release, receipt = entries = await self._store.get_many(keys)
         if receipt:  # If the stored stop lacks its scope, that stop was made after a release.
             return not (entry and covers_scope(decode_stop(entry).resources, copy.stop.resources)), entries
-        return bool(release and _is_ended_by_release(copy, release.value)), entries
+        return bool(release and self._is_ended_by_release(copy, release.value)), entries
+
+    def _is_ended_by_release(self, copy: StopCopy, release_value: bytes) -> bool:
+        """Raises `StoreUnavailableError` if the answer needs the service time, and this node has none yet."""
+        if not copy.is_acknowledged:
+            return True
+        try:
+            release = _RELEASE_CODEC.decode(release_value)
+        except StoredFormatError:  # The record of an earlier release of Vantra is empty.
+            return False
+        if not covers_scope(release.resources, copy.stop.resources):
+            return False
+        if copy.timeline == release.timeline and math.isfinite(copy.latest_time):
+            return copy.latest_time < release.earliest_time
+        if copy.clock_domain != self._clock_domain:
+            return False
+        self._clock.get_synchronized_time()
+        return (
+            self._clock.timeline == release.timeline
+            and self._clock.convert_past_time(copy.local_time) < release.earliest_time
+        )

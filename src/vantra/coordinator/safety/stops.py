@@ -90,12 +90,13 @@ class Stops(Observable[[]]):
         timing: CoordinatorTiming,
     ) -> None:
         super().__init__()
-        self._repository = StopRepository(store, audit, clock)
         self._get_topology = get_topology
         self._quarantines = quarantines
         self._clock = clock
         self._rng = rng
         self._timing = timing
+        process_id = self._draw_id()
+        self._repository = StopRepository(store, audit, clock, process_id)
         self._mirror: Mirror[Stop | None] = Mirror(
             store,
             STOP_PREFIX,
@@ -113,7 +114,7 @@ class Stops(Observable[[]]):
             presence,
             self._holders,
             quarantines,
-            self._draw_id(),
+            process_id,
             timing.retry_seconds,
         )
         self._stops: dict[str, Stop] = {}  # The stored stops, merged with the local copies.
@@ -161,8 +162,7 @@ class Stops(Observable[[]]):
             raise _build_release_conflict(stop.id)
         if other := self._stops.get(stop.id):  # The first request's reason stays.
             stop = replace(other, resources=stop.resources)
-        latest_time = sum(self._clock.get_time_and_error())
-        copy = StopCopy(self._draw_name(stop.id), stop, False, self._clock.timeline, latest_time)
+        copy = self._repository.build_copy(self._draw_name(stop.id), stop)
         await self._local.save_copy(copy)
         try:
             revision = await self._repository.create_stop(copy)
