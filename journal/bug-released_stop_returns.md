@@ -10,9 +10,11 @@ the release counted as a new request.
 
 **Fix.** A copy has the time of the node's monotonic clock, and that clock's domain. A node that finds a release waits for its
 service time, and converts the copy's time with the bound on the clocks' rates. That also dates a copy of an earlier timeline.
+This alone did not fix the schedule, whose copy preceded the release by less than the clock's error of some seconds. So a release also asks
+the other nodes for their copies, and writes a receipt for each one that its scope covers.
 
-**Cost.** Two fields in the local file. A copy with a released id reaches the store only once its node has service time, and binds
-that node meanwhile. If its machine rebooted before the release and returns after it, the order is unknown, and the stop stays in force.
+**Cost.** A release waits up to half a quorum timeout for a silent node. Two fields in the local file. A copy with a released id reaches the store only once its node has service time, and binds
+that node meanwhile. If a node is unreachable at the release, and has rebooted since the request, the order is unknown, and the stop stays in force.
 
 **Tests.** `test_release_ends_an_earlier_copy_from_a_node_without_service_time` and its opposite in `tests/coordinator/test_stop_durability.py`, and
 `test_stop_that_nodes_accepted_without_service_time_stays_released` in `tests/simulation/test_fault_schedules.py`.

@@ -246,3 +246,15 @@ async def test_release_does_not_end_a_later_copy_from_a_node_without_service_tim
     await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")
     await asyncio.sleep(600)
     assert await read_scopes_after_recovery(cluster) == {"s1": ()}
+
+
+@run_on_cluster
+async def test_release_ends_the_copy_that_a_reachable_node_cannot_date(cluster):
+    await cluster.start_fleet()
+    await cluster.nodes[1].stops.create_stop(None, "", "operator", "s1")
+    await restart_without_quorum(cluster, 0)
+    await cluster.nodes[0].stops.create_stop(None, "", "operator", "s1")
+    await restart_without_quorum(cluster, 0)
+    cluster.links[0].connected.set()
+    await cluster.nodes[1].stops.clear_stop("s1", "operator")
+    assert await read_scopes_after_recovery(cluster) == {}

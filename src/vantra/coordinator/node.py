@@ -143,6 +143,7 @@ class Coordinator:
         self.stops = Stops(
             store,
             stop_storage,
+            peers,
             lambda: plans.topology,
             self.election,
             self.presence,

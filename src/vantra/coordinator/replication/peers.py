@@ -7,6 +7,7 @@ import logging
 import math
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Collection, Iterable
+from contextlib import suppress
 from typing import Any, Generic, Protocol, TypeVar
 
 import msgspec
@@ -127,6 +128,19 @@ class Peers:
         finally:
             self._timeouts[node_name].pop(timeout, None)
         return response
+
+    async def query_peers(self, method: PeerMethod[Request, Response], request: Request) -> list[Response]:
+        """Return the answers that other nodes give in time. A node that gives none keeps its availability."""
+        responses, data = [], msgspec.msgpack.encode(request)
+
+        async def query_peer(node_name: str) -> None:
+            with suppress(StoreUnavailableError, TimeoutError, msgspec.DecodeError):
+                async with asyncio.timeout(method.timeout_factor * self._timing.quorum_timeout_seconds):
+                    response = await self._transport.send_request(node_name, method.name, data)
+                responses.append(method.decode_response(response))
+
+        await asyncio.gather(*map(query_peer, self._transport.peer_names))
+        return responses
 
     async def handle_request(self, method_name: str, data: bytes) -> bytes:
         """Raises `LookupError` for an unknown method, `ValueError` for invalid `data`, and `StoreError`."""

@@ -56,6 +56,9 @@ class LocalStops(Observable[[]]):
         self._failed_names: set[str] = set()  # Of the copies whose last save failed.
         self._undeleted_names: set[str] = set()
         self._has_failure = asyncio.Event()
+        self.reload_copies()
+
+    def reload_copies(self) -> None:
         self._apply_values(self.load_values())
 
     async def run(self) -> None:

@@ -8,6 +8,7 @@ stop-confirmed/<id>/   the loops and processes that have confirmed
 """
 
 import math
+from collections.abc import Sequence
 from contextlib import suppress
 
 import msgspec
@@ -16,7 +17,7 @@ from msgspec.structs import replace
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import Compare, Delete, Entry, Put, Store, StoreFullError
+from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Entry, Put, Store, StoreFullError
 from vantra.store.mirror import load_prefix
 
 STOP_PREFIX = "stop/"
@@ -26,6 +27,7 @@ CONFIRMED_PREFIX = "stop-confirmed/"
 VERSION_NAME = ".version"
 # Leaves room for the other fields and the audit record in one transaction.
 MAX_SCOPE_BYTES = 1_400_000
+_MAX_RELEASED_COPIES = MAX_TRANSACTION_OPERATIONS // 2  # Leaves room for the release's own operations.
 
 
 class Stop(msgspec.Struct, frozen=True):
@@ -131,13 +133,15 @@ class StopRepository:
             if revision := await self._commit_copy(copy, *entries):
                 return revision
 
-    async def clear_stop(self, stop_id: str, actor: str) -> bool:
-        """Return False if the store has no such stop."""
+    async def clear_stop(self, stop_id: str, actor: str, copies: Sequence[StopCopy]) -> bool:
+        """Return False if the store has no such stop. Those of `copies` that it covers end with it."""
         key, (now, error) = STOP_PREFIX + stop_id, self._clock.get_time_and_error()
         timeline = self._clock.timeline
         while entry := await self._store.get(key):
             release = _Release(decode_stop(entry).resources, timeline, now - error)
+            names = {x.name for x in copies if covers_scope(release.resources, x.stop.resources)}
             operations: list[Put | Delete] = [
+                *(Put(COPY_PREFIX + name, b"") for name in sorted(names)[:_MAX_RELEASED_COPIES]),
                 Delete(key),
                 Delete(f"{CONFIRMED_PREFIX}{stop_id}/", is_prefix=True),
                 Put(CLEARED_PREFIX + stop_id, _RELEASE_CODEC.encode(release)),

@@ -18,6 +18,7 @@ from vantra.coordinator.audit import AuditLog, validate_text
 from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.replication.peers import PeerMethod, Peers
 from vantra.coordinator.safety.local_stops import COPY_SUFFIX, LocalStops
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stop_confirmations import LeaseHolders, StopConfirmations
@@ -49,6 +50,7 @@ from vantra.store.mirror import Mirror
 MAX_STOP_RESOURCES = 10_000
 HEARTBEATS_PER_POLL = 2
 _STOP_ID = re.compile(r"[A-Za-z0-9_-]{1,64}")
+_LIST_COPIES = PeerMethod("list_stop_copies", str, list[StopCopy], timeout_factor=0.5)
 
 
 class StopStatus(msgspec.Struct, frozen=True):
@@ -80,6 +82,7 @@ class Stops(Observable[[]]):
         self,
         store: Store,
         storage: StopStorage,
+        peers: Peers,
         get_topology: Callable[[], Topology | None],
         election: Election,
         presence: Presence,
@@ -120,6 +123,8 @@ class Stops(Observable[[]]):
         self._stops: dict[str, Stop] = {}  # The stored stops, merged with the local copies.
         self._released_ids: set[str] = set()  # Those that this worker knows.
         self._scopes: dict[str, tuple[Stop, Topology | None, frozenset[str]]] = {}
+        self._peers = peers
+        peers.register_handler(_LIST_COPIES, self._list_acknowledged_copies)
         self._local.add_listener(self._update_stops)
         self._update_stops()
 
@@ -179,10 +184,11 @@ class Stops(Observable[[]]):
             return self._build_status(stop, self._confirmations.list_confirmed_loops(stop.id))
 
     async def clear_stop(self, stop_id: str, actor: str) -> None:
-        """End a stop. This needs a quorum."""
+        """End a stop, and the copies of it that the reachable nodes have. This needs a quorum."""
         for copy in self._local.list_copies(stop_id):
             await self._repository.save_copy(copy)
-        if not (_STOP_ID.fullmatch(stop_id) and await self._repository.clear_stop(stop_id, actor)):
+        copies = [x for answer in await self._peers.query_peers(_LIST_COPIES, stop_id) for x in answer]
+        if not (_STOP_ID.fullmatch(stop_id) and await self._repository.clear_stop(stop_id, actor, copies)):
             raise LookupError(f"no emergency stop has stop_id={stop_id!r}")
 
     async def is_stop_cleared(self, stop_id: str) -> bool:
@@ -236,6 +242,10 @@ class Stops(Observable[[]]):
                 group.create_task(service.run())
             group.create_task(self._forward_copies())
             group.create_task(self._poll_stops())
+
+    async def _list_acknowledged_copies(self, stop_id: str) -> list[StopCopy]:
+        self._local.reload_copies()
+        return [copy for copy in self._local.list_copies(stop_id) if copy.is_acknowledged]
 
     def _draw_id(self) -> str:
         return f"{self._rng.getrandbits(48):012x}"
