@@ -18,7 +18,7 @@ from tests.agent.harness import (
     start_watchdog,
     use_virtual_time,
 )
-from vantra.agent import async_agent, file_storage, lock_identity
+from vantra.agent import async_agent, file_storage
 from vantra.protocol.messages import Hello, ReleaseLease, RevokeLease
 from vantra.protocol.records import VoidReason
 
@@ -85,30 +85,36 @@ async def test_copy_releases_the_lease_behind_a_fence(tmp_path, copy_time, has_w
     assert await list_tokens_released_by_copy(tmp_path, loop, copy_time, has_watchdog) == {1}
 
 
-@pytest.mark.parametrize(
-    ("changed_ids", "snapshot_time", "expected"),
-    [
-        ((), PULSE_START + 50, {1}),
-        (("MACHINE_ID_PATH",), PULSE_START + 50, {1}),
-        (("BOOT_ID_PATH",), PULSE_START + 50, {1}),
-        (("BOOT_ID_PATH",), 100, set()),
-        (("BOOT_ID_PATH", "MACHINE_ID_PATH"), PULSE_START + 50, set()),
-    ],
-    ids=["restart", "new container", "reboot", "earlier snapshot on an identical machine", "another machine"],
-)
-@use_virtual_time
-async def test_same_lock_file_releases_only_what_its_machine_can_know(
-    tmp_path, monkeypatch, changed_ids, snapshot_time, expected
-):
-    for name in ("MACHINE_ID_PATH", "BOOT_ID_PATH"):
-        monkeypatch.setattr(lock_identity, name, tmp_path / name)
-        (tmp_path / name).write_text("first")
-    harness, holder = await start_sender(replace(LOOP, max_apply_seconds=1), tmp_path)
+async def list_tokens_released_by_snapshot(directory, monkeypatch, loop, change, snapshot_time, has_watchdog):
+    """The lock file keeps its inode, as in a block-level snapshot."""
+    harness, holder = await start_sender(loop, directory)
     await sleep_until(snapshot_time)
     snapshot = harness.storage.marker_path.read_bytes()
     await sleep_until(PULSE_START + 60)
     harness.agent.terminate()
     harness.storage.marker_path.write_bytes(snapshot)
-    for name in changed_ids:
-        (tmp_path / name).write_text("second")
-    assert await list_released_tokens(harness, holder) == expected
+    identity = replace(harness.storage.identify_lock(), **change)
+    monkeypatch.setattr(harness.storage, "identify_lock", lambda: identity)
+    return await list_released_tokens(harness, holder, has_watchdog)
+
+
+SNAPSHOT_CHANGES = [{"boot_id": "second"}, {"boot_id": ""}, {"device": -1}]
+
+
+@pytest.mark.xfail(strict=True, reason="disk_snapshot_frees_live_sender")
+@pytest.mark.parametrize("change", SNAPSHOT_CHANGES)
+@pytest.mark.parametrize("case", COPY_CASES[1:])
+@use_virtual_time
+async def test_disk_snapshot_does_not_release_the_lease_of_the_original(tmp_path, monkeypatch, change, case):
+    loop = replace(LOOP, max_apply_seconds=1)
+    assert await list_tokens_released_by_snapshot(tmp_path, monkeypatch, loop, change, *case) == set()
+
+
+@pytest.mark.parametrize(("change", "is_fenced"), [({}, False), ({"boot_id": "second"}, True)])
+@pytest.mark.parametrize("case", COPY_CASES[1:])
+@use_virtual_time
+async def test_restart_releases_the_lease_and_a_reboot_does_so_behind_a_fence(
+    tmp_path, monkeypatch, change, is_fenced, case
+):
+    loop = replace(LOOP, max_apply_seconds=1, fenced_actuator=is_fenced)
+    assert await list_tokens_released_by_snapshot(tmp_path, monkeypatch, loop, change, *case) == {1}

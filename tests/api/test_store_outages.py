@@ -119,3 +119,15 @@ async def test_restore_is_confirmed_only_with_the_fleet_in_force(server, store, 
     (tmp_path / "fleet.json").write_text(json.dumps(FLEET))
     assert "missing" in await run_command(*arguments)
     assert not (await server.operator.get("/v1/status"))["is_restore_unconfirmed"]
+
+
+@pytest.mark.xfail(strict=True, reason="unconfirmed_restore_has_no_metric")
+async def test_unconfirmed_restore_has_a_metric_and_an_alert(server, store):
+    async def read_metric():
+        return select_by_worker(await scrape_metrics(server), "vantra_restore_unconfirmed")
+
+    assert await read_metric() == {None: 0}
+    await start_new_epoch(store, time.time() + 3600)
+    await wait_until(lambda: server.coordinator.quarantines.is_restore_unconfirmed)
+    assert await read_metric() == {None: 1}
+    assert "vantra_restore_unconfirmed" in (ROOT / "deploy/alerts.yml").read_text()

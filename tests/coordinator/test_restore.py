@@ -118,8 +118,6 @@ async def test_one_confirmation_releases_400_loops_and_ends_the_restore(cluster)
     await activate_fleet(cluster, build_fleet(*loops, build_loop("new", "r1")))
     await start_push(cluster, await cluster.connect_agent(0, "d"), "d")
     assert node.quarantines.list_alerts() == []
-    with pytest.raises(LookupError, match="no restore"):
-        await confirm_restore(cluster)
 
 
 def test_daily_limit_of_a_loop_that_the_backup_lacks_is_exhausted_for_a_day():
@@ -132,3 +130,19 @@ def test_daily_limit_of_a_loop_that_the_backup_lacks_is_exhausted_for_a_day():
         0,
         12,
     ]
+
+
+@pytest.mark.xfail(strict=True, reason="repeated_restore_confirmation_fails")
+@run_on_cluster
+async def test_confirmation_can_be_repeated_but_needs_a_restore(cluster):
+    await cluster.start_fleet()
+    with pytest.raises(LookupError, match="no restore"):
+        await confirm_restore(cluster)
+    await restore_backup(cluster, (await cluster.store.get_range("")).entries)
+    node = cluster.nodes[2]
+    for loop_id in node.fleets.topology.loops:
+        await node.quarantines.accept_restore_proof(loop_id, node.election.epoch.id, 0, "first")
+    for _ in range(2):
+        assert await confirm_restore(cluster, include_restarted=True) == []
+    with pytest.raises(ConflictError, match="fleet_version"):
+        await node.restores.confirm_restore(node.fleets.version + 1, "operator", "checked")
