@@ -110,6 +110,25 @@ async def test_malformed_header_is_logged_without_its_text(empty_server, caplog,
 
 
 @pytest.mark.xfail(strict=True, reason="K15")
+async def test_node_with_an_empty_disk_and_no_quorum_learns_revocations_from_a_peer(server, store, tmp_path):
+    credential, partitioned = create_credential(Role.OPERATOR, "former"), PartitionableStore(store)
+    await server.operator.post(
+        "/v1/credentials/revoke", {"role": "operator", "subject": "former", "force": True}
+    )
+    (issued,) = await server.operator.post("/v1/credentials", {"role": "operator", "subjects": ["former"]})
+    partitioned.is_connected.clear()
+    peers = {"peer_names": ("node-0",), "peer_urls": (server.url,)}
+    async with (
+        serve_api(tmp_path / "empty", partitioned, wait_for_ready=False, node_name="empty", **peers) as node,
+        ApiClient(node.url, credential) as revoked_client,
+        ApiClient(node.url, issued["credential"]) as valid_client,
+    ):
+        with pytest.raises(ApiError, match="is revoked"):
+            await revoked_client.post("/v1/stops", {"reason": "revoked"})
+        assert (await valid_client.post("/v1/stops", {"reason": "valid"}))["is_partial"]
+
+
+@pytest.mark.xfail(strict=True, reason="K15")
 async def test_revoked_credential_makes_no_stop_on_an_isolated_node_with_an_empty_disk(
     server, store, tmp_path
 ):

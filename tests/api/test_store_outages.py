@@ -9,7 +9,7 @@ from tests.api.harness import serve_api, wait_until
 from tests.api.sample_map import FLEET
 from tests.api.test_commands import run_command  # noqa: F401
 from tests.api.test_failover import create_partitioned_store, format_url
-from tests.api.test_metrics import scrape_metrics, select_by_worker
+from tests.api.test_metrics import ROOT, scrape_metrics, select_by_worker
 from vantra.api.errors import ApiError
 from vantra.cluster.process import reserve_port
 from vantra.coordinator.safety.restore import start_new_epoch

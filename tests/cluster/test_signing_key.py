@@ -1,6 +1,7 @@
 """A signing key that was replaced never returns (X5)."""
 
 import shutil
+import time
 
 import pytest
 
@@ -8,9 +9,12 @@ from tests.cluster.harness import create_node_cluster, run_vantra, wait_until
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role, generate_signing_key, issue_credential
 from vantra.api.errors import ApiError
+from vantra.cluster.backup import load_backup, write_backup
 from vantra.cluster.config import load_node_config
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.key_rotation import NodeKey
+from vantra.store.format import FORMAT_KEY, FORMAT_VALUE
+from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
 
 
@@ -90,3 +94,35 @@ async def test_rolled_back_node_does_not_bring_its_key_to_a_restored_store(tmp_p
             await rolled_back_key.check_key(restored_store)
         (config.directory / "signing.key").write_text(generate_signing_key())
         await NodeKey(config, False).check_key(restored_store)
+
+
+@pytest.mark.xfail(strict=True, reason="replaced_key_is_accepted_again")
+async def test_key_of_a_restored_backup_is_refused_once_the_cluster_has_another(tmp_path):
+    async with create_node_cluster(tmp_path, node_count=1) as cluster:
+        (config,), store, restored_store = cluster.configs, MemoryStore(), MemoryStore()
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+        leaked_key = config.read_signing_key()
+        await store.commit([], [Put(FORMAT_KEY, FORMAT_VALUE)])
+        await NodeKey(config, False).register_key(store)
+        await write_backup(store, tmp_path / "backup")
+        await load_backup(restored_store, tmp_path / "backup", time.time())
+        await NodeKey(config, False).check_key(restored_store)  # A restore may keep the key.
+        (config.directory / "signing.key").write_text(generate_signing_key())
+        await NodeKey(config, False).register_key(restored_store)
+        await NodeKey(config, False).check_key(restored_store)
+        (config.directory / "signing.key").write_text(leaked_key)
+        with pytest.raises(ClusterError, match="was retired"):
+            await NodeKey(config, False).check_key(restored_store)
+
+
+@pytest.mark.xfail(strict=True, reason="replaced_key_is_accepted_again")
+async def test_key_that_release_0_3_0_replaced_is_refused_on_a_node_with_current_data(tmp_path):
+    async with create_node_cluster(tmp_path, node_count=1) as cluster:
+        (config,), store = cluster.configs, MemoryStore()
+        config.data_directory.mkdir(parents=True, exist_ok=True)
+        leaked_key = config.read_signing_key()
+        (config.directory / "signing.key").write_text(generate_signing_key())
+        await NodeKey(config, False).register_key(store)
+        (config.directory / "signing.key").write_text(leaked_key)
+        with pytest.raises(ClusterError):
+            await NodeKey(config, False).check_key(store)

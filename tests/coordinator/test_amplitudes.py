@@ -1,6 +1,7 @@
 """A reduced amplitude outlasts its sweep unless the violation had another cause than the push."""
 
 import asyncio
+from unittest.mock import AsyncMock
 
 import pytest
 from msgspec.structs import replace
@@ -8,9 +9,12 @@ from msgspec.structs import replace
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.sweep_records import build_state, build_verdict
 from tests.coordinator.test_guardrails import TRIAL_SECONDS, start_pushes
+from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.fleet import model
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation
 from vantra.protocol.records import VoidReason
+from vantra.store.interface import Compare
+from vantra.store.sweeps import StaleStateError
 
 
 async def read_amplitudes(node):
@@ -78,3 +82,20 @@ async def test_own_push_of_the_reporter_explains_a_violation(cluster):
     await record_violation(node, 1.0, "a", effect=0.0)
     await node.amplitudes.restore_amplitudes(node.fleets.topology, [], only_explained=True)
     assert await read_amplitudes(node) == {"a": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="deposed_leader_reduces_amplitude")
+@run_on_cluster
+async def test_deposed_leader_does_not_undo_a_reset(cluster):
+    await cluster.start_fleet()
+    node, sender = cluster.nodes[0], await cluster.connect_agent(1, "a")
+    (experiment,) = await cluster.save_round("a", delay=5, duration=80)
+    grant = await sender.acquire_lease(experiment)
+    await cluster.sleep_until(experiment.start + 1)
+    await sender.release_lease(experiment, grant.token, void_reason=VoidReason.GUARDRAIL)
+    rounds = SweepRounds(node, Compare("leader-of-an-earlier-term", 1))
+    rounds._wait_for_outcome = lambda active_round: node.outcomes.read_outcome(active_round.index)
+    rounds.amplitudes.wait_for_revision = AsyncMock()
+    with pytest.raises(StaleStateError):
+        await rounds.finish_round(node.rounds.rounds[1])
+    assert await read_amplitudes(node) == {}

@@ -2,6 +2,7 @@
 
 import asyncio
 from collections import Counter
+from contextlib import suppress
 
 import pytest
 from msgspec.structs import replace
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 from vantra.detection.evidence import decode_evidence
 from vantra.simulation.virtual.node_host import SIMULATED_TIMING
+from vantra.store.interface import StoreUnavailableError
 from vantra.store.items import BundleName
 from vantra.store.receiver_states import ROOT_PREFIX, get_root_key
 
@@ -163,3 +165,30 @@ def test_loss_of_every_copy_refunds_no_budget_and_the_sweep_completes(harness, r
         assert list(map(describe_state, after.values())) == list(map(describe_state, before.values()))
         await harness.finish_sweep(sweep)
         await harness.assert_complete_map()
+
+
+@pytest.mark.xfail(strict=True, reason="unreachable_evidence_is_overwritten")
+def test_evidence_on_unreachable_live_nodes_counts_as_lost_only_after_a_timeout(harness, monkeypatch):
+    async def refuse_request(*_):
+        raise StoreUnavailableError("the API port is blocked")
+
+    async def load_on_isolated_node():
+        stored = await harness.send_request(harness.nodes[0], lambda x: x.receivers.load_receivers(LOOP_IDS))
+        return {x.receiver: x.state for x in stored}
+
+    @harness.run_script
+    async def run_test():
+        await pause_with_readings(harness)
+        states, transport = await load_states(harness), harness.nodes[0].coordinator.peers._transport
+        with monkeypatch.context() as patch:
+            patch.setattr(transport, "send_request", refuse_request)
+            with pytest.raises(StoreUnavailableError):
+                await load_on_isolated_node()
+        assert await load_on_isolated_node() == states
+        monkeypatch.setattr(transport, "send_request", refuse_request)
+        start_time, loaded_states = harness.event_loop.now, None
+        while loaded_states is None:
+            assert harness.event_loop.now - start_time < 2 * HOUR
+            with suppress(StoreUnavailableError):
+                loaded_states = await load_on_isolated_node()
+        assert [x.verdicts for x in loaded_states.values()] == [x.verdicts for x in states.values()]
