@@ -29,15 +29,33 @@ from vantra.store.etcd_gateway import ReplyHeader
 async def test_only_a_slow_leader_that_can_be_replaced_is_paused(
     monkeypatch, round_trips, leader_id, expected_count
 ):
-    monkeypatch.setattr(slow_leader, "measure_round_trip", lambda peer: asyncio.sleep(0, peer))
-    config = SimpleNamespace(peers=round_trips, cluster=SimpleNamespace(nodes=[None, *round_trips]))
+    assert await count_pauses(monkeypatch, [(x, 0.0) for x in round_trips], leader_id) == expected_count
+
+
+@pytest.mark.xfail(strict=True, reason="lossy_leader_stalls_cluster")
+@pytest.mark.parametrize(
+    ("losses", "expected_count"),
+    [([0.5, 0.5], 4), ([0.05, 0.05], 0), ([0.0, 0.5], 0), ([1.0, 0.5], 0), ([1.0, 0.5, 0.5, 0.5], 4)],
+)
+@use_virtual_time
+async def test_only_a_lossy_leader_that_can_be_replaced_is_paused(monkeypatch, losses, expected_count):
+    links = [(None if loss == 1 else 0.001, loss) for loss in losses]
+    assert await count_pauses(monkeypatch, links, 1) == expected_count
+
+
+async def count_pauses(monkeypatch, links, leader_id):
+    """`links` has each peer's round trip, and the fraction of its handshakes that is lost."""
+    monkeypatch.setattr(slow_leader, "measure_round_trip", lambda peer: asyncio.sleep(0, peer[0]))
+    monkeypatch.setattr(slow_leader, "measure_loss", lambda peer, _: asyncio.sleep(0, peer[1]), raising=False)
+    config = SimpleNamespace(peers=links, cluster=SimpleNamespace(nodes=[None, *links]))
     status, process = MemberStatus(ReplyHeader(member_id=1), leader=leader_id), Mock()
     task = asyncio.create_task(
         slow_leader.resign_if_slow(config, Mock(get_status=AsyncMock(return_value=status)), process)
     )
     await asyncio.sleep(60)
     task.cancel()
-    assert process.pause.call_count == process.resume.call_count == expected_count
+    assert process.pause.call_count == process.resume.call_count
+    return process.pause.call_count
 
 
 async def test_round_trip_is_the_kernels_measurement():

@@ -63,12 +63,15 @@ async def test_reads_work_after_members_exit_on_full_disks(tmp_path):
     async with create_node_cluster(tmp_path, node_count=1) as cluster:
         cluster.start_nodes(0)
         await cluster.wait_for_voters(0)
+        await cluster.write_keys()
         await cluster.kill_nodes(0)
         path = tmp_path / "node-0/node.json"
         path.write_text(json.dumps(json.loads(path.read_text()) | {"min_free_bytes": 2**60}))
         cluster.start_nodes(0)
         await cluster.wait_for_message(0, "the etcd member ")
         assert "is waiting" not in cluster.read_log(0)
+        await cluster.check_acknowledged_keys(0)
+        await cluster.wait_for_message(0, "the store is full and refuses writes")
 
 
 async def test_leftover_copy_is_deleted_to_free_space(cluster):

@@ -1,0 +1,48 @@
+"""A flipped bit in one member's database is repaired from the others, also where no record has a checksum."""
+
+import pytest
+
+from tests.cluster.harness import wait_until
+from vantra.store.interface import Put
+
+KEY, VALUE = "unchecked-key", b"unchecked-value"
+
+
+def flip_bit(cluster, index, text):
+    with (cluster.get_current_copy(index) / "member/snap/db").open("r+b") as file:
+        data, offset = file.read(), -1
+        while (offset := data.find(text, offset + 1)) >= 0:
+            file.seek(offset + 1)
+            file.write(bytes([text[1] ^ 1]))
+
+
+async def write_value(cluster):
+    await wait_until(lambda: cluster.store.commit([], [Put(KEY, VALUE)]))
+    await wait_until(lambda: VALUE in (cluster.get_current_copy(2) / "member/snap/db").read_bytes())
+
+
+async def read_value(cluster, index):
+    store = cluster.open_store(cluster.configs[index].etcd_endpoints[:1])
+    return [entry.value for entry in (await wait_until(lambda: store.get_range(KEY))).entries]
+
+
+@pytest.mark.xfail(strict=True, reason="bit_flip_in_unchecked_value")
+@pytest.mark.parametrize("text", [KEY.encode(), VALUE])
+async def test_member_whose_database_changed_while_it_was_stopped_copies_the_others(cluster, text):
+    await write_value(cluster)
+    await cluster.processes[2].stop()
+    flip_bit(cluster, 2, text)
+    cluster.start_nodes(2)
+    await cluster.wait_for_voters(2)
+    assert await read_value(cluster, 2) == [VALUE]
+
+
+@pytest.mark.xfail(strict=True, reason="bit_flip_in_unchecked_value")
+async def test_only_the_running_member_that_differs_from_a_quorum_copies_the_others(cluster):
+    await write_value(cluster)
+    flip_bit(cluster, 2, VALUE)
+    assert await read_value(cluster, 2) != [VALUE]
+    await cluster.wait_for_message(2, "copying their data as a learner")
+    await wait_until(lambda: cluster.read_log(2).count("up to date and voting") >= 2)
+    assert await read_value(cluster, 2) == [VALUE]
+    assert not any("differs from" in cluster.read_log(index) for index in (0, 1))
