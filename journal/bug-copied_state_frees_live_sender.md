@@ -16,8 +16,7 @@ from an earlier copy of its volume. The quarantine ended, and the old process la
 Distrusting every new boot would need an operator after each power loss. The lock file's `ctime` would tell more copies
 apart, but a `chown` of the volume changes it.
 
-**What remains.** A block-level snapshot from during a push, started on a machine with the same or no machine id, equals a reboot
-in everything that the agent can see. Only a fence covers it.
+A block-level snapshot still equalled a reboot, so [a later fix](bug-disk_snapshot_frees_live_sender.md) distrusts every new boot after all.
 
 **Cost.** Two fields with defaults in the marker. An operator must release a lease if its directory was moved by copying, or if
 the machine rebooted between the grant and the marker's save.

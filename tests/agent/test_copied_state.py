@@ -101,7 +101,6 @@ async def list_tokens_released_by_snapshot(directory, monkeypatch, loop, change,
 SNAPSHOT_CHANGES = [{"boot_id": "second"}, {"boot_id": ""}, {"device": -1}]
 
 
-@pytest.mark.xfail(strict=True, reason="disk_snapshot_frees_live_sender")
 @pytest.mark.parametrize("change", SNAPSHOT_CHANGES)
 @pytest.mark.parametrize("case", COPY_CASES[1:])
 @use_virtual_time

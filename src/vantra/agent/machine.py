@@ -125,10 +125,11 @@ class AgentMachine:
         self._configure_loop(marker.loop, marker.settings)
         relation = compare_locks(marker.lock, lock)
         if relation is LockRelation.OTHER:
-            self.context.warnings.append(
-                "state_directory is a copy, so its earlier processes may still be running"
-            )
-            marker = replace(marker, incarnations=(), highest_token=0, is_state_unknown=True)
+            if marker.push:
+                self.context.warnings.append(
+                    "state_directory is a copy or of an earlier boot, so its last process may be running"
+                )
+            marker = replace(marker, incarnations=(), is_state_unknown=True)
         self._incarnations = (*marker.incarnations, self.incarnation)[-MAX_INCARNATION_COUNT:]
         tokens = marker.last_known_tokens
         if relation is LockRelation.UNVERIFIED:

@@ -117,7 +117,7 @@ class MemoryMarkerStorage:
         return self._is_locked
 
     def identify_lock(self) -> LockIdentity | None:
-        return LockIdentity("", "memory", 0, 0)
+        return LockIdentity("memory", 0, 0)
 
     def load_marker(self) -> Marker | None:
         return self._marker
