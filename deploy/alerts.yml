@@ -12,6 +12,12 @@ groups:
           description: >-
             Restart the loop's agent, which proves neutral. If that is impossible, return the actuator to
             neutral, make sure that the process is dead, and run `vantra quarantine release`.
+      - alert: VantraRestoreUnconfirmed
+        expr: max(vantra_restore_unconfirmed) == 1
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: No experiment starts until `vantra quarantine confirm-restore` confirms the restore.
       - alert: VantraNoQuorum
         expr: absent(vantra_quorum == 1)
         for: 1m

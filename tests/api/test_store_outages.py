@@ -121,7 +121,6 @@ async def test_restore_is_confirmed_only_with_the_fleet_in_force(server, store, 
     assert not (await server.operator.get("/v1/status"))["is_restore_unconfirmed"]
 
 
-@pytest.mark.xfail(strict=True, reason="unconfirmed_restore_has_no_metric")
 async def test_unconfirmed_restore_has_a_metric_and_an_alert(server, store):
     async def read_metric():
         return select_by_worker(await scrape_metrics(server), "vantra_restore_unconfirmed")

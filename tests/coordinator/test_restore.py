@@ -132,7 +132,6 @@ def test_daily_limit_of_a_loop_that_the_backup_lacks_is_exhausted_for_a_day():
     ]
 
 
-@pytest.mark.xfail(strict=True, reason="repeated_restore_confirmation_fails")
 @run_on_cluster
 async def test_confirmation_can_be_repeated_but_needs_a_restore(cluster):
     await cluster.start_fleet()

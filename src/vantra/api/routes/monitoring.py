@@ -138,6 +138,9 @@ def _collect_status_metrics(status: Status) -> Iterator[Metric]:
     yield GaugeMetricFamily("vantra_loops", "Loops in the fleet.", status.loop_count)
     yield GaugeMetricFamily("vantra_online_loops", "Loops with a connected agent.", status.online_loop_count)
     yield GaugeMetricFamily("vantra_held_loops", "Loops that the rounds hold now.", status.held_loop_count)
+    yield GaugeMetricFamily(
+        "vantra_restore_unconfirmed", "1 until a restore is confirmed.", status.is_restore_unconfirmed
+    )
     is_blackout = status.blackout_until is not None or status.idle_reason is IdleReason.MEASUREMENT_HOURS
     yield GaugeMetricFamily("vantra_blackout", "1 in a blackout or outside measurement hours.", is_blackout)
     if (sweep := status.sweep) is None:

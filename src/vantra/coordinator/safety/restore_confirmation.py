@@ -36,6 +36,9 @@ from vantra.store.leases import (
     is_restore_lease,
 )
 
+# Lets a confirmation be repeated after its last quarantine has ended, as when its answer was lost.
+_CONFIRMED_KEY = "restore-confirmed"
+
 
 class Restores:
     def __init__(
@@ -75,10 +78,11 @@ class Restores:
         """Return the quarantines that remain. A repetition releases the loops with a later proof."""
         validate_reason(reason)
         await self._quarantines.list_quarantines()
-        if not self._is_restore_open():
+        if not (self._is_restore_open() or await self._store.get(_CONFIRMED_KEY)):
             raise LookupError("no restore awaits a confirmation")
         operations: list[Put | Delete] = [
             Delete(UNCONFIRMED_RESTORE_KEY),
+            Put(_CONFIRMED_KEY, b""),
             Put(INCIDENT_VERSION_KEY, b""),
             self._audit.build_put(
                 actor, "confirm_restore", f"fleet_version={fleet_version} {include_restarted=}", reason
