@@ -167,7 +167,6 @@ def test_loss_of_every_copy_refunds_no_budget_and_the_sweep_completes(harness, r
         await harness.assert_complete_map()
 
 
-@pytest.mark.xfail(strict=True, reason="unreachable_evidence_is_overwritten")
 def test_evidence_on_unreachable_live_nodes_counts_as_lost_only_after_a_timeout(harness, monkeypatch):
     async def refuse_request(*_):
         raise StoreUnavailableError("the API port is blocked")

@@ -157,7 +157,11 @@ class Reconciler:
 
     async def _fetch_bundle(self, root: Entry) -> BundleWrite | None:
         name = BundleName(root.key, root.value)
-        if bundle := await self._replicas.load_bundle(name):
+        try:
+            bundle = await self._replicas.load_bundle(name)
+        except StoreError:
+            return None
+        if bundle:
             # No delayed save has a later guard, so none can delete this copy.
             return BundleWrite(bundle, Compare(root.key, root.revision - 1), root.value)
         if all(map(self._peers.is_available, self._peers.live_names)):

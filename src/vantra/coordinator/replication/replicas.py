@@ -20,8 +20,11 @@ from vantra.store.items import Bundle, BundleName, BundleWrite, ItemStore
 logger = logging.getLogger(__name__)
 
 REPLICA_COUNT = 2
-# A bundle counts as lost once the live nodes that may have it have failed this many reads.
 MAX_READ_ATTEMPTS = 3
+# A live node's copies count as lost once it has failed every read for this long. That outlasts a restart or
+# a brief partition of the API ports, and is far below a sweep's stall timeout.
+UNREACHABLE_HEARTBEATS = 240
+_OUTAGE_GAP_FACTOR = 30  # Failures this many timeouts apart, which exceeds a round, are separate outages.
 CONCURRENT_BATCHES = 2  # Per node and direction.
 
 _WRITE = PeerMethod("write_bundles", list[BundleWrite], list[bool], timeout_factor=4)
@@ -42,9 +45,11 @@ class Replicas:
         self._peers = peers
         self._statistics = statistics
         self._timing = timing
+        self._unreachable_seconds = UNREACHABLE_HEARTBEATS * timing.heartbeat_seconds
         self._writes = {name: Batcher(partial(self._write_batch, name)) for name in peers.node_names}
         self._reads = {name: Batcher(partial(self._read_batch, name)) for name in peers.node_names}
         self._late_nodes: set[str] = set()  # Each has not answered a write for one heartbeat.
+        self._read_failures: dict[str, tuple[float, float]] = {}  # By node: the first and the last time.
         self._write_timeouts: dict[str, dict[asyncio.Timeout, None]] = defaultdict(dict)  # By node.
         peers.register_handler(_WRITE, lambda writes: run_blocking(items.write_bundles, writes))
         peers.register_handler(_READ, lambda names: run_blocking(items.read_bundles, names))
@@ -64,21 +69,23 @@ class Replicas:
             raise StoreUnavailableError(f"no node can save the bundle with key={write.bundle.key!r}")
 
     async def load_bundle(self, name: BundleName) -> Bundle | None:
+        """Return None if the bundle is lost. Raise `StoreUnavailableError` while that is undecided."""
         peers = self._peers
         for _ in range(MAX_READ_ATTEMPTS):
-            is_conclusive = True
+            unreachable_nodes = []
             ranking = peers.rank_nodes(name.key)
             for node in sorted(ranking, key=lambda x: (x != peers.node_name, not peers.is_available(x))):
                 try:
                     if (bundle := await self._reads[node].submit_item(name)) and bundle.is_intact():
                         return bundle
                 except StoreError:
-                    is_conclusive &= node not in peers.live_names
-            if is_conclusive:
-                break
+                    if node in peers.live_names and not self._has_read_timeout(node):
+                        unreachable_nodes.append(node)
+            if not unreachable_nodes:
+                self._statistics.counters["evidence_not_found"] += 1
+                return None
             await asyncio.sleep(self._timing.heartbeat_seconds)
-        self._statistics.counters["evidence_not_found"] += 1
-        return None
+        raise StoreUnavailableError(f"{unreachable_nodes=} may have the bundle with key={name.key!r}")
 
     async def find_bundles(self, keys: Sequence[str]) -> dict[str, Bundle]:
         """Return one intact bundle for each of `keys` that a responsible node has now."""
@@ -128,4 +135,17 @@ class Replicas:
             expire_timeouts(self._write_timeouts[node])
 
     async def _read_batch(self, node: str, names: list[BundleName]) -> list[Bundle | None]:
-        return await self._peers.call_method(node, _READ, names)
+        try:
+            bundles = await self._peers.call_method(node, _READ, names)
+        except StoreError:
+            now = asyncio.get_running_loop().time()
+            first_time, last_time = self._read_failures.get(node, (now, now))
+            is_same_outage = now - last_time < _OUTAGE_GAP_FACTOR * self._unreachable_seconds
+            self._read_failures[node] = (first_time if is_same_outage else now, now)
+            raise
+        self._read_failures.pop(node, None)
+        return bundles
+
+    def _has_read_timeout(self, node: str) -> bool:
+        first_time, last_time = self._read_failures.get(node, (0.0, 0.0))
+        return last_time - first_time >= self._unreachable_seconds
