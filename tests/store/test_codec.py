@@ -11,7 +11,7 @@ from vantra.coordinator.safety.amplitudes import ReducedAmplitude, Violation
 from vantra.leasing.tokens import Epoch
 from vantra.protocol.records import Lease, LeaseState
 from vantra.store.alerts import Alert, AlertIdentity, AlertKind, save_alerts
-from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.codec import Codec, SequenceCodec, StoredFormatError
 from vantra.store.interface import Compare, Put
 from vantra.store.leases import LeaseRecord
 from vantra.store.memory import MemoryStore
@@ -63,7 +63,6 @@ def test_appended_field_gets_its_default():
     assert Codec(new_type).decode(Codec(old_type).encode(old_type(1))) == new_type(1)
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_alert_stays_forever")
 @pytest.mark.parametrize("value", [b"\x01\xc1", b"\x01\x90", Codec(tuple[Alert, ...]).encode(ALERTS)])
 async def test_corrupt_or_misplaced_alert_record_is_deleted(value):
     store, fence = MemoryStore(), Compare("leader", 0)
@@ -78,10 +77,9 @@ async def test_corrupt_or_misplaced_alert_record_is_deleted(value):
     assert [entry.key for entry in (await store.get_range("alert/")).entries] == ["alert/b/a"]
 
 
-@pytest.mark.xfail(strict=True, reason="bit_flip_in_unchecked_value")
 @pytest.mark.parametrize("count", [1, 2])
 def test_no_flipped_bit_changes_a_list_of_records(count):
-    codec, records = Codec(tuple[Alert, ...]), ALERTS[:count]
+    codec, records = SequenceCodec(tuple[Alert, ...]), ALERTS[:count]
     assert_flips_are_detected(codec, records)
     assert msgspec.msgpack.decode(codec.encode(records)[1:], type=codec.record_type) == records
     assert codec.decode(b"\x01" + msgspec.msgpack.encode(records)) == records

@@ -6,9 +6,9 @@ from enum import StrEnum
 import msgspec
 
 from vantra.protocol.verdicts import Verdict
-from vantra.store.codec import Codec
+from vantra.store.codec import SequenceCodec
 from vantra.store.interface import Compare, Delete, Put, Store
-from vantra.store.mirror import decode_readable, iterate_pages
+from vantra.store.mirror import decode_optional, iterate_pages
 
 ALERT_PREFIX = "alert/"
 
@@ -59,21 +59,29 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return self.announced_destinations is None or destination in self.announced_destinations
 
 
-_CODEC = Codec(tuple[Alert, ...])
+_CODEC = SequenceCodec(tuple[Alert, ...])
 
 
-async def load_alerts(store: Store) -> dict[Pair, tuple[Alert, ...]]:
-    groups = [
-        group
-        async for page in iterate_pages(store, ALERT_PREFIX)
-        for group in decode_readable(page.entries, _CODEC.decode).values()
-    ]
-    return {(group[0].identity.sender, group[0].identity.receiver): group for group in groups}
+def _format_key(sender: str, receiver: str) -> str:
+    return f"{ALERT_PREFIX}{receiver}/{sender}"
+
+
+async def load_alerts(store: Store, fence: Compare | None = None) -> dict[Pair, tuple[Alert, ...]]:
+    """With the leader's `fence`, also delete the records that are corrupt, or not those of their key."""
+    groups = {}
+    async for page in iterate_pages(store, ALERT_PREFIX):
+        for entry in page.entries:
+            group = decode_optional(entry, _CODEC.decode) or ()
+            if {_format_key(x.identity.sender, x.identity.receiver) for x in group} == {entry.key}:
+                groups[group[0].identity.sender, group[0].identity.receiver] = group
+            elif fence:
+                await store.commit([fence, Compare(entry.key, entry.revision)], [Delete(entry.key)])
+    return groups
 
 
 async def save_alerts(store: Store, groups: Mapping[Pair, tuple[Alert, ...]], fence: Compare) -> int | None:
     """Replace the alerts of each pair in one transaction. Return None if `fence` is false."""
-    values = {f"{ALERT_PREFIX}{receiver}/{sender}": group for (sender, receiver), group in groups.items()}
+    values = {_format_key(*pair): group for pair, group in groups.items()}
     return await store.commit(
         [fence], [Put(key, _CODEC.encode(group)) if group else Delete(key) for key, group in values.items()]
     )

@@ -2,12 +2,14 @@
 
 A struct ends with one more element, which has the CRC-32 of all bytes before it. Releases without checksums
 ignore that element as an unknown field, and their own records are read unverified.
+In a `SequenceCodec`, the last struct has the checksum of the whole record.
 """
 
 import logging
 import zlib
+from collections.abc import Sequence
 from types import TracebackType
-from typing import Generic, TypeVar
+from typing import Any, Generic, TypeVar, get_args
 
 import msgspec
 
@@ -23,6 +25,7 @@ _CHECKSUM_KEY = msgspec.msgpack.encode("")
 _MAX_SHORT_COUNT = 15  # The first byte of a map or array holds a count up to this.
 
 Record = TypeVar("Record")
+Records = TypeVar("Records", bound=Sequence[Any])
 
 
 class StoredFormatError(Exception):
@@ -48,7 +51,7 @@ class Codec(Generic[Record]):
     def __init__(self, record_type: type[Record]) -> None:
         self.record_type = record_type
         self._decoder = msgspec.msgpack.Decoder(record_type)
-        config = getattr(record_type, "__struct_config__", None)
+        config = getattr(self._get_checked_type(), "__struct_config__", None)
         # An earlier release would take the checksum after a shortened array for the first omitted field.
         self._has_checksum = config is not None and not (config.array_like and config.omit_defaults)
         self._is_array = config is not None and config.array_like
@@ -58,7 +61,7 @@ class Codec(Generic[Record]):
         body = msgspec.msgpack.encode(record)
         if not self._has_checksum:
             return _HEADER + body
-        data = _HEADER + self._change_count(memoryview(body), 1) + self._marker
+        data = _HEADER + self._add_element(record, body) + self._marker
         return data + zlib.crc32(data).to_bytes(_CHECKSUM_BYTES)
 
     def decode(self, data: bytes) -> Record:
@@ -79,7 +82,17 @@ class Codec(Generic[Record]):
             return view[1:]
         if zlib.crc32(view[:-_CHECKSUM_BYTES]) != int.from_bytes(view[-_CHECKSUM_BYTES:]):
             raise ValueError("its checksum does not match")
-        return self._change_count(view[1 : -len(self._marker) - _CHECKSUM_BYTES], -1)
+        return self._remove_element(view[1:])
+
+    def _get_checked_type(self) -> object:
+        return self.record_type
+
+    def _add_element(self, record: Record, body: bytes) -> bytes:
+        """Return the encoded `record`, with a header that counts the checksum."""
+        return self._change_count(memoryview(body), 1)
+
+    def _remove_element(self, body: memoryview) -> bytes:
+        return self._change_count(body[: -len(self._marker) - _CHECKSUM_BYTES], -1)
 
     def _change_count(self, body: memoryview, difference: int) -> bytes:
         """Return the encoded struct `body` with `difference` added to the element count in its header."""
@@ -88,3 +101,18 @@ class Codec(Generic[Record]):
         count += difference
         header = [short_type + count] if count <= _MAX_SHORT_COUNT else [long_type, *count.to_bytes(2)]
         return bytes(header) + body[start:]
+
+
+class SequenceCodec(Codec[Records]):
+    """For a list or a tuple of structs that is stored uncompressed. It must not be empty."""
+
+    def _get_checked_type(self) -> object:
+        return get_args(self.record_type)[0]
+
+    def _add_element(self, record: Records, body: bytes) -> bytes:
+        last = msgspec.msgpack.encode(record[-1])
+        return body[: -len(last)] + self._change_count(memoryview(last), 1)
+
+    def _remove_element(self, body: memoryview) -> bytes:
+        last = memoryview(msgspec.msgpack.decode(body, type=list[msgspec.Raw])[-1])
+        return bytes(body[: -len(last)]) + super()._remove_element(last)

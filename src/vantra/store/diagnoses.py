@@ -23,7 +23,7 @@ from vantra.store.chunks import (
     resolve_chunked,
     save_chunked,
 )
-from vantra.store.codec import Codec, SkipCorruptRecord
+from vantra.store.codec import Codec, SequenceCodec, SkipCorruptRecord
 from vantra.store.interface import Compare, Delete, Put, Store
 from vantra.store.mirror import decode_optional, decode_readable, iterate_pages, load_prefix, load_readable
 from vantra.store.receivers import VerdictOrderError
@@ -51,8 +51,8 @@ class PairCounts(msgspec.Struct, frozen=True, array_like=True):
 
 _DIAGNOSIS_CODEC = Codec(DiagnosisRecord)
 _OPERATION_CODEC = Codec(Operation)
-_DRIFT_CODEC = Codec(list[ChannelHarm])
-_REMOVED_CODEC = Codec(list[RemovedHarm])
+_DRIFT_CODEC = SequenceCodec(list[ChannelHarm])
+_REMOVED_CODEC = SequenceCodec(list[RemovedHarm])
 _RECORDING_CODEC = Codec(Recording)
 _COUNTS_CODEC = Codec(PairCounts)
 _SCHEDULE_CODEC = Codec(DiagnosisSchedule)

@@ -122,7 +122,8 @@ class AlertTracker:
     async def _repeat_updates(self) -> None:
         while True:
             try:
-                self.alerts = await load_alerts(self._store)  # A save that failed may have committed.
+                # A save that failed may have committed.
+                self.alerts = await load_alerts(self._store, self._fence)
                 for index in itertools.count():
                     self._has_deliveries.clear()
                     await self._update_alerts(is_full_update=index % UPDATES_PER_FULL_UPDATE == 0)
