@@ -9,6 +9,6 @@ cluster's key, but not with which, so its old key passed as a replacement.
 **Fix.** The record also has the key's digest. The key that a node last ran with is never a replacement.
 
 **Cost.** None. If the backup predates the replacement, an old key that is copied onto a node with current data still looks like a
-replacement, because nothing that the restore keeps has seen it.
+replacement; see [that bug](bug-replaced_key_is_accepted_again.md).
 
 **Test.** `test_rolled_back_node_does_not_bring_its_key_to_a_restored_store` in `tests/cluster/test_signing_key.py`.

@@ -109,7 +109,6 @@ async def test_malformed_header_is_logged_without_its_text(empty_server, caplog,
     assert credential.rpartition(".")[2] not in caplog.text
 
 
-@pytest.mark.xfail(strict=True, reason="K15")
 async def test_node_with_an_empty_disk_and_no_quorum_learns_revocations_from_a_peer(server, store, tmp_path):
     credential, partitioned = create_credential(Role.OPERATOR, "former"), PartitionableStore(store)
     await server.operator.post(

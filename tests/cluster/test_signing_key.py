@@ -96,7 +96,6 @@ async def test_rolled_back_node_does_not_bring_its_key_to_a_restored_store(tmp_p
         await NodeKey(config, False).check_key(restored_store)
 
 
-@pytest.mark.xfail(strict=True, reason="replaced_key_is_accepted_again")
 async def test_key_of_a_restored_backup_is_refused_once_the_cluster_has_another(tmp_path):
     async with create_node_cluster(tmp_path, node_count=1) as cluster:
         (config,), store, restored_store = cluster.configs, MemoryStore(), MemoryStore()

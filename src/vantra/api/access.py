@@ -100,19 +100,33 @@ class AccessControl:
         except CredentialError as error:
             raise ApiError(401, "unauthenticated", str(error)) from None
         name = _format_name(principal.role, principal.subject)
-        _reject_if_revoked(principal, self._mirror.values.get(name, Revocation()))
+        reject_if_revoked(principal, self._mirror.values.get(name, Revocation()))
         return principal
 
     def check_saved_revocation(self, principal: Principal) -> None:
         """Check `principal` against what any worker of this node has seen, also before a restart."""
         with suppress(OSError, StoredFormatError):  # A failing disk must not prevent an emergency stop.
             data = self._get_path(_format_name(principal.role, principal.subject)).read_bytes()
-            _reject_if_revoked(principal, _CODEC.decode(data))
+            reject_if_revoked(principal, _CODEC.decode(data))
+
+    async def read_known_revocations(self) -> dict[str, Revocation]:
+        """Return this node's readable revocations, by `compute_file_name`."""
+        if not self._mirror.revision:
+            return await asyncio.to_thread(self._read_saved_revocations)
+        names = self._mirror.values.keys() - self._mirror.corrupt_names
+        return {_hash_name(name): self._mirror.values[name] for name in names}
+
+    def _read_saved_revocations(self) -> dict[str, Revocation]:
+        revocations = {}
+        for path in self._directory.glob("[!.]*"):
+            with suppress(OSError, StoredFormatError):
+                revocations[path.name] = _CODEC.decode(path.read_bytes())
+        return revocations
 
     async def check_revocation(self, principal: Principal) -> None:
         """Check `principal` with a linearizable read, because the local copy may lag."""
         entry = await self._store.get(REVOCATION_PREFIX + _format_name(principal.role, principal.subject))
-        _reject_if_revoked(principal, _decode_entry(entry))
+        reject_if_revoked(principal, _decode_entry(entry))
 
     async def issue_credentials(self, role: Role, subjects: Sequence[str]) -> list[tuple[Principal, str]]:
         entries = await self._store.get_many([REVOCATION_PREFIX + _format_name(role, s) for s in subjects])
@@ -174,7 +188,7 @@ class AccessControl:
             close()
 
     def _get_path(self, name: str) -> Path:
-        return self._directory / hashlib.sha256(name.encode()).hexdigest()
+        return self._directory / _hash_name(name)
 
     async def _monitor_signing_key(self) -> None:
         """Check the key until it is the cluster's. It then lasts until the restart that replaces it."""
@@ -229,6 +243,14 @@ def _format_name(role: Role, subject: str) -> str:
     return f"{role}/{quote(subject, safe='')}"
 
 
+def _hash_name(name: str) -> str:
+    return hashlib.sha256(name.encode()).hexdigest()
+
+
+def compute_file_name(principal: Principal) -> str:
+    return _hash_name(_format_name(principal.role, principal.subject))
+
+
 def _format_id_key(role: Role, subject: str, credential_id: str) -> str:
     return f"{SUBJECT_PREFIX}{_format_name(role, subject)}/{credential_id}"
 
@@ -237,7 +259,7 @@ def _decode_entry(entry: Entry | None) -> Revocation:
     return _CODEC.decode(entry.value) if entry else Revocation()
 
 
-def _reject_if_revoked(principal: Principal, revocation: Revocation) -> None:
+def reject_if_revoked(principal: Principal, revocation: Revocation) -> None:
     if revocation.is_revoked(principal):
         raise ApiError(
             401,

@@ -119,6 +119,8 @@ async def _handle_request(services: Services, route: Route, request: web.Request
     try:
         if route.roles:
             principal = services.access.authenticate_header(request.headers.get("Authorization", ""))
+            if not (route.requires_ready or services.is_readable or principal.role is Role.NODE):
+                await services.peer_revocations.is_loaded.wait()
             _authorize_request(services, route, principal)
         arguments = await decode_arguments(route, request)
         response = await _run_handler(route, RequestContext(services, request, principal), arguments)
@@ -168,6 +170,8 @@ def _authorize_request(services: Services, route: Route, principal: Principal) -
     if not route.requires_ready:
         if not services.is_ready:
             services.access.check_saved_revocation(principal)
+        if not services.is_readable:
+            services.peer_revocations.check_revocation(principal)
         return
     if not (services.is_ready if route.requires_time else services.is_readable):
         raise ApiError(503, "not_ready", "the node is starting or has no quorum")

@@ -17,6 +17,7 @@ from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
 from vantra.api.keepalives import KeepaliveSender
 from vantra.api.metrics import WorkerMetrics
+from vantra.api.peer_revocations import PeerRevocations
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.coordinator.node import Coordinator
 from vantra.store.interface import Store
@@ -40,6 +41,7 @@ class Services:
     store: Store
     coordinator: Coordinator
     access: AccessControl
+    peer_revocations: PeerRevocations
     metrics: WorkerMetrics
     stop_forwarder: StopForwarder
     keepalives: KeepaliveSender

@@ -38,6 +38,7 @@ from vantra.api.logs import configure_logging
 from vantra.api.memory import GC_THRESHOLDS, MemoryReclaimer
 from vantra.api.metrics import WorkerMetrics
 from vantra.api.peer_client import PeerClient
+from vantra.api.peer_revocations import PeerRevocations
 from vantra.api.routing import MemberProbe, Services
 from vantra.api.settings import ServerSettings, TlsFiles
 from vantra.api.stop_forwarder import StopForwarder
@@ -100,7 +101,7 @@ async def open_worker(
         services.coordinator.statistics.add_listener(services.admission.record_latency)
         jobs = [services.admission.run, services.metrics.run, services.keepalives.run, reclaimer.run]
         if is_serving:
-            jobs.append(services.coordinator.reconciler.restore_bundles)
+            jobs += [services.coordinator.reconciler.restore_bundles, services.peer_revocations.run]
         if settings.alertmanager:
             jobs.append(AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id).run)
         for job in jobs:
@@ -159,13 +160,15 @@ def _create_services(
         item_store=item_store,
         undo_log=undo_log,
     )
+    access = AccessControl(
+        coordinator.store, settings.signing_key, state_directory / "revocations", settings.can_replace_key
+    )
     return Services(
         settings.worker_id,
         store,
         coordinator,
-        AccessControl(
-            coordinator.store, settings.signing_key, state_directory / "revocations", settings.can_replace_key
-        ),
+        access,
+        PeerRevocations(access, coordinator.peers, lambda: coordinator.is_readable and access.is_loaded),
         WorkerMetrics(coordinator, state_directory / "metrics", settings.worker_index),
         StopForwarder(settings.peer_urls, node_credential, settings.ca_file),
         KeepaliveSender(),

@@ -14,7 +14,12 @@ from contextlib import suppress
 
 from vantra.api import signing_keys
 from vantra.api.credentials import generate_signing_key
-from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, NODE_DIGEST_PREFIX, RETIRED_KEY_PREFIX
+from vantra.api.signing_keys import (
+    CLUSTER_DIGEST_KEY,
+    NODE_DIGEST_PREFIX,
+    RETIRED_KEY_PREFIX,
+    USED_KEY_PREFIX,
+)
 from vantra.cluster.config import CERTIFICATE_FILE, SIGNING_KEY_FILE, NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.files import write_atomically
@@ -86,4 +91,5 @@ class NodeKey:
             Compare(RETIRED_KEY_PREFIX + self._digest, 0),
         ]
         retirements = build_retirement_puts([cluster_entry.value.decode()] if cluster_entry else [])
-        return await store.commit(compares, [Put(CLUSTER_DIGEST_KEY, digest), *retirements]) is not None
+        puts = [Put(CLUSTER_DIGEST_KEY, digest), Put(USED_KEY_PREFIX + self._digest, b""), *retirements]
+        return await store.commit(compares, puts) is not None
