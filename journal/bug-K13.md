@@ -1,13 +1,15 @@
-# When all disks fill at once, etcd members exit and reads fail
-
-Status: open
+# When all disks filled at once, etcd members exited and reads failed
 
 **Found** in the tests of [full file systems](member-recovery.md#what-failed).
 
-**Why it stays.** Each linearizable read is a Raft entry, and etcd exits when it cannot write its log, its database or a
-snapshot. The node starts it again only with `min_free_bytes`. Preallocating the database would postpone the exit only
-until the next snapshot, at most 10,000 entries later, because that is a new file. Serving reads without the log would
-give up P4 ([stale reads](etcd-stale-reads.md)). Neither was built. Nothing is lost, and the nodes resume once there is
-space.
+**Cause.** Each linearizable read is a Raft entry, and etcd exits when it cannot write. The node started it again only with `min_free_bytes`.
 
-**Test.** `test_reads_work_after_members_exit_on_full_disks`, expected to fail.
+**Fix.** Each node preallocates the file `restart-reserve`. If its member is down on a full disk and the others have no quorum, it deletes that file and
+starts the member with 128 MiB free. The space alarm then refuses writes, and reads work. With three nodes on 900 MB file systems that were filled to
+the last block under write load, all three members exited, and reads failed for 0.6 s.
+
+**Rejected.** Preallocating the database only postpones the exit until the next snapshot. Serving reads without the log gives up P4 ([stale reads](etcd-stale-reads.md)).
+
+**Cost.** 192 MiB of each disk. A process that keeps filling the disk also takes the reserve, and reads then fail until there is space.
+
+**Test.** `test_reads_work_after_members_exit_on_full_disks` in `tests/cluster/test_space.py`.

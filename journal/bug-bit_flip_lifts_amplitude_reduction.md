@@ -13,6 +13,6 @@ checksum, which no release wrote, gave way to this one.
 **Cost.** 10 or 11 bytes a record, and one copy at each decoding. The format version is unchanged.
 
 **Not covered.** Keys; records that an earlier release wrote last; and uncompressed values that are not structs (alerts, drifted and
-removed harms, presence, hold intervals, name lists and the round counter), which have no place that 7e6012e ignores.
+removed harms, presence, hold intervals, name lists and the round counter), which have no place that 7e6012e ignores. [Later checks](bug-bit_flip_in_unchecked_value.md) cover them.
 
 **Test.** `tests/store/test_codec.py` flips every bit.

@@ -9,7 +9,7 @@ link, both healthy nodes answered 503 for the whole fault.
 others can form a quorum, it pauses etcd for 2 s, so that they elect another leader.
 
 **Cost.** If every link is that slow, elections repeat with a doubling backoff. A link that loses packets without
-delaying them is not detected; with 30% loss, reads were out for 6 to 13 s.
+delaying them was [detected only later](bug-lossy_leader_stalls_cluster.md).
 
 **Rejected.** Timing a request would mistake an overloaded machine for a slow link. etcd's own transfer of the
 leadership expires after one election timeout, and was not tried.

@@ -26,7 +26,6 @@ async def read_value(cluster, index):
     return [entry.value for entry in (await wait_until(lambda: store.get_range(KEY))).entries]
 
 
-@pytest.mark.xfail(strict=True, reason="bit_flip_in_unchecked_value")
 @pytest.mark.parametrize("text", [KEY.encode(), VALUE])
 async def test_member_whose_database_changed_while_it_was_stopped_copies_the_others(cluster, text):
     await write_value(cluster)
@@ -37,7 +36,6 @@ async def test_member_whose_database_changed_while_it_was_stopped_copies_the_oth
     assert await read_value(cluster, 2) == [VALUE]
 
 
-@pytest.mark.xfail(strict=True, reason="bit_flip_in_unchecked_value")
 async def test_only_the_running_member_that_differs_from_a_quorum_copies_the_others(cluster):
     await write_value(cluster)
     flip_bit(cluster, 2, VALUE)

@@ -29,10 +29,12 @@ from vantra.store.etcd_gateway import ReplyHeader
 async def test_only_a_slow_leader_that_can_be_replaced_is_paused(
     monkeypatch, round_trips, leader_id, expected_count
 ):
-    assert await count_pauses(monkeypatch, [(x, 0.0) for x in round_trips], leader_id) == expected_count
+    assert (
+        await count_pauses(monkeypatch, [(x, float(x != 0.001)) for x in round_trips], leader_id)
+        == expected_count
+    )
 
 
-@pytest.mark.xfail(strict=True, reason="lossy_leader_stalls_cluster")
 @pytest.mark.parametrize(
     ("losses", "expected_count"),
     [([0.5, 0.5], 4), ([0.05, 0.05], 0), ([0.0, 0.5], 0), ([1.0, 0.5], 0), ([1.0, 0.5, 0.5, 0.5], 4)],
@@ -46,7 +48,7 @@ async def test_only_a_lossy_leader_that_can_be_replaced_is_paused(monkeypatch, l
 async def count_pauses(monkeypatch, links, leader_id):
     """`links` has each peer's round trip, and the fraction of its handshakes that is lost."""
     monkeypatch.setattr(slow_leader, "measure_round_trip", lambda peer: asyncio.sleep(0, peer[0]))
-    monkeypatch.setattr(slow_leader, "measure_loss", lambda peer, _: asyncio.sleep(0, peer[1]), raising=False)
+    monkeypatch.setattr(slow_leader, "measure_loss", lambda peer, _: asyncio.sleep(0, peer[1]))
     config = SimpleNamespace(peers=links, cluster=SimpleNamespace(nodes=[None, *links]))
     status, process = MemberStatus(ReplyHeader(member_id=1), leader=leader_id), Mock()
     task = asyncio.create_task(
@@ -62,4 +64,6 @@ async def test_round_trip_is_the_kernels_measurement():
     with socket.create_server(("127.0.0.1", 0)) as listener:  # It never accepts.
         peer = NodeAddress("peer", "127.0.0.1", 1, 2, 3, listener.getsockname()[1])
         assert await slow_leader.measure_round_trip(peer) > 0
+        assert await slow_leader.measure_loss(peer, 4) == 0
+    assert await slow_leader.measure_loss(peer, 4) == 1
     assert await slow_leader.measure_round_trip(peer) is None

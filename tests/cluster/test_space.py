@@ -58,7 +58,6 @@ async def test_member_does_not_start_on_full_disk(tmp_path):
         assert not cluster.has_member_process(0)
 
 
-@pytest.mark.xfail(strict=True, reason="K13")
 async def test_reads_work_after_members_exit_on_full_disks(tmp_path):
     async with create_node_cluster(tmp_path, node_count=1) as cluster:
         cluster.start_nodes(0)

@@ -19,6 +19,7 @@ from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.cluster.etcd.binary import read_etcd_version
+from vantra.cluster.etcd.divergence import wait_for_divergence
 from vantra.cluster.etcd.history import History, read_history
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
@@ -78,6 +79,7 @@ class MemberSupervisor:
         self._proxy: asyncio.Server | None = None
         self._process: ManagedProcess | None = None
         self._is_disk_verified = False
+        self._has_diverged = False
         self._failure_count = 0
         self._last_blocker = ""
 
@@ -101,7 +103,7 @@ class MemberSupervisor:
 
     async def _start_member(self) -> ManagedProcess:
         await self._wait_for_free_space()
-        if self._disk.consume_shutdown_record(await self._read_log_state()):
+        if await asyncio.to_thread(self._disk.consume_shutdown_record, await self._read_log_state()):
             await self._read_history()
             await self._collect_reports()
             self._is_disk_verified = True
@@ -150,6 +152,9 @@ class MemberSupervisor:
                 await self._discard_other_copies(await self._fetch_history(peer))
             elif await self._read_log_state():
                 await self._discard_other_copies(await self._read_history())
+                if not self._disk.has_free_space() and self._disk.release_restart_reserve():
+                    logger.warning("the disk is almost full, but no quorum serves reads without this node")
+                    return
             if not self._disk.has_free_space():
                 self._log_blocker(
                     f"{self._config.data_directory} has less free space than "
@@ -224,6 +229,7 @@ class MemberSupervisor:
             tasks = [
                 group.create_task(maintainer.run()),
                 group.create_task(resign_if_slow(self._config, self._client, process)),
+                group.create_task(self._detect_divergence()),
             ]
             if pid := process.pid:
                 client_port = self._config.address.etcd_client_port
@@ -236,6 +242,11 @@ class MemberSupervisor:
             for task in tasks:
                 task.cancel()
         return repair
+
+    async def _detect_divergence(self) -> None:
+        await wait_for_divergence(self._config, [self._client, *self._peers], self._exchange)
+        logger.error("the etcd member's data differs from that of a quorum, and counts as damaged")
+        self._has_diverged = True
 
     async def _reset_stalled_streams(self, pid: int) -> None:
         """Reset the member's streams while it lags behind a quorum, with backoff for a slow link."""
@@ -260,6 +271,10 @@ class MemberSupervisor:
         start_time = last_quorum_time = loop.time()
         has_recovered = False
         while process.is_running:
+            if self._has_diverged:
+                self._has_diverged = self._is_disk_verified = False
+                self._failure_count = MAX_FAILURE_COUNT
+                return None
             has_quorum = await self._client.has_quorum()
             if not self._report.has_history:
                 await self._read_log_state()
@@ -322,7 +337,7 @@ class MemberSupervisor:
             await self._process.stop()
             self._process = None
         if is_clean_stop and (log_state := await self._read_log_state()):
-            self._disk.save_shutdown_record(log_state)
+            await asyncio.to_thread(self._disk.save_shutdown_record, log_state)
         self._is_disk_verified = False
 
     async def _read_log_state(self) -> LogState | None:

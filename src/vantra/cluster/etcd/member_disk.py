@@ -6,6 +6,8 @@ import logging
 import os
 import secrets
 import shutil
+import sys
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
@@ -21,6 +23,10 @@ from vantra.files import write_atomically
 # A memory file system: it is cleared at boot, and is in no disk snapshot or backup.
 _VOLATILE_DIRECTORY = Path("/dev/shm")
 _RESERVE_BYTES = 4 * 1024**2
+# etcd preallocates the next 64 MB of its log, and needs as much again at the end of a segment.
+_MIN_RESTART_BYTES = 128 * 1024**2
+_RESTART_RESERVE_FACTOR = 1.5  # Other writers may take some of the freed space first.
+_CHUNK_BYTES = 4 * 1024**2
 
 logger = logging.getLogger(__name__)
 
@@ -42,6 +48,8 @@ class MemberDisk:
     def __init__(self, config: NodeConfig) -> None:
         self._directory = config.data_directory
         self._min_free_bytes = config.settings.min_free_bytes
+        self._restart_bytes = min(self._min_free_bytes, _MIN_RESTART_BYTES)
+        self._restart_reserve_path = self._directory / "restart-reserve"
         self._pointer_path = self._directory / "member"
         self._token_path = self._directory / "bootstrap-token"
         digest = hashlib.sha256(os.fsencode(f"{config.cluster.id}:{self._directory.resolve()}")).hexdigest()
@@ -61,6 +69,19 @@ class MemberDisk:
                 path.unlink(missing_ok=True)
             elif not path.exists() and self.has_free_space(2 * _RESERVE_BYTES):
                 write_atomically(path, os.urandom(_RESERVE_BYTES))  # Incompressible.
+        self._allocate_restart_reserve()
+
+    def release_restart_reserve(self) -> bool:
+        """Return whether etcd then has the space to serve reads."""
+        self._restart_reserve_path.unlink(missing_ok=True)
+        return shutil.disk_usage(self._directory).free >= self._restart_bytes
+
+    def _allocate_restart_reserve(self) -> None:
+        path, byte_count = self._restart_reserve_path, int(_RESTART_RESERVE_FACTOR * self._restart_bytes)
+        with suppress(OSError):
+            if sys.platform == "linux" and not path.exists() and self.has_free_space(2 * byte_count):
+                with path.open("wb") as file:
+                    os.posix_fallocate(file.fileno(), 0, byte_count)
 
     def get_unused_copy(self) -> Path:
         return self._directory / f"etcd-{max(self._list_copies(), default=0) + 1}"
@@ -101,17 +122,31 @@ class MemberDisk:
     def save_shutdown_record(self, log_state: LogState) -> None:
         """Record the log of an up-to-date member that has exited. Without a record, it is rebuilt."""
         with suppress(OSError):
-            write_atomically(self.shutdown_record_path, msgspec.json.encode(log_state))
+            record = msgspec.json.encode(log_state) + b"\n" + self._compute_database_checksum()
+            write_atomically(self.shutdown_record_path, record)
 
     def consume_shutdown_record(self, log_state: LogState | None) -> bool:
-        """Delete the record, and return whether `log_state` is exactly what the member last wrote."""
+        """Delete the record, and return whether the log and the database are as the member left them."""
         try:
             is_owned = self.shutdown_record_path.lstat().st_uid == os.geteuid()
-            is_equal = is_owned and self.shutdown_record_path.read_bytes() == msgspec.json.encode(log_state)
+            record = self.shutdown_record_path.read_bytes() if is_owned else b""
             self.shutdown_record_path.unlink()
+            saved_state, _, checksum = record.partition(b"\n")  # Release 0.3.0 saves no checksum.
+            if saved_state != msgspec.json.encode(log_state):
+                return False
+            if checksum and checksum != self._compute_database_checksum():
+                logger.error("the database in %s changed while etcd was stopped", self.get_current_copy())
+                return False
         except OSError:
             return False
-        return is_equal
+        return True
+
+    def _compute_database_checksum(self) -> bytes:
+        checksum = 0
+        with (self.get_current_copy() / "member/snap/db").open("rb") as file:
+            while chunk := file.read(_CHUNK_BYTES):
+                checksum = zlib.crc32(chunk, checksum)
+        return b"%08x" % checksum
 
     def _list_copies(self) -> dict[int, Path]:
         suffixes = {path.name.removeprefix("etcd-"): path for path in self._directory.glob("etcd-*")}

@@ -2,7 +2,7 @@
 
 import asyncio
 import ssl
-from typing import Self
+from typing import Any, Self
 
 import aiohttp
 import msgspec
@@ -13,6 +13,14 @@ from vantra.cluster.etcd.recovery_rules import MemberRole, NodeReport
 from vantra.store.etcd_gateway import Reply
 
 REPORT_TIMEOUT_SECONDS = 1.5
+HASH_TIMEOUT_SECONDS = 120.0  # The member reads its whole database.
+
+
+class DataHash(msgspec.Struct, frozen=True):
+    """Of all keys and values up to a revision. It depends on the revision of the last compaction."""
+
+    hash: int = 0
+    compact_revision: int = 0
 
 
 class _PeerMember(msgspec.Struct, rename={"peer_urls": "peerURLs", "is_learner": "isLearner"}):
@@ -68,6 +76,15 @@ class ReportExchange:
             if node.etcd_peer_url in member.peer_urls
         } or None
 
+    async def fetch_data_hash(self, node: NodeAddress, revision: int) -> DataHash | None:
+        """etcd's peer port serves it in every supported version, unlike its JSON gateway."""
+        return await self._fetch_json(
+            f"{node.etcd_peer_url}/members/hashkv",
+            DataHash,
+            json={"revision": revision},
+            timeout=aiohttp.ClientTimeout(total=HASH_TIMEOUT_SECONDS),
+        )
+
     async def _fetch_report(self, node: NodeAddress) -> NodeReport | None:
         if node.name == self._config.name:
             return self.local
@@ -75,9 +92,9 @@ class ReportExchange:
             f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}", NodeReport
         )
 
-    async def _fetch_json(self, url: str, reply_type: type[Reply]) -> Reply | None:
+    async def _fetch_json(self, url: str, reply_type: type[Reply], **options: Any) -> Reply | None:
         try:
-            async with self._session.get(url) as response:
+            async with self._session.get(url, **options) as response:
                 return msgspec.json.decode(await response.read(), type=reply_type)
         except (aiohttp.ClientError, OSError, msgspec.DecodeError):
             return None

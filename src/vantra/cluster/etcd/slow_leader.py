@@ -1,4 +1,4 @@
-"""Make the other members elect a new leader if the local one has a slow link to them.
+"""Make the other members elect a new leader if the local one has a slow or lossy link to them.
 
 Its heartbeats still arrive, so Raft holds no election, while every request takes two round trips. etcd
 abandons a transfer of the leadership after one election timeout, which such a link can exceed. So the
@@ -10,7 +10,8 @@ import logging
 import socket
 import struct
 import sys
-from contextlib import closing, suppress
+from collections.abc import Sequence
+from contextlib import ExitStack, closing, suppress
 
 from vantra.cluster.config import NodeAddress, NodeConfig
 from vantra.cluster.etcd.admin import MemberClient
@@ -24,7 +25,12 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 MAX_ROUND_TRIP_SECONDS = 0.35
 PAUSE_SECONDS = 2.0  # An election starts within 1.4 s of the last heartbeat.
 MIN_BACKOFF_SECONDS = 5.0
+# Fraction of handshakes, each of two packets. A lost packet stalls a stream for at least 0.2 s.
+MAX_LOSS = 0.15
+# Each check screens with few handshakes. A loss among them is measured with many.
+SCREENING_HANDSHAKE_COUNT, HANDSHAKE_COUNT = 2, 40
 
+_TCP_ESTABLISHED = 1
 _TCP_INFO = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `tcp_info`, in microseconds.
 
 logger = logging.getLogger(__name__)
@@ -37,17 +43,10 @@ async def resign_if_slow(config: NodeConfig, client: MemberClient, process: Mana
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         if not await _is_leader(client):
             continue
-        results = await asyncio.gather(*map(measure_round_trip, config.peers))
-        round_trips = sorted(seconds for seconds in results if seconds is not None)
-        if len(round_trips) < quorum_size:  # The others cannot elect a leader.
-            continue
-        # A commit waits for the slowest of the `quorum_size - 1` fastest peers.
-        if (seconds := round_trips[quorum_size - 2]) <= MAX_ROUND_TRIP_SECONDS:
+        if (defect := await _find_link_defect(config.peers, quorum_size)) is None:
             backoff_seconds = MIN_BACKOFF_SECONDS
         elif await _is_leader(client):
-            logger.warning(
-                "the etcd leader's round trip to a quorum is %.2f s; pausing it for an election", seconds
-            )
+            logger.warning("the etcd leader's %s; pausing it for an election", defect)
             process.pause()
             try:
                 await asyncio.sleep(PAUSE_SECONDS)
@@ -55,6 +54,43 @@ async def resign_if_slow(config: NodeConfig, client: MemberClient, process: Mana
                 process.resume()
             await asyncio.sleep(backoff_seconds)
             backoff_seconds *= 2
+
+
+async def _find_link_defect(peers: Sequence[NodeAddress], quorum_size: int) -> str | None:
+    """Return None also if fewer than `quorum_size` peers answer, because they cannot elect a leader.
+
+    A commit waits for the worst of the `quorum_size - 1` best peers.
+    """
+    losses = await asyncio.gather(*(measure_loss(peer, SCREENING_HANDSHAKE_COUNT) for peer in peers))
+    if losses.count(0) < quorum_size - 1:
+        losses = sorted(await asyncio.gather(*(measure_loss(peer, HANDSHAKE_COUNT) for peer in peers)))
+        if losses[quorum_size - 1] < 1 and (loss := losses[quorum_size - 2]) > MAX_LOSS:
+            return f"link to a quorum loses {loss:.0%} of its handshakes"
+    if sum(loss < 1 for loss in losses) >= quorum_size - 1:
+        return None  # Those handshakes were fast, and a lost one below would delay the next check.
+    results = await asyncio.gather(*map(measure_round_trip, peers))
+    round_trips = sorted(seconds for seconds in results if seconds is not None)
+    if len(round_trips) >= quorum_size and (seconds := round_trips[quorum_size - 2]) > MAX_ROUND_TRIP_SECONDS:
+        return f"round trip to a quorum is {seconds:.2f} s"
+    return None
+
+
+async def measure_loss(peer: NodeAddress, handshake_count: int) -> float:
+    """Return the fraction of TCP handshakes that the kernels have not completed in time."""
+    with suppress(OSError), ExitStack() as resources:
+        family, kind, _, _, address = (
+            await asyncio.get_running_loop().getaddrinfo(
+                peer.host, peer.recovery_port, type=socket.SOCK_STREAM
+            )
+        )[0]
+        connections = [resources.enter_context(socket.socket(family, kind)) for _ in range(handshake_count)]
+        for connection in connections:
+            connection.setblocking(False)
+            connection.connect_ex(address)
+        await asyncio.sleep(MAX_ROUND_TRIP_SECONDS)  # Below the first retransmission, after 1 s.
+        states = [x.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1)[0] for x in connections]
+        return 1 - states.count(_TCP_ESTABLISHED) / handshake_count
+    return 1.0
 
 
 async def measure_round_trip(peer: NodeAddress) -> float | None:
