@@ -1,17 +1,16 @@
-# A brief outside violation leaves an innocent sender at half amplitude
-
-Status: open
+# A brief outside violation left an innocent sender at half amplitude
 
 **Found by** a review of [amplitude recovery](amplitude-recovery.md).
 
-**Cause.** One brief violation during a push looks the same whether or not the push caused it.
+**Cause.** One brief violation during a push looks the same whether or not the push caused it. Only an uncoupled verdict lifted the reduction, so any
+coupling kept it, however weak, and also one on a channel without a guardrail.
 
-**State.** The next full sweep lifts the reduction if the sender is uncoupled from the reporting loop. If another sender explains
-the violation, the same sweep does. A coupled sender stays at half amplitude until `vantra amplitude reset`, and its verdicts say
-so.
+**Fix.** The next full sweep lifts it unless the verdict can explain the violation. Each guarded channel must be cleared, or have only effects that, with
+three standard errors and scaled to the violation's amplitude, stay below a tenth of the distance from the baseline to the limit.
 
-**Tried.** The measurement within the same sweep was built for violations with several suspects. Extending it to a single suspect
-was rejected: an effect at half amplitude does not bound that of a threshold at full amplitude, so only a repeated full push can
-decide, and that repeats a real violation.
+**Cost.** A threshold above half the amplitude violates the limit again, as it does for an uncoupled verdict. The same backoff of 3, 15 and 63 weeks bounds that.
 
-**Test.** The expected failure in `tests/coordinator/test_violation_attribution.py`.
+**Limit.** A sender whose measured effect comes closer to the limit stays reduced until `vantra amplitude reset`. Only a repeated full push could
+clear it, and that would repeat a real violation. For that reason a single suspect is also not measured again within the same sweep.
+
+**Test.** `test_violation_that_a_coupling_is_too_weak_to_explain_is_forgotten_unless_it_recurs` in `tests/coordinator/test_amplitudes.py`.

@@ -6,13 +6,14 @@ from unittest.mock import AsyncMock
 import pytest
 from msgspec.structs import replace
 
-from tests.coordinator.scripted_cluster import run_on_cluster
+from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.sweep_records import build_state, build_verdict
-from tests.coordinator.test_guardrails import TRIAL_SECONDS, start_pushes
+from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, start_pushes
 from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.fleet import model
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation
 from vantra.protocol.records import VoidReason
+from vantra.protocol.verdicts import ChannelBound, Effect
 from vantra.store.interface import Compare
 from vantra.store.sweeps import StaleStateError
 
@@ -39,11 +40,11 @@ async def test_violation_that_outlasts_the_push_binds_only_its_sweep(cluster, re
     assert await read_next_sweep_amplitudes(cluster.nodes[2]) == expected
 
 
-async def record_violation(node, amplitude, reporter, effect):
+async def record_violation(node, amplitude, reporter, /, effect, **fields):
     await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude)
     await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude, reporter)
     stored = await node.receivers.load_receiver(reporter)
-    verdict = build_verdict("b", reporter, effect, version=stored.revision + 1)
+    verdict = build_verdict("b", reporter, effect, version=stored.revision + 1, **fields)
     state = build_state(reporter, [replace(verdict, decided_at=node.service_clock.get_time())])
     assert await node.receivers.save_receiver(stored, state, None)
 
@@ -84,7 +85,6 @@ async def test_own_push_of_the_reporter_explains_a_violation(cluster):
     assert await read_amplitudes(node) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="deposed_leader_reduces_amplitude")
 @run_on_cluster
 async def test_deposed_leader_does_not_undo_a_reset(cluster):
     await cluster.start_fleet()
@@ -99,3 +99,29 @@ async def test_deposed_leader_does_not_undo_a_reset(cluster):
     with pytest.raises(StaleStateError):
         await rounds.finish_round(node.rounds.rounds[1])
     assert await read_amplitudes(node) == {}
+
+
+@pytest.mark.parametrize(
+    ("effects", "bounds", "is_forgotten"),
+    [
+        ([Effect("temperature", 0, 0.5, 0.1, 30.0)], [], True),
+        ([Effect("temperature", 0, 1.0, 0.1, 30.0)], [], False),  # It doubles at the violation's amplitude.
+        ([Effect("temperature", 0, 0.5, 0.5, 30.0)], [], False),
+        ([Effect("temperature", 0, 0.5, 0.1, 49.0)], [], False),
+        ([Effect("temperature", 0, 0.5, 0.1, 60.0)], [], False),
+        ([Effect("temperature", 0, 0.5, 0.1, 30.0, moment="variance")], [], False),
+        ([Effect("temperature", 0, 0.5, 0.1, 30.0), Effect("temperature", 1, 5.0, 0.1, 30.0)], [], False),
+        ([Effect("load", 0, 50.0, 0.1, 30.0)], [ChannelBound("temperature", 0.5, 60.0)], True),
+        ([Effect("load", 0, 50.0, 0.1, 30.0)], [], False),
+    ],
+)
+@run_on_cluster
+async def test_violation_that_a_coupling_is_too_weak_to_explain_is_forgotten_unless_it_recurs(
+    cluster, effects, bounds, is_forgotten
+):
+    await cluster.start_fleet(build_fleet(MONITOR))  # Its temperature has a maximum of 50.
+    node, fields = cluster.nodes[0], {"effects": tuple(effects), "bounds": tuple(bounds), "amplitude": 0.5}
+    await record_violation(node, 1.0, "monitor", effect=1.0, **fields)
+    assert await read_next_sweep_amplitudes(node) == ({} if is_forgotten else {"b": 0.5})
+    await record_violation(node, 1.0, "monitor", effect=1.0, **fields)
+    assert await read_next_sweep_amplitudes(node) == {"b": 0.5}

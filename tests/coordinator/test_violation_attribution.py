@@ -6,7 +6,7 @@ import pytest
 from msgspec.structs import replace
 
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
-from tests.coordinator.test_amplitudes import read_amplitudes, read_next_sweep_amplitudes, record_violation
+from tests.coordinator.test_amplitudes import read_amplitudes
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons, start_pushes
 from tests.coordinator.test_leases import is_denied, start_push
 from tests.coordinator.test_push_limit import activate_fleet
@@ -177,15 +177,6 @@ async def test_reduction_binds_after_its_guardrail_is_removed(cluster):
     await start_push(cluster, agent, "a", amplitude=0.5)
 
 
-@pytest.mark.xfail(strict=True, reason="N8")
-@run_on_cluster
-async def test_brief_outside_violation_at_a_weakly_coupled_loop_is_forgotten(cluster):
-    await cluster.start_fleet()
-    await record_violation(cluster.nodes[0], 1.0, "a", effect=0.001)
-    assert await read_next_sweep_amplitudes(cluster.nodes[0]) == {}
-
-
-@pytest.mark.xfail(strict=True, reason="K1")
 @run_on_cluster
 async def test_push_ends_within_one_trial_although_its_worker_gets_alarms_late(cluster):
     monitor, sender, _ = await start_pushes(cluster)

@@ -2,7 +2,8 @@
 
 Each violation halves its sender's amplitude for the rest of the sweep. It also binds later sweeps, until the
 sender's push values change or an operator resets it, unless the evidence says that the push did not cause it:
-the limit was also violated without a push, or the sender turned out not to affect the reporting loop.
+the limit was also violated without a push, or the sender turned out to affect the reporting loop's
+guardrails too little or not at all.
 A violation with several suspects halves each, until another of them explains it.
 """
 
@@ -14,6 +15,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
+from vantra.coordinator.safety.guardrail_margins import can_explain_violation
 from vantra.coordinator.tasks import Observable
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
@@ -23,7 +25,7 @@ from vantra.store.codec import Codec, StoredFormatError
 from vantra.store.interface import Compare, Delete, Entry, Put, Store
 from vantra.store.mirror import Mirror, load_prefix
 from vantra.store.receivers import ReceiverRepository
-from vantra.store.sweeps import SweepRepository
+from vantra.store.sweeps import SweepRepository, require_commit
 
 AMPLITUDE_PREFIX = "amplitude/"
 # By sender: the latest violations that reduced it. They outlast the reduction, as agents repeat reports.
@@ -155,6 +157,14 @@ class Amplitudes(Observable[[str]]):
     def get_amplitude(self, sender: Loop) -> float:
         return record.amplitude if (record := self.get_reduction(sender)) else 1.0
 
+    async def read_amplitudes(self, senders: Sequence[Loop]) -> list[float]:
+        """Like `get_amplitude`, but linearizable."""
+        entries = await self._store.get_many([AMPLITUDE_PREFIX + sender.id for sender in senders])
+        return [
+            record.amplitude if entry and (record := _decode_entry(entry)).applies_to(sender) else 1.0
+            for sender, entry in zip(senders, entries, strict=True)
+        ]
+
     def get_fence(self, sender_id: str) -> Compare:
         """Return a compare that is true while `get_amplitude` is current for the sender."""
         return Compare(AMPLITUDE_PREFIX + sender_id, self.mirror.revisions.get(sender_id, 0))
@@ -166,8 +176,12 @@ class Amplitudes(Observable[[str]]):
         reporter: str | None = None,
         other_suspects: tuple[str, ...] = (),
         onset: ViolationOnset | None = None,
+        fence: Compare | None = None,
     ) -> int:
-        """Reduce the amplitude after a violation at `amplitude`, once. Return the record's revision."""
+        """Reduce the amplitude after a violation at `amplitude`, once. Return the record's revision.
+
+        Raises `StaleStateError` if a change is due and `fence` is false.
+        """
 
         def add_violation(record: ReducedAmplitude | None) -> ReducedAmplitude:
             if not (record and record.applies_to(sender)):
@@ -181,7 +195,7 @@ class Amplitudes(Observable[[str]]):
                 record, sender, [*others, Violation(amplitude, reporter, other_suspects=other_suspects)]
             )
 
-        return await self._update_record(sender.id, add_violation, onset)
+        return await self._update_record(sender.id, add_violation, onset, fence)
 
     async def record_outside_cause(self, sender_id: str, reporter: str) -> None:
         def mark_violations(record: ReducedAmplitude | None) -> ReducedAmplitude | None:
@@ -213,7 +227,7 @@ class Amplitudes(Observable[[str]]):
                 if await self._is_explained(record, x):
                     is_kept = not is_due and await self._has_reduced_suspect(x)
                 else:
-                    is_kept = only_explained or not is_due or await self._is_attributable(record, x)
+                    is_kept = only_explained or not is_due or await self._is_attributable(topology, record, x)
                 if is_kept:
                     violations.append(x)
             if len(violations) < len(record.violations):
@@ -253,12 +267,16 @@ class Amplitudes(Observable[[str]]):
             if not record.applies_to(topology.loops.get(record.loop)):
                 await self._store.commit([*compares, Compare(entry.key, entry.revision)], [Delete(entry.key)])
 
-    async def _is_attributable(self, record: ReducedAmplitude, violation: Violation) -> bool:
+    async def _is_attributable(
+        self, topology: Topology, record: ReducedAmplitude, violation: Violation
+    ) -> bool:
         if violation.reporter is None or violation.has_outside_cause:
             return not violation.has_outside_cause
-        return not any(
-            verdict.sender == record.loop and not verdict.coupled and verdict.decided_at >= record.reduced_at
-            for verdict in await self._load_verdicts(violation.reporter)
+        sender, reporter = topology.loops[record.loop], topology.loops.get(violation.reporter)
+        return reporter is None or all(
+            can_explain_violation(verdict, sender, reporter, violation.amplitude)
+            for verdict in await self._load_verdicts(reporter.id)
+            if verdict.sender == sender.id and verdict.decided_at >= record.reduced_at
         )
 
     async def _is_explained(self, record: ReducedAmplitude, violation: Violation) -> bool:
@@ -294,6 +312,7 @@ class Amplitudes(Observable[[str]]):
         sender_id: str,
         update: Callable[[ReducedAmplitude | None], ReducedAmplitude | None],
         onset: ViolationOnset | None = None,
+        fence: Compare | None = None,
     ) -> int:
         """Return the record's revision. `update` is applied at most once for each `onset`."""
         key, onset_key = AMPLITUDE_PREFIX + sender_id, _ONSET_PREFIX + sender_id
@@ -313,5 +332,7 @@ class Amplitudes(Observable[[str]]):
                 puts.append(Put(key, _CODEC.encode(record)))
             if not puts:
                 return old_revision
-            if revision := await self._store.commit(compares, puts):
+            if revision := await self._store.commit([*compares, fence] if fence else compares, puts):
                 return old_revision if record == old_record else revision
+            if fence:
+                require_commit(await self._store.commit([fence], []))

@@ -11,6 +11,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import dataclass
 
+from vantra.clock import sleep_for
 from vantra.coordinator.errors import InvalidMessageError
 from vantra.coordinator.membership.election import Election
 from vantra.coordinator.membership.presence import Presence, compute_process_id
@@ -38,7 +39,7 @@ from vantra.protocol.messages import (
 from vantra.protocol.records import Lease, LeaseState, VoidReason
 from vantra.protocol.rounds import Experiment
 from vantra.store.batching import BatchingStore, BatchTimer
-from vantra.store.interface import Store, StoreFullError, StoreUnavailableError
+from vantra.store.interface import Store, StoreError, StoreFullError, StoreUnavailableError
 from vantra.store.leases import LeaseRecord, LeaseRepository, is_restore_lease, parse_round_id
 
 # The store's cost is per transaction, so a large fleet merges concurrent renewals and releases.
@@ -49,6 +50,7 @@ RENEWAL_INTERVAL_LEASES = 0.075
 MAX_CONCURRENT_BATCHES = 8
 # An agent repeats an unanswered release only after seconds, so the node repeats a failed write itself.
 RELEASE_ATTEMPT_COUNT = 3
+POLL_TRIALS = 0.5  # Leaves half a trial for the report, its write and the revocation.
 
 
 @dataclass(slots=True)
@@ -93,11 +95,35 @@ class Leases(Observable[[str]]):
         # By sender: an experiment that had no record at its last denial, and no later write of this node.
         self._ungranted_ids: dict[str, str] = {}
         self._granted_version = 0  # The fleet version of this node's last grant.
+        self._has_guarded_lease = asyncio.Event()
         presence.add_listener(self._revoke_if_unsafe)
         amplitudes.add_listener(self._revoke_if_unsafe)
 
     async def run(self) -> None:
-        await self._merging_store.run()
+        async with asyncio.TaskGroup() as group:
+            group.create_task(self._merging_store.run())
+            group.create_task(self._poll_amplitudes())
+
+    async def _poll_amplitudes(self) -> None:
+        """Watches can stall while requests succeed, and a violation must not wait for them."""
+        while True:
+            await self._has_guarded_lease.wait()
+            await sleep_for(self._clock, POLL_TRIALS * self._plans.fleets.topology.settings.trial_seconds)
+            pushes = [
+                (local, index.topology.loops[sender])
+                for sender, local in self._local_leases.items()
+                if not local.revocation_reason
+                and (index := self._plans.get_round(parse_round_id(local.record.lease.experiment_id)))
+                and self._guardrails.is_guarded(index.topology.loops[sender].resources)
+            ]
+            if not pushes:
+                self._has_guarded_lease.clear()
+                continue
+            with suppress(StoreError):
+                amplitudes = await self._amplitudes.read_amplitudes([loop for _, loop in pushes])
+                for (local, _), amplitude in zip(pushes, amplitudes, strict=True):
+                    if local.record.amplitude > amplitude and not local.revocation_reason:
+                        self._revoke_lease(local, VoidReason.GUARDRAIL)
 
     async def acquire_lease(
         self, sender: str, incarnation: str, request: AcquireLease
@@ -256,9 +282,12 @@ class Leases(Observable[[str]]):
             and not local.revocation_reason
             and (reason := self._find_revocation_reason(local.record.lease))
         ):
-            local.revocation_reason = reason
-            self._statistics.counters["leases_revoked"] += 1
-            self._notify_listeners(sender)
+            self._revoke_lease(local, reason)
+
+    def _revoke_lease(self, local: _LocalLease, reason: VoidReason) -> None:
+        local.revocation_reason = reason
+        self._statistics.counters["leases_revoked"] += 1
+        self._notify_listeners(local.record.lease.sender)
 
     async def _create_lease(self, experiment: Experiment, incarnation: str) -> LeaseRecord | VoidReason:
         round_id, now = parse_round_id(experiment.id), self._clock.get_time()
@@ -397,6 +426,9 @@ class Leases(Observable[[str]]):
                 del self._local_leases[sender]
         elif record.lease.state is LeaseState.ACTIVE:
             self._local_leases[sender] = _LocalLease(record)
+            loop = self._plans.fleets.topology.loops.get(sender)
+            if loop and self._guardrails.is_guarded(loop.resources):
+                self._has_guarded_lease.set()
 
     def _count_transition(self, record: LeaseRecord) -> None:
         state = record.lease.state

@@ -17,7 +17,15 @@ from msgspec.structs import replace
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Delete, Entry, Put, Store, StoreFullError
+from vantra.store.interface import (
+    MAX_TRANSACTION_OPERATIONS,
+    Compare,
+    Delete,
+    Entry,
+    Put,
+    Store,
+    StoreFullError,
+)
 from vantra.store.mirror import load_prefix
 
 STOP_PREFIX = "stop/"

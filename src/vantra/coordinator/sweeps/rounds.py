@@ -143,7 +143,9 @@ class SweepRounds:
         for loop_id, loop_usage in loops.items():
             if amplitude := loop_usage.violating_amplitude:
                 sender = active_round.index.topology.loops[loop_id]
-                revision = await self._cluster.amplitudes.record_violation(sender, amplitude)
+                revision = await self._cluster.amplitudes.record_violation(
+                    sender, amplitude, fence=self._fence
+                )
                 await self.amplitudes.wait_for_revision(revision)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._cluster.service_clock.get_time()
         usage = RoundUsage(
