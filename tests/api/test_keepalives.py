@@ -53,7 +53,9 @@ async def measure_departures(monkeypatch, connection_count):
     return [time - paused_at for time in await timeouts]
 
 
-@pytest.mark.parametrize(("connection_count", "expected_seconds"), [(128, 2.8), (129, 4.4)])
+@pytest.mark.parametrize(
+    ("connection_count", "expected_seconds"), [(128, 2.8), (192, 3.6), (256, 4.4), (384, 4.4)]
+)
 @use_virtual_time
 async def test_idle_agents_leave_a_worker_with_few_connections_sooner(
     monkeypatch, connection_count, expected_seconds
@@ -63,9 +65,22 @@ async def test_idle_agents_leave_a_worker_with_few_connections_sooner(
     assert min(delays) > 1.25 and max(delays) == pytest.approx(expected_seconds, abs=0.05)
 
 
-@pytest.mark.xfail(strict=True, reason="K2")
 @use_virtual_time
 async def test_idle_agents_leave_a_worker_with_many_connections_in_time(monkeypatch):
     connection_count = 1200
     delays = await measure_departures(monkeypatch, connection_count)
     assert max(delays) + connection_count / (4 * HANDSHAKES_PER_SECOND) < 5  # With four other workers.
+
+
+@pytest.mark.parametrize("connection_count", [750, 1000, 1400])
+@use_virtual_time
+async def test_departures_stay_within_the_handshake_rate_of_two_workers(monkeypatch, connection_count):
+    delays = await measure_departures(monkeypatch, connection_count)
+    assert connection_count / (max(delays) - min(delays)) <= 2 * HANDSHAKES_PER_SECOND
+
+
+@pytest.mark.xfail(strict=True, reason="K2")
+@use_virtual_time
+async def test_idle_agents_leave_a_worker_with_1500_connections_in_time(monkeypatch):
+    delays = await measure_departures(monkeypatch, 1500)
+    assert max(delays) + 1500 / (4 * HANDSHAKES_PER_SECOND) < 5

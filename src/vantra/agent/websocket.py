@@ -31,6 +31,8 @@ IDLE_HEARTBEAT_COUNT = 2
 IDLE_PONG_TIMEOUT_HEARTBEATS = 0.75
 # A pong with this payload announces another within one heartbeat. An idle agent then takes 2.8 s.
 FREQUENT_PONG_PAYLOAD = b"\x01"
+# Any other payload of one byte announces it within this many hundredths of a heartbeat.
+PONG_UNITS_PER_HEARTBEAT = 100
 # If the agent's own process stalled, its timer fires before the pong is read.
 BUFFERED_FRAME_SECONDS = 0.02
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
@@ -71,6 +73,7 @@ class WebSocketConnection:
         self.is_urgent: Callable[[], bool] = lambda: True
         self._heartbeat_seconds = heartbeat_seconds
         self._has_frequent_pongs = False
+        self._idle_heartbeat_count: float = IDLE_HEARTBEAT_COUNT
         self._socket = socket
         self.endpoint = endpoint
         self._queue = queue
@@ -91,6 +94,11 @@ class WebSocketConnection:
                     await asyncio.wait_for(self._socket.pong(frame.data), self._heartbeat_seconds)
                 elif frame.type is aiohttp.WSMsgType.PONG:
                     self._has_frequent_pongs = frame.data == FREQUENT_PONG_PAYLOAD
+                    self._idle_heartbeat_count = (
+                        frame.data[0] / PONG_UNITS_PER_HEARTBEAT
+                        if len(frame.data) == 1
+                        else IDLE_HEARTBEAT_COUNT
+                    )
                 else:
                     raise ConnectionError(self._socket.exception() or "the connection closed")
         except (OSError, aiohttp.ClientError) as error:
@@ -118,10 +126,10 @@ class WebSocketConnection:
 
     async def _receive_frame(self) -> aiohttp.WSMessage:
         """Raise `TimeoutError` if the node is silent and answers no ping."""
-        for _ in range(IDLE_HEARTBEAT_COUNT):
+        for wait_count in (1, self._idle_heartbeat_count - 1):
             with suppress(TimeoutError):
-                return await self._socket.receive(self._heartbeat_seconds)
-            if (is_urgent := self.is_urgent()) or self._has_frequent_pongs:
+                return await self._socket.receive(wait_count * self._heartbeat_seconds)
+            if (is_urgent := self.is_urgent()) or self._idle_heartbeat_count <= 1:
                 break
         heartbeat_count = PONG_TIMEOUT_HEARTBEATS if is_urgent else IDLE_PONG_TIMEOUT_HEARTBEATS
         with suppress(TimeoutError):

@@ -7,13 +7,19 @@ acknowledgement does. Without that, the node resets the connection.
 
 import asyncio
 import itertools
+import math
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
 
 from aiohttp import web
 
-from vantra.agent.websocket import FREQUENT_PONG_PAYLOAD, HEARTBEAT_SECONDS, IDLE_HEARTBEAT_COUNT
+from vantra.agent.websocket import (
+    FREQUENT_PONG_PAYLOAD,
+    HEARTBEAT_SECONDS,
+    IDLE_HEARTBEAT_COUNT,
+    PONG_UNITS_PER_HEARTBEAT,
+)
 from vantra.api.tcp_reset import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged
 
 INTERVAL_SECONDS = 0.95 * HEARTBEAT_SECONDS
@@ -22,6 +28,7 @@ GROUP_COUNT = 128
 URGENT_INTERVAL_COUNT = 8
 # Up to this many connections of a worker get one in every interval, which leaves their agents 2.2 s instead
 # of 0.6 s for a failover. More would exceed the handshake rate of two workers, and so delay the senders.
+# So with more connections, the time between pongs grows in proportion, to `IDLE_HEARTBEAT_COUNT` intervals.
 MAX_FREQUENT_CONNECTION_COUNT = 750
 
 
@@ -35,7 +42,7 @@ class Keepalive:
 
 
 class KeepaliveSender:
-    """Serves `GROUP_COUNT` groups in turn. An idle connection may get only every `IDLE_HEARTBEAT_COUNT`th."""
+    """Serves `GROUP_COUNT` groups in turn. Urgent connections get further pongs if idle ones get few."""
 
     def __init__(self, interval_seconds: float = INTERVAL_SECONDS) -> None:
         self._step_seconds = interval_seconds / GROUP_COUNT
@@ -54,24 +61,39 @@ class KeepaliveSender:
             del group[socket]
 
     async def run(self) -> None:
+        async with asyncio.TaskGroup() as group:
+            for is_urgent in (False, True):
+                group.create_task(self._send_pongs(is_urgent))
+
+    async def _send_pongs(self, is_urgent: bool) -> None:
         event_loop = asyncio.get_running_loop()
         due_time = event_loop.time()
-        for turn, (index, group) in itertools.cycle(
-            itertools.product(range(IDLE_HEARTBEAT_COUNT), enumerate(self._groups))
-        ):
+        for group in itertools.cycle(self._groups):
+            interval_count, payload = self._select_idle_interval()
+            step_seconds = self._step_seconds * (1 if is_urgent else interval_count)
             # After a stall the schedule restarts, because catching up would extend the stall.
-            due_time = max(due_time + self._step_seconds, event_loop.time())
+            due_time = max(due_time + step_seconds, event_loop.time())
             await asyncio.sleep(due_time - event_loop.time())
-            is_frequent = sum(map(len, self._groups)) <= MAX_FREQUENT_CONNECTION_COUNT
             for socket, keepalive in list(group.items()):
-                if keepalive.urgent_count:
+                if is_urgent:
+                    if not keepalive.urgent_count:
+                        continue
                     keepalive.urgent_count -= 1
-                elif not is_frequent and index % IDLE_HEARTBEAT_COUNT != turn:
-                    continue
+                    if interval_count == 1:
+                        continue
                 event_loop.call_later(
                     ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unacknowledged, keepalive.transport
                 )
                 # A write to a full buffer would wait for that agent.
                 if not keepalive.transport.is_closing() and not keepalive.transport.get_write_buffer_size():
                     with suppress(OSError):
-                        await socket.pong(FREQUENT_PONG_PAYLOAD if is_frequent else b"")
+                        await socket.pong(payload)
+
+    def _select_idle_interval(self) -> tuple[float, bytes]:
+        """Return the number of intervals between a connection's pongs, and the payload that announces it."""
+        interval_count = sum(map(len, self._groups)) / MAX_FREQUENT_CONNECTION_COUNT
+        if interval_count <= 1:
+            return 1, FREQUENT_PONG_PAYLOAD
+        if interval_count >= IDLE_HEARTBEAT_COUNT:
+            return IDLE_HEARTBEAT_COUNT, b""
+        return interval_count, bytes([math.ceil(interval_count * PONG_UNITS_PER_HEARTBEAT)])
