@@ -127,17 +127,19 @@ async def test_agent_trusts_only_the_authority_in_ca_file(live, tmp_path):
 
 async def test_disturbed_measurement_never_enters_the_study(live):
     study, attempts, event_loop = optuna.create_study(), [], asyncio.get_running_loop()
+    push_end = 0.0
 
     async def announce_push():
-        now = time.monotonic()
-        live.service.assign_round(hold=None, neighbors=[(now - 100, now)])
+        nonlocal push_end
+        push_end = time.monotonic() + 3
+        live.service.assign_round(hold=None, neighbors=[(push_end - 100, push_end)])
         await wait_until(lambda: live.service.list_messages(RoundReceived))
 
     def measure_objective(trial):
         attempts.append(trial.suggest_float("setpoint", 16, 22))
-        if is_disturbed := len(attempts) == 1:
+        if is_first := len(attempts) == 1:
             asyncio.run_coroutine_threadsafe(announce_push(), event_loop).result()
-        value = 100.0 if is_disturbed else 1.0
+        value = 100.0 if is_first or time.monotonic() < push_end else 1.0
         trial.report(value, step=0)
         time.sleep(0.1)
         return value

@@ -4,7 +4,6 @@ import asyncio
 import socket
 from contextlib import AsyncExitStack
 from itertools import pairwise
-from unittest.mock import Mock
 
 import aiohttp
 import pytest
@@ -55,12 +54,35 @@ async def test_full_worker_refuses_only_reads_and_exports(tmp_path, monkeypatch)
 async def test_client_repeats_a_refused_read_until_a_slot_is_free(tmp_path, monkeypatch):
     async with serve_api(tmp_path) as server, AsyncExitStack() as slots:
         await occupy_slots(server, slots, monkeypatch)
-        build_refusal = Mock(wraps=admission._build_refusal)
-        monkeypatch.setattr(admission, "_build_refusal", build_refusal)
+        statuses, record_request = [], server.services.metrics.record_request
+
+        def record_status(method, path, status, seconds):
+            statuses.extend([status] if path == "/v1/couplings" else [])
+            record_request(method, path, status, seconds)
+
+        monkeypatch.setattr(server.services.metrics, "record_request", record_status)
         read = asyncio.create_task(server.operator.get("/v1/couplings"))
-        await wait_until(lambda: build_refusal.called)
+        await wait_until(lambda: len(statuses) >= 2)
+        assert set(statuses) == {429} and not read.done()
         await slots.aclose()
         assert (await read)["items"] == []
+
+
+async def test_client_raises_the_refusal_of_a_node_at_its_timeout(tmp_path, monkeypatch):
+    async with serve_api(tmp_path) as server, AsyncExitStack() as slots:
+        await occupy_slots(server, slots, monkeypatch)
+        build_refusal = admission._build_refusal
+
+        def build_late_refusal(*arguments):
+            error = build_refusal(*arguments)
+            error.retry_seconds = 31  # So the first refusal is the last one, without a wait in real time.
+            return error
+
+        monkeypatch.setattr(admission, "_build_refusal", build_late_refusal)
+        async with ApiClient([server.url], create_credential(Role.READER), timeout_seconds=30) as client:
+            with pytest.raises(ApiError, match="Retry-After") as error:
+                await client.get("/v1/couplings")
+    assert error.value.status == 429
 
 
 @use_virtual_time

@@ -257,7 +257,7 @@ async def prove_neutral(cluster, loop_id, highest_token):
     agent = await cluster.connect_agent(0, loop_id)
     agent.send_message(NeutralProven(agent.list_messages(ProveNeutral)[0].epoch, highest_token))
     await asyncio.sleep(0.2)
-    await confirm_restore(cluster, include_restarted=True)
+    await confirm_restore(cluster)
     return agent
 
 

@@ -179,12 +179,19 @@ async def test_release_of_format_1_reads_all_verdicts_until_the_switch_and_then_
     assert len(value) < 100
 
 
-async def test_record_whose_part_is_absent_is_refused():
+async def test_record_whose_part_is_absent_is_refused(caplog):
     repository = await create_repository()
     await save_state(repository, build_state("b", [build_verdict(x, "b") for x in "ac"]))
     revision = await repository.store.commit([], [Delete("verdicts/b/1")])
     with pytest.raises(StoredFormatError, match="verdicts of receiver 'b'"):
         await repository.load_map_states(["b"], revision=revision)
+    assert not caplog.records
+    stored = await repository.load_receiver("b")
+    assert (
+        "'receiver/b': the verdicts of a receiver are absent" in caplog.text and stored.encoded.is_recovered
+    )
+    # Both verdicts are coupled, so the row of couplings has the one that the absent part had.
+    assert list(stored.state.verdicts) == [build_verdict(x, "b") for x in "ac"]
 
 
 @pytest.mark.parametrize(("key", "senders"), [("receiver/b", "acd"), ("verdicts/b/0", "ad")])
@@ -197,3 +204,14 @@ async def test_save_replaces_a_corrupt_state_with_its_intact_verdicts(key, sende
     (state,) = await repository.load_map_states(["b"], revision=repository.store.revision)
     assert list(state.verdicts) == [x for x in verdicts if x.sender in senders]
     assert list((await repository.load_pair_codes(["b"]))[0]) == list(senders)
+
+
+async def test_uncoupled_verdict_of_an_absent_part_is_not_claimed():
+    repository = await create_repository()
+    verdicts = [replace(build_verdict(x, "b"), coupled=False) for x in "ac"]
+    await save_state(repository, build_state("b", verdicts))
+    await repository.store.commit([], [Delete("verdicts/b/1")])
+    state = (await repository.load_receiver("b")).state
+    assert list(state.verdicts) == verdicts[:1]
+    await save_state(repository, state)
+    assert list((await repository.load_pair_codes(["b"]))[0]) == ["a"]
