@@ -24,7 +24,7 @@ from vantra.cluster.etcd.history import History, read_history
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
-from vantra.cluster.etcd.membership import promote_learner, register_learner
+from vantra.cluster.etcd.membership import promote_learner, register_learner, restart_stalled_learner
 from vantra.cluster.etcd.peer_proxy import get_proxy_environment
 from vantra.cluster.etcd.peer_timeouts import maintain_peer_timeouts, reset_peer_streams, start_timeout_proxy
 from vantra.cluster.etcd.raft_log import LogState, read_log_state
@@ -206,8 +206,13 @@ class MemberSupervisor:
         learner_id = await register_learner(self._config, peer)
         copy = self._disk.get_unused_copy()
         process = self._start_process(copy, [node.name for node in self._config.cluster.nodes])
-        # The copy becomes current before the promotion, after which it acknowledges writes.
-        await promote_learner(learner_id, process, self._client, peer, lambda: self._set_current_copy(copy))
+        restart = asyncio.create_task(restart_stalled_learner(process, self._client, copy))
+        try:  # The copy becomes current before the promotion, after which it acknowledges writes.
+            await promote_learner(
+                learner_id, process, self._client, peer, lambda: self._set_current_copy(copy)
+            )
+        finally:
+            restart.cancel()
         await self._read_log_state()
         self._report.state, self._report.history = MemberState.VOTING, history
         return process

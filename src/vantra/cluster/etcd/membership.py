@@ -6,6 +6,8 @@ never changes, which `recovery_rules` relies on.
 
 import asyncio
 from collections.abc import Callable
+from contextlib import suppress
+from pathlib import Path
 
 from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
@@ -15,6 +17,9 @@ from vantra.store.interface import StoreError
 
 POLL_SECONDS = 0.1
 QUORUM_TIMEOUT_SECONDS = 10.0
+# etcd repeats its first proposal after 6.4 s, so a later restart gains nothing.
+RESTART_DEADLINE_SECONDS = 5.0
+STALL_SECONDS = 0.5
 
 
 async def register_learner(config: NodeConfig, peer: MemberClient) -> int:
@@ -30,6 +35,25 @@ async def register_learner(config: NodeConfig, peer: MemberClient) -> int:
     if member := members.get(config.address.etcd_peer_url):
         await peer.remove_member(member.id)
     return (await peer.add_member(config.address.etcd_peer_url, is_learner=True)).id
+
+
+async def restart_stalled_learner(process: ManagedProcess, learner: MemberClient, copy: Path) -> None:
+    """Restart the learner once if it serves no client although it has applied a snapshot.
+
+    etcd serves clients once it has applied its own first proposal. If the snapshot already contains that
+    entry, etcd waits for the proposal's timeout.
+    """
+    directory = copy / "member/snap"
+    with suppress(TimeoutError):
+        async with asyncio.timeout(RESTART_DEADLINE_SECONDS):
+            while not any(directory.glob("*.snap")) or any(directory.glob("*.snap.db")):
+                await asyncio.sleep(POLL_SECONDS)
+            try:
+                await asyncio.wait_for(learner.get_status(), STALL_SECONDS)
+            except (StoreError, TimeoutError):
+                if process.is_running:
+                    process.kill()
+                    process.start()
 
 
 async def promote_learner(
