@@ -25,6 +25,7 @@ from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.key_rotation import NodeKey
 from vantra.cluster.process import ManagedProcess
+from vantra.cluster.rollback import prepare_rollback
 from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
@@ -93,6 +94,8 @@ async def run_node(
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
                 task.cancel()
                 await asyncio.wait([task])
+                if task is tasks[-1] and is_initialized.is_set():
+                    await prepare_rollback(config)
     except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` wraps what it raises in a group.
         if not all(isinstance(error, ClusterError | OSError) for error in errors.exceptions):
             raise
