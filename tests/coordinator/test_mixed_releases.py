@@ -12,8 +12,10 @@ from msgspec.structs import replace
 from tests.coordinator.map_harness import open_nodes, save_row
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from tests.coordinator.sweep_records import build_verdict
+from vantra.cluster.rollback import request_rollback_retest
 from vantra.coordinator.maps.snapshots import MapSnapshots
-from vantra.coordinator.membership.election import Election, Heartbeat
+from vantra.coordinator.membership.election import NODE_PREFIX, Election, Heartbeat
+from vantra.coordinator.sweeps.operations import build_started_control
 from vantra.coordinator.tasks import run_inline
 from vantra.detection.evidence import TEST_DTYPE, decode_evidence
 from vantra.detection.receiver import open_pairs, summarize_demand
@@ -21,7 +23,9 @@ from vantra.fleet.model import Parameter
 from vantra.store.chunks import resolve_chunked, save_chunked
 from vantra.store.codec import Codec
 from vantra.store.interface import Put
-from vantra.store.receivers import COUPLING_HEAD_KEY
+from vantra.store.memory import MemoryStore
+from vantra.store.receivers import COUPLING_HEAD_KEY, ReceiverRepository
+from vantra.store.sweeps import SweepRepository
 
 RAW_CODEC = Codec(Any)
 EARLIER_FIELD_COUNT = 23  # Of a `Verdict` of e847266.
@@ -119,10 +123,24 @@ async def test_budgets_of_format_1_have_the_layout_of_the_first_release():
         assert len(recovered.channels) == len(evidence.channels)
 
 
-@pytest.mark.xfail(strict=True, reason="ops_rolled_back_upgrade")
-async def test_first_release_can_plan_the_open_pairs_of_format_1():
+@pytest.mark.parametrize(("other_versions", "expected"), [((1, 1), ["b"]), ((1, 2), []), ((), [])])
+async def test_last_upgraded_node_requests_a_retest_of_the_receivers_that_it_saved(other_versions, expected):
     async with open_nodes() as nodes:
         topology = nodes[0].fleets.topology
-    demand = summarize_demand(topology, open_pairs(topology, "b", None, 1))
-    names = [*topology.list_senders("b"), "", *(channel.id for channel in topology.loops["b"].channels)]
-    assert msgspec.msgpack.decode(demand.payload)[0] == zlib.crc32("\n".join(names).encode())
+    store = MemoryStore()
+    receivers, sweeps = ReceiverRepository(store), SweepRepository(store)
+    for name in "bc":
+        state = open_pairs(topology, name, None, 1)
+        await receivers.save_receiver(
+            await receivers.load_receiver(name), state, summarize_demand(topology, state)
+        )
+    await store.commit([], [Put("demand/c", b"saved by an earlier release")])
+    control, guard = await sweeps.load_control()
+    control = build_started_control(control, nodes[0].fleets.current, 0.0, "operator")
+    await sweeps.save_control(replace(control, is_opened=True), [guard])
+    for index, version in enumerate((2, *other_versions)):
+        heartbeat = Heartbeat(1, 0.0, 0.0, node_name=f"node-{index}", format_version=version)
+        await store.commit([], [Put(f"{NODE_PREFIX}{index}", Codec(Heartbeat).encode(heartbeat))])
+    await request_rollback_retest(store, "node-0")
+    scope = (await sweeps.load_control())[0].pending_scope
+    assert [receiver for _, receiver in (scope.pairs if scope else ())] == expected
