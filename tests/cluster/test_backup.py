@@ -126,9 +126,10 @@ async def test_backup_has_the_format_of_its_snapshot(tmp_path):
 
 async def test_cluster_is_restored_from_its_last_disk(cluster, tmp_path):
     directory = cluster.configs[0].directory
+    await cluster.wait_for_message(0, "the cluster uses this node's signing key")  # Its digest is a key.
     assert await run_vantra("backup", directory, tmp_path / "online") == (
         0,
-        f"Saved 5 keys to {tmp_path / 'online'}.\n",
+        f"Saved 6 keys to {tmp_path / 'online'}.\n",
     )
     exit_code, output = await run_vantra("restore", "--credentials=keep", directory, tmp_path / "online")
     assert exit_code == 1 and "is in use" in output
