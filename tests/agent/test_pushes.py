@@ -499,3 +499,34 @@ async def test_ramp_into_a_hold_does_not_overtake_a_failed_step():
     await sleep_until(PULSE_START)
     # After the pause, the ramp also resumes with a single step.
     assert plant.list_values() == pytest.approx([17.3, 17.6, 17.9, NEUTRAL], abs=0.001)
+
+
+@pytest.mark.parametrize(("outage_seconds", "is_aborted"), [(0, False), (5, False), (60, True)])
+@use_virtual_time
+async def test_push_ends_without_a_fresh_all_clear(outage_seconds, is_aborted):
+    harness = await start_harness()
+    service, build_reply = harness.service, harness.service.build_reply
+
+    def add_all_clear(message):
+        if isinstance(reply := build_reply(message), LeaseGranted):
+            return replace(reply, all_clear_until=get_time() + SERVICE_OFFSET + 15)
+        return reply
+
+    service.build_reply = add_all_clear
+    service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 50)
+    service.ignored_types = (RenewLease,)
+    await asyncio.sleep(outage_seconds)
+    service.ignored_types = ()
+    await sleep_until(2000)
+    assert harness.plant.get_value_at(PULSE_START + 50 + 16) == (NEUTRAL if is_aborted else HIGH)
+    assert service.list_void_reasons() == [VoidReason.GUARDRAIL_STALE if is_aborted else None]
+
+
+@pytest.mark.xfail(strict=True, reason="K1")
+@use_virtual_time
+async def test_unguarded_push_ends_within_one_trial_of_a_stop_that_its_starved_worker_misses():
+    harness = await start_push()
+    harness.service.ignored_types = (RenewLease,)  # It also sends no `StopState`.
+    await asyncio.sleep(16)
+    assert harness.plant.get_value_at(get_time()) == NEUTRAL

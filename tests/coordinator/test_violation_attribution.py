@@ -10,7 +10,13 @@ from tests.coordinator.test_amplitudes import read_amplitudes
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons, start_pushes
 from tests.coordinator.test_leases import is_denied, start_push
 from tests.coordinator.test_push_limit import activate_fleet
-from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
+from vantra.protocol.messages import (
+    GuardrailHeartbeat,
+    GuardrailViolation,
+    LeaseDenied,
+    LeaseGranted,
+    RenewLease,
+)
 from vantra.protocol.records import VoidReason
 from vantra.protocol.rounds import Experiment, Pulse, RoundPlan
 from vantra.store.interface import Delete
@@ -233,3 +239,17 @@ async def test_reduced_sender_gets_a_lease_unless_its_other_suspect_has_just_pus
     cluster, other_suspects, senders
 ):
     assert isinstance(await request_last_of_successive_pushes(cluster, other_suspects, senders), LeaseGranted)
+
+
+@run_on_cluster
+async def test_only_a_guarded_push_needs_all_clears_and_they_cause_few_writes(cluster):
+    _, sender, unguarded = await start_pushes(cluster)
+    assert unguarded.list_messages(LeaseGranted)[0].all_clear_until is None
+    first = sender.list_messages(LeaseGranted)[0]
+    expiry_times = {first.expires_at}
+    for _ in range(4):
+        await asyncio.sleep(5)
+        reply = await sender.send_request(RenewLease(first.experiment_id, first.token))
+        assert reply.all_clear_until - cluster.get_clock().get_time() == pytest.approx(TRIAL_SECONDS, abs=0.2)
+        expiry_times.add(reply.expires_at)
+    assert len(expiry_times) == 2

@@ -24,6 +24,7 @@ UNANSWERED_RETRY_TRIALS = 0.25
 MAX_EDGE_DELAY_TRIALS = 0.5
 MAX_UNVERIFIED_TRIALS = 1.5  # From the last read-back of a pulse to its end.
 RENEWALS_PER_LEASE = 2.5
+RENEWALS_PER_ALL_CLEAR = 3  # Leaves two thirds of it for a failover.
 MIN_RETRY_SECONDS = 0.25  # Event-loop seconds.
 
 
@@ -51,6 +52,7 @@ class Push:
         self.started_pulse_count = 0
         self.closing_seconds = 0.0
         self._expires_at = -math.inf  # Service time.
+        self._all_clear_until: float | None = None  # Service time.
         self._next_request_time = -math.inf
         self._was_denied = False
         self._awaits_readback = False
@@ -89,6 +91,14 @@ class Push:
             release_time = self.experiment.lease_end + context.configuration.ramp_seconds
             needs_renewal = expires_at < release_time + max(lease_seconds / 4, self._trial_seconds)
             self._next_request_time = renewal_time - context.clock.offset if needs_renewal else math.inf
+        if grant.token == self.token and grant.all_clear_until is not None:
+            self._all_clear_until = grant.all_clear_until
+            seconds = (
+                min(grant.all_clear_until - context.service_time, lease_seconds) / RENEWALS_PER_ALL_CLEAR
+            )
+            self._next_request_time = context.now + max(seconds, MIN_RETRY_SECONDS * context.speed)
+        elif grant.token == self.token:
+            self._all_clear_until = None
 
     def handle_denial(self, denial: LeaseDenied) -> None:
         if not denial.is_retryable:
@@ -113,6 +123,12 @@ class Push:
             self.abort(VoidReason.CLOCK_ERROR)
         elif context.poll_deadline(self._expires_at - context.clock.offset - self._tolerance):
             self.abort(VoidReason.LEASE_EXPIRED)
+        elif (
+            self.finished_at is None
+            and self._all_clear_until is not None
+            and context.poll_deadline(self._all_clear_until - context.clock.offset)
+        ):
+            self.abort(VoidReason.GUARDRAIL_STALE)
         elif self.finished_at is None:
             self._advance_pulse()
         if self.release is None and self.finished_at is not None:

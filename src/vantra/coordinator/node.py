@@ -187,6 +187,7 @@ class Coordinator:
             self.presence,
             service_clock,
             self.statistics,
+            timing,
         )
         self._observations = ObservationRouter(
             store,

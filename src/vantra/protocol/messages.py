@@ -217,6 +217,8 @@ class LeaseGranted(Message, frozen=True):
     token: int
     expires_at: float
     closing_seconds: float = 0.0  # `HoldProgress` is due this long after the last edge.
+    # On a resource with a guardrail: the push ends at this service time, unless a later reply extends it.
+    all_clear_until: float | None = None
 
 
 class LeaseDenied(Message, frozen=True):

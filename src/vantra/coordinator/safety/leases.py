@@ -25,6 +25,7 @@ from vantra.coordinator.safety.violations import follows_other_suspect
 from vantra.coordinator.scale import LARGE_LOOP_COUNT
 from vantra.coordinator.statistics import LEASE_GRANT, Statistics
 from vantra.coordinator.tasks import Observable
+from vantra.coordinator.timing import CoordinatorTiming
 from vantra.leasing import rules
 from vantra.protocol.messages import (
     AcquireLease,
@@ -50,6 +51,10 @@ RENEWAL_INTERVAL_LEASES = 0.075
 MAX_CONCURRENT_BATCHES = 8
 # An agent repeats an unanswered release only after seconds, so the node repeats a failed write itself.
 RELEASE_ATTEMPT_COUNT = 3
+# An all-clear lasts a trial, and at least this long, so that two thirds of it outlast a failover.
+ALL_CLEAR_QUORUM_TIMEOUTS = 4
+# A request that only asks for an all-clear causes no write while this fraction of the lease remains.
+UNRENEWED_LEASE_FRACTION = 0.75
 POLL_TRIALS = 0.5  # Leaves half a trial for the report, its write and the revocation.
 
 
@@ -76,6 +81,7 @@ class Leases(Observable[[str]]):
         presence: Presence,
         clock: ServiceClock,
         statistics: Statistics,
+        timing: CoordinatorTiming,
     ) -> None:
         super().__init__()
         self.repository = LeaseRepository(store)
@@ -90,6 +96,7 @@ class Leases(Observable[[str]]):
         self._presence = presence
         self._clock = clock
         self._statistics = statistics
+        self._timing = timing
         self._local_leases: dict[str, _LocalLease] = {}  # By sender.
         self._denials: dict[str, tuple[str, VoidReason]] = {}  # By sender: experiment id and reason.
         # By sender: an experiment that had no record at its last denial, and no later write of this node.
@@ -164,6 +171,9 @@ class Leases(Observable[[str]]):
             index = self._plans.get_round(parse_round_id(lease.experiment_id))
             is_holder = (lease.incarnation, lease.token) == (incarnation, request.token)
             if not (is_holder and index and experiment) or self._find_revocation_reason(lease):
+                return lease
+            fresh_seconds = UNRENEWED_LEASE_FRACTION * index.topology.settings.lease_seconds
+            if self._compute_all_clear(lease) and lease.expires_at - self._clock.get_time() > fresh_seconds:
                 return lease
             return rules.renew_lease(lease, experiment, index.topology, *self._clock.get_synchronized_time())
 
@@ -403,11 +413,29 @@ class Leases(Observable[[str]]):
             if not (revocation_reason := self._find_revocation_reason(record.lease)):
                 lease, index = record.lease, self._plans.get_round(parse_round_id(experiment_id))
                 closing_seconds = index.get_closing_seconds(lease.sender) if index else 0.0
-                return LeaseGranted(experiment_id, lease.token, lease.expires_at, closing_seconds)
+                return LeaseGranted(
+                    experiment_id,
+                    lease.token,
+                    lease.expires_at,
+                    closing_seconds,
+                    self._compute_all_clear(lease),
+                )
             if local := self._local_leases.get(record.lease.sender):
                 local.revocation_reason = revocation_reason
                 self._notify_listeners(record.lease.sender)
         return LeaseDenied(experiment_id, is_retryable=False)
+
+    def _compute_all_clear(self, lease: Lease) -> float | None:
+        """Return when a push needs its next reply. None without a guardrail, or if the lease is as short."""
+        topology = self._plans.fleets.topology
+        timeout_seconds = self._timing.quorum_timeout_seconds * self._election.quorum_timeout_factor
+        seconds = max(
+            topology.settings.trial_seconds, ALL_CLEAR_QUORUM_TIMEOUTS * timeout_seconds * self._clock.speed
+        )
+        loop = topology.loops.get(lease.sender)
+        if loop and self._guardrails.is_guarded(loop.resources) and seconds < topology.settings.lease_seconds:
+            return self._clock.get_time() + seconds
+        return None
 
     def _get_local_record(self, sender: str, experiment_id: str) -> LeaseRecord | None:
         local = self._local_leases.get(sender)
