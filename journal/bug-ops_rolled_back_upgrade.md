@@ -13,6 +13,6 @@ upgraded node stops, it requests a retest of one open pair of each receiver that
 A standing request for a retest would also fire during an ordinary upgrade, and refund budgets.
 
 **Cost.** Those receivers' open tests start again, and one pair of each gets a new budget, as in any retest. That also happens if the only upgraded node is
-merely restarted. A node that is killed requests nothing; a retest of the open pairs then has the same effect. A node without a quorum takes 1 s longer to stop.
+merely restarted. A node that is killed requests nothing; a retest of the open pairs then has the same effect. A node that started in format 1 takes up to 10 s longer to stop without a quorum.
 
 **Tests.** `test_budgets_of_format_1_have_the_layout_of_the_first_release` and `test_last_upgraded_node_requests_a_retest_of_the_receivers_that_it_saved`.

@@ -29,6 +29,7 @@ from vantra.cluster.rollback import prepare_rollback
 from vantra.cluster.store_format import READABLE_FORMATS, announce_upgrade, initialize_format, read_format
 from vantra.coordinator.membership.election import CoordinatorRole
 from vantra.files import write_atomically
+from vantra.store.format import FIRST_FORMAT_VALUE
 from vantra.store.interface import Store, StoreError
 
 INITIALIZED_FILE = "initialized"
@@ -83,9 +84,12 @@ async def run_node(
             else:
                 tasks.append(group.create_task(check_member_versions(config)))
             is_initialized, key = asyncio.Event(), NodeKey(config, is_new_key)
+            had_first_format = asyncio.Event()
             tasks.append(
                 group.create_task(
-                    _prepare_store(config, worker_count, exchange, lost_names, key, is_initialized)
+                    _prepare_store(
+                        config, worker_count, exchange, lost_names, key, is_initialized, had_first_format
+                    )
                 )
             )
             tasks.append(group.create_task(_run_workers(config, worker_count, exchange, key, is_initialized)))
@@ -94,7 +98,7 @@ async def run_node(
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
                 task.cancel()
                 await asyncio.wait([task])
-                if task is tasks[-1] and is_initialized.is_set():
+                if task is tasks[-1] and had_first_format.is_set():
                     await prepare_rollback(config)
     except ExceptionGroup as errors:  # Before Python 3.11.4, `except*` wraps what it raises in a group.
         if not all(isinstance(error, ClusterError | OSError) for error in errors.exceptions):
@@ -125,6 +129,7 @@ async def _prepare_store(
     lost_names: Collection[str],
     key: NodeKey,
     is_initialized: asyncio.Event,
+    had_first_format: asyncio.Event,
 ) -> None:
     """Initialize or restore the store, and set `is_initialized` once workers may use it."""
     marker_path = config.data_directory / INITIALIZED_FILE
@@ -143,6 +148,8 @@ async def _prepare_store(
                 stored_format = await read_format(store)
                 if stored_format in READABLE_FORMATS:
                     await key.check_key(store)
+                    if stored_format == FIRST_FORMAT_VALUE:
+                        had_first_format.set()
                     break
                 if stored_format and (exchange is None or is_initialized.is_set()):
                     marker_path.unlink(missing_ok=True)

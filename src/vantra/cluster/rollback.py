@@ -16,7 +16,7 @@ from vantra.planning.sweeps.scope import merge_scopes
 from vantra.protocol.sweeps import PairScope
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.codec import Codec, StoredFormatError
-from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VERSION
+from vantra.store.format import FORMAT_VERSION, has_current_format
 from vantra.store.interface import Store, StoreError
 from vantra.store.mirror import load_prefix, load_readable
 from vantra.store.pair_codes import decode_pair_code
@@ -24,9 +24,7 @@ from vantra.store.receiver_states import ROOT_PREFIX
 from vantra.store.receivers import DEMAND_PREFIX, ReceiverRepository
 from vantra.store.sweeps import SweepRepository
 
-# A node without a quorum must still stop soon, and only format 1 needs the longer time.
-FORMAT_TIMEOUT_SECONDS = 1.0
-TIMEOUT_SECONDS = 10.0
+TIMEOUT_SECONDS = 10.0  # A node without a quorum must still stop.
 
 logger = logging.getLogger(__name__)
 
@@ -36,9 +34,9 @@ async def prepare_rollback(config: NodeConfig) -> None:
     store = config.open_store()
     try:
         with suppress(StoreError, StoredFormatError, TimeoutError):
-            entry = await asyncio.wait_for(store.get(FORMAT_KEY), FORMAT_TIMEOUT_SECONDS)
-            if entry and entry.value == FIRST_FORMAT_VALUE:
-                await asyncio.wait_for(request_rollback_retest(store, config.name), TIMEOUT_SECONDS)
+            async with asyncio.timeout(TIMEOUT_SECONDS):
+                if not await has_current_format(store):
+                    await request_rollback_retest(store, config.name)
     finally:
         await store.close()
 
