@@ -55,7 +55,7 @@ GUARDS = {
     ),
     "stop_ended_without_release/id": (
         [(SafetyKind.STOPS_ACROSS_PARTITION, 1.0)],
-        [(stop_records, "_is_ended_by_release", lambda *_: True)],
+        [(stop_records.StopRepository, "_is_ended_by_release", lambda *_: True)],
     ),
     "overlapping_pushes": (
         [(SafetyKind.FLEET_CHANGE_AFTER_BACKUP, 0.5)],
