@@ -406,10 +406,7 @@ async def check_other_writer_during_a_fall(case, rng):
         check_value_beyond_an_extreme,
         check_outage_during_the_restore,
         check_close_after_an_outage,
-        pytest.param(
-            check_watchdog_with_slow_reads,
-            marks=pytest.mark.xfail(strict=True, reason="slow_readback_delays_watchdog_restore"),
-        ),
+        check_watchdog_with_slow_reads,
         check_other_writer_during_a_fall,
     ],
 )

@@ -186,13 +186,10 @@ async def test_interrupted_tuner_ends_its_push(live):
 async def test_watchdog_ends_the_push_of_a_stopped_tuner_and_proves_it_after_its_death(live):
     await live.start_command("watchdog", TARGET)
     tuner = await live.start_process(sys.executable, "optuna_tuner.py")
-    while True:  # If this process stalls, the push may end before the signal.
-        await live.start_push(HIGH, seconds=4)
-        tuner.send_signal(signal.SIGSTOP)
-        await wait_until(lambda: psutil.Process(tuner.pid).status() == psutil.STATUS_STOPPED)
-        if live.get_value() == HIGH:
-            break
-        tuner.send_signal(signal.SIGCONT)
+    await live.start_push(HIGH, seconds=4)
+    tuner.send_signal(signal.SIGSTOP)
+    await wait_until(lambda: psutil.Process(tuner.pid).status() == psutil.STATUS_STOPPED)
+    assert live.get_value() == HIGH
 
     def list_proofs():
         return [release for release in live.service.list_messages(ReleaseLease) if release.incarnation]

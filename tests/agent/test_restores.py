@@ -338,7 +338,7 @@ async def test_watchdog_restores_by_the_cap_with_a_slow_readback(read_seconds):
     "is_restored",
     [
         False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="restart_repeats_watchdog_restore")),
+        True,
     ],
 )
 @use_virtual_time

@@ -183,7 +183,6 @@ def test_process_that_never_connects_clears_no_coupling_without_a_readback(monke
         assert (await harness.read_pairs())["ab"].status is not PairStatus.UNCOUPLED
 
 
-@pytest.mark.xfail(strict=True, reason="unconnected_duplicate_clears_coupling")
 def test_pairs_are_measured_again_once_a_process_that_lost_its_connection_is_back(monkeypatch):
     set_agent_options(monkeypatch, "a", read_parameters=None)
     harness = SweepHarness([*map(build_loop, "ab")])
@@ -209,7 +208,6 @@ def test_pairs_are_measured_again_once_a_process_that_lost_its_connection_is_bac
         await harness.assert_complete_map()
 
 
-@pytest.mark.xfail(strict=True, reason="restarted_tuner_misses_range")
 def test_restarted_agent_has_its_range_once_it_is_connected():
     harness = SweepHarness([*map(build_loop, "ab")])
 

@@ -9,6 +9,8 @@ from collections.abc import Callable, Mapping, Sequence
 from concurrent.futures import Future
 from typing import NamedTuple, Self
 
+from msgspec.structs import replace
+
 from vantra.agent.callbacks import (
     ApplyCallback,
     ControllerCallback,
@@ -160,7 +162,8 @@ class AsyncAgent:
 
     @property
     def is_connected(self) -> bool:
-        return self._machine.is_connected
+        """Whether the agent has a session, and has received any `recommended_ranges` through it."""
+        return self._machine.is_connected and self._clock.get_time() >= self._machine.ranges_awaited_until
 
     @property
     def loop_configuration(self) -> Loop | None:
@@ -214,7 +217,12 @@ class AsyncAgent:
             machine.context.now = self._clock.get_time()
             if isinstance(self._storage, FileMarkerStorage):  # A simulated agent leaves signals alone.
                 register_agent(self._start_close)
-            machine.start(self._storage.load_marker(), self._storage.identify_lock())
+            marker = self._storage.load_marker()
+            if marker and marker.hold and self._storage.is_restored(marker):
+                # Someone else may have written since. A node repeats its request for a missing release.
+                machine.tuner.values = machine.tuner.values or marker.hold.restore_values
+                marker = replace(marker, hold=None, push=None)
+            machine.start(marker, self._storage.identify_lock())
             self._start_sessions()
             if self._offline_flag:
                 self._duplicate_task = asyncio.create_task(self._monitor_duplicates(self._offline_flag))
@@ -222,7 +230,9 @@ class AsyncAgent:
             # Without a marker, another process may hold the loop. The service voids that before a trial.
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(FIRST_CONFIGURATION_TIMEOUT_SECONDS):
-                    await driver.wait_until(lambda: machine.is_configured)
+                    await driver.wait_until(
+                        lambda: machine.is_configured and machine.ranges_awaited_until == -math.inf
+                    )
         except BaseException:
             self.terminate()
             raise

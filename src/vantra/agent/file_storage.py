@@ -78,6 +78,7 @@ class FileMarkerStorage:
         name = quote(loop_id, safe="")
         self.marker_path = self.directory / f"{name}.json"
         self._lock_path = self.directory / f"{name}.lock"
+        self._restored_path = self.directory / f"{name}.restored"
         self._lock_file: BinaryIO | None = None
         self._last_write: Future[None] | None = None
         self._flagged_file: BinaryIO | None = None
@@ -122,6 +123,15 @@ class FileMarkerStorage:
 
     def is_marker_obsolete(self) -> bool:
         return _is_locked(self.marker_path)
+
+    def record_restore(self, marker: Marker) -> None:
+        self._restored_path.write_bytes(msgspec.json.encode(marker))
+
+    def is_restored(self, marker: Marker) -> bool:
+        try:
+            return self._restored_path.read_bytes() == msgspec.json.encode(marker)
+        except OSError:
+            return False  # The restore is then repeated.
 
     def load_marker(self) -> Marker | None:
         try:

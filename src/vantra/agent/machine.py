@@ -39,6 +39,8 @@ MAX_VIOLATION_TRIALS = 4
 VETO_POLL_TRIALS = 20
 # A node repeats `RevokeLease` until the lease is closed, at shorter intervals than these event-loop seconds.
 REVOCATION_TIMEOUT_SECONDS = 60.0
+# A node that has announced a `Recommendation` needs a few reads of the store for it. Event-loop seconds.
+RECOMMENDATION_TIMEOUT_SECONDS = 10.0
 
 
 class AgentMachine:
@@ -63,6 +65,7 @@ class AgentMachine:
         self.trial_reporter = TrialReporter(context, self.actuator, self.tuner)
         self.reports_trials = True
         self.recommendation = messages.Recommendation(0, {})
+        self.ranges_awaited_until = -math.inf
         self._node_accepts_trials = False
         self.marker_writer = MarkerWriter(context)
         self.holds: list[LocalHold] = []  # Only the first can be past SCHEDULED.
@@ -88,6 +91,7 @@ class AgentMachine:
         self._veto_called_at = -math.inf
         self._reported_veto: bool | None = None
         self._has_had_session = False
+        self._disconnected_at = math.inf
         self._violated_since = math.inf
         self._clock_sync = ClockSync(context)
         self._is_closing = False
@@ -171,6 +175,9 @@ class AgentMachine:
             keeps_stop_session=True,
             feature_level=messages.FEATURE_LEVEL,
             max_hold_seconds=self.context.configuration.owner_limits.max_hold_seconds,
+            offline_seconds=max(0.0, self.context.now - self._disconnected_at)
+            if self.tuner.running_trial_count or self.tuner.trial_started_at > self._disconnected_at
+            else 0.0,
             unseen_seconds=0.0
             if self._has_had_session
             else max(0.0, self.context.now - self.tuner.first_trial_started_at),
@@ -180,6 +187,8 @@ class AgentMachine:
         timeout = REVOCATION_TIMEOUT_SECONDS * self.context.speed
         if self.is_connected and self._unprovable_at and self.context.now > self._unprovable_at + timeout:
             self._unprovable_at, self.has_changed = None, True
+        if self.is_connected:
+            self._disconnected_at = self.context.now
         self.is_connected = False
         self._welcome_version = -1
         self._stop_version = 0
@@ -228,7 +237,7 @@ class AgentMachine:
             case messages.CancelRound():
                 self._cancel_round(message.round_id)
             case messages.Recommendation() if message.sweep_id >= self.recommendation.sweep_id:
-                self.recommendation = message
+                self.recommendation, self.ranges_awaited_until = message, -math.inf
                 if message.report_window and self.reports_trials and not self.blocks_trials:
                     self.trial_reporter.add_window(OPERATION_ROUND_ID, message.report_window)
             case messages.RevokeLease():
@@ -268,6 +277,8 @@ class AgentMachine:
         context.messages.append(messages.WelcomeReceived(welcome.version))
         if welcome.version <= self._welcome_version:
             return
+        if welcome.has_recommendation and not (self.is_connected or self.recommendation.sweep_id):
+            self.ranges_awaited_until = context.now + RECOMMENDATION_TIMEOUT_SECONDS * context.speed
         self._welcome_version, self._has_had_session = welcome.version, True
         self.sender.acquire_delay_seconds = welcome.acquire_delay_seconds
         self._node_accepts_trials = welcome.accepts_trials

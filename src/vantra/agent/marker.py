@@ -97,12 +97,18 @@ class MarkerStorage(Protocol):
 
     def is_marker_obsolete(self) -> bool: ...
 
+    def record_restore(self, marker: Marker) -> None:
+        """Record that a watchdog has ended the push and the hold of `marker`. A crash may lose the record."""
+
+    def is_restored(self, marker: Marker) -> bool: ...
+
 
 class MemoryMarkerStorage:
     """Storage for simulations. Pass the same object to each incarnation of a loop."""
 
     def __init__(self) -> None:
         self._marker: Marker | None = None
+        self._restored_marker: Marker | None = None
         self._is_locked = self._is_obsolete = False
 
     def acquire_lock(self) -> None:
@@ -131,3 +137,9 @@ class MemoryMarkerStorage:
 
     def is_marker_obsolete(self) -> bool:
         return self._is_obsolete
+
+    def record_restore(self, marker: Marker) -> None:
+        self._restored_marker = marker
+
+    def is_restored(self, marker: Marker) -> bool:
+        return marker == self._restored_marker

@@ -27,6 +27,8 @@ logger = logging.getLogger("vantra.agent")
 
 POLLS_PER_TRIAL = 3
 MAX_POLL_SECONDS = 5.0
+# Two reads of half a trial, and the step between them, precede the first write of a ramp.
+PREPARATION_TRIALS = 1.5
 REPORT_RETRY_SECONDS = 2.0  # Event-loop seconds.
 
 
@@ -44,9 +46,19 @@ class WatchdogMachine:
         self._is_locked = False
         self._is_copy = False  # The marker was saved under another lock.
         self._target: Values | None = None
+        self._has_warned = False
         self._restore_time = math.inf
         self._restore_seconds = 0.0
         self._has_adopted_push = False
+
+    @property
+    def has_restored_hold(self) -> bool:
+        """Whether nothing of a dead agent's hold and push is in force, or can take effect later."""
+        actuator, hold = self._actuator, self._marker.hold if self._marker else None
+        if self._is_locked or self._is_copy or hold is None or self._target is not hold.restore_values:
+            return False
+        is_confirmed = actuator.move is not None and actuator.move.finished_at is not None
+        return is_confirmed and actuator.has_neutral_proof and actuator.resolution_time == -math.inf
 
     def observe_agent(self, marker: Marker | None, is_locked: bool) -> None:
         if (marker, is_locked) == (self._marker, self._is_locked):
@@ -103,7 +115,7 @@ class WatchdogMachine:
         context, actuator = self.context, self._actuator
         hold, push = marker.hold, marker.push
         actuator.collect_results()
-        target = None
+        target, earliest_start = None, -math.inf
         if push and (
             not self._is_locked or (push.deadline is not None and context.poll_deadline(push.deadline))
         ):
@@ -117,19 +129,32 @@ class WatchdogMachine:
             and ((target and hold.is_restoring) or context.poll_deadline(self._restore_time))
         ):
             target = hold.restore_values
+        elif (
+            hold
+            and hold.restore_values
+            and context.configuration.ramp_seconds
+            and actuator.push_token is None
+        ):
+            seconds = PREPARATION_TRIALS * context.configuration.trial_seconds
+            if context.poll_deadline(self._restore_time - seconds):
+                target, earliest_start = hold.restore_values, self._restore_time
         # The agent has died during a restore that outlasted its hold. A running controller supersedes that.
         is_restore_pending = not (hold or push or self._is_locked or context.has_controller)
         target = marker.tuner_values if is_restore_pending else target
         if target is None:
             return
         if target != self._target:
-            state = "has missed its deadline" if self._is_locked else "is not running"
-            context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
-            self._target = target
+            self._target, self._has_warned = target, False
             is_fall = bool(hold and target is hold.neutral_values)
             actuator.start_move(
                 target, ignores_dwell=True, is_fall=is_fall
             ).yields_to_writer = is_restore_pending
+        if earliest_start == -math.inf and not self._has_warned:
+            state = "has missed its deadline" if self._is_locked else "is not running"
+            context.warnings.append(f"the agent {state}; the watchdog applies {target!r}")
+            self._has_warned = True
+        if actuator.move:
+            actuator.move.earliest_start = earliest_start
         actuator.start_next_call(is_marker_saved=True)
         actuator.collect_results()
         # A holder that still has the lock may resume and write again, unless a fence refuses it.
@@ -155,6 +180,7 @@ class _ObservingMachine(WatchdogMachine):
     def __init__(self, context: Context, storage: MarkerStorage) -> None:
         super().__init__(context)
         self._storage = storage
+        self._restored_marker: Marker | None = None
 
     def advance(self) -> None:
         try:
@@ -171,6 +197,12 @@ class _ObservingMachine(WatchdogMachine):
         except OSError as error:
             self.context.warnings.append(f"the watchdog cannot read the agent's state: {error}")
         super().advance()
+        if self._marker and self._marker is not self._restored_marker and self.has_restored_hold:
+            self._restored_marker = self._marker
+            try:
+                self._storage.record_restore(self._marker)
+            except OSError as error:
+                self.context.warnings.append(f"the watchdog cannot record its restore: {error}")
 
 
 class Watchdog:

@@ -43,6 +43,7 @@ class Hello(Message, frozen=True):
     # In its first session: the time since its first trial, in which it may have overwritten another's pushes.
     unseen_seconds: float = 0.0
     keeps_stop_session: bool = False  # Whether the agent applies `NotReady.ends_session`.
+    offline_seconds: float = 0.0  # Like `unseen_seconds` in a later session: the time since the previous one.
 
 
 class WelcomeReceived(Message, frozen=True):
@@ -165,6 +166,7 @@ class Welcome(Message, frozen=True):
     acquire_delay_seconds: float = 0.0  # Differs by loop, so that senders do not all acquire at once.
     accepts_trials: bool = False  # Whether the node can decode `ReportTrials`.
     accepts_repeated_reports: bool = False  # Whether it applies `GuardrailViolation.age_seconds`.
+    has_recommendation: bool = False  # Whether a `Recommendation` follows at once.
 
 
 class NotReady(Message, frozen=True):

@@ -51,6 +51,9 @@ class Recommendations:
     async def run(self) -> None:
         await self._summaries.run()
 
+    def has_diagnosis(self, loop_id: str) -> bool:
+        return loop_id in self._summaries.values
+
     def add_session(self, loop_id: str, send: Send) -> None:
         self._sessions.setdefault(loop_id, []).append(send)
         self._restart_delivery(loop_id)

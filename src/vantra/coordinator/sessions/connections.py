@@ -193,11 +193,12 @@ class Connections:
             self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
 
     def _publish_unseen_span(self, hello: Hello, min_seconds: float) -> None:
-        if not hello.is_watchdog and min_seconds <= hello.unseen_seconds < math.inf:
-            presence, now = self._services.presence, self._services.clock.get_time()
-            entry = replace(
-                presence.get_local_presence(hello.loop), unseen_span=(now - hello.unseen_seconds, now)
-            )
+        presence, now = self._services.presence, self._services.clock.get_time()
+        # Without another process, the loop had no push while this one was offline.
+        has_other_process = len(presence.list_process_ids(hello.loop)) > 1
+        seconds = hello.unseen_seconds or (hello.offline_seconds if has_other_process else 0.0)
+        if not hello.is_watchdog and min_seconds <= seconds < math.inf:
+            entry = replace(presence.get_local_presence(hello.loop), unseen_span=(now - seconds, now))
             presence.set_local_presence(hello.loop, entry)
 
     def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:

@@ -133,6 +133,7 @@ class Session:
             epoch_id,
             delay_seconds,
             accepts_trials=True,
+            has_recommendation=services.recommendations.has_diagnosis(loop.id),
             accepts_repeated_reports=True,
         )
         if previous is None and not self.hello.is_watchdog:
