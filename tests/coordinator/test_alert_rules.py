@@ -138,3 +138,12 @@ def test_removed_harm_has_no_alert_until_it_returns():
     alerts = compute_alerts(TOPOLOGY, alerts, verdict, [], 2.0, [("temperature", "mean")])
     assert [x.resolved_at for x in alerts] == [2.0, 2.0]
     assert list_firing(apply_verdicts(verdict, alerts=alerts)) == [("coupling", 4.0)]
+
+
+@pytest.mark.xfail(strict=True, reason="growth_alert_keeps_old_owner")
+def test_growth_alert_moves_to_a_new_owner():
+    grown = create_verdict(3.0, 2)
+    alerts = apply_verdicts(create_verdict(1.0), grown)
+    alerts = apply_verdicts(grown, topology=build_topology(owner="new-team"), alerts=alerts)
+    assert list_firing(alerts) == [("coupling", 3.0), ("growth", 3.0)]
+    assert {x.identity.receiver_owner for x in alerts if x.resolved_at is None} == {"new-team"}

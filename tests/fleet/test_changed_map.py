@@ -5,6 +5,7 @@ import pytest
 
 from tests.fleet.changing_plant import ChangingPlant
 from vantra.api.routes.export import encode_live_map
+from vantra.cli.map_output import print_changes, print_coverage, print_matrix
 from vantra.fleet.topology import Topology
 from vantra.planning.sweeps.scope import compute_fleet_digest
 from vantra.simulation.virtual.deployment import export_verdicts
@@ -55,3 +56,40 @@ def test_order_of_resources_is_not_part_of_a_plan():
         plant.loops["first"]["resources"] = plant.get_channel("first")["resources"] = resources
         digests.add(compute_fleet_digest(Topology(plant.build_fleet())))
     assert len(digests) == 1
+
+
+@pytest.mark.xfail(strict=True, reason="outdated_clearance_is_unmarked")
+def test_coverage_and_matrix_mark_an_outdated_clearance_until_it_is_renewed(capsys):
+    plant = ChangingPlant()
+
+    async def read_output():
+        print_coverage(msgspec.to_builtins(await plant.send_request(lambda node: node.maps.get_coverage())))
+        matrix = await plant.send_request(lambda node: node.maps.get_resource_matrix("r"))
+        print_matrix(msgspec.to_builtins(matrix))
+        output = capsys.readouterr().out
+        return matrix.notes, "1 of 2 pairs have no current verdict" in output, "second  F" in output
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        for renew_verdict in (lambda: plant.run_retest("second"), plant.run_sweep):
+            await plant.change_unit("second", plant.get_channel("second")["unit"] + "h", 1.0)
+            assert await read_output() == (["-", "F"], True, True)
+            await renew_verdict()
+            assert await read_output() == (["-", "-"], False, False)
+
+
+@pytest.mark.xfail(strict=True, reason="changes_calls_unmeasured_pair_uncoupled")
+def test_changes_show_the_status_of_a_pair_without_a_verdict(capsys):
+    plant = ChangingPlant()
+
+    @plant.run_script
+    async def run_test():
+        await plant.run_sweep()
+        await plant.apply_fleet(omitted_loops=["first"])
+        await plant.run_retest("second")
+        await plant.apply_fleet()
+        page = await plant.send_request(lambda node: node.maps.list_changes(kind="unconfirmed"))
+        print_changes(msgspec.json.decode(msgspec.json.encode(page)))
+        output = capsys.readouterr().out
+        assert "not_measured" in output and "uncoupled" not in output
