@@ -140,7 +140,6 @@ def test_removed_harm_has_no_alert_until_it_returns():
     assert list_firing(apply_verdicts(verdict, alerts=alerts)) == [("coupling", 4.0)]
 
 
-@pytest.mark.xfail(strict=True, reason="growth_alert_keeps_old_owner")
 def test_growth_alert_moves_to_a_new_owner():
     grown = create_verdict(3.0, 2)
     alerts = apply_verdicts(create_verdict(1.0), grown)

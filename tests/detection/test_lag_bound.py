@@ -4,6 +4,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.detection.sweeps import StrictSweep
+from vantra.detection.evidence import decode_evidence
+from vantra.detection.reconfiguration import apply_hold_cap
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.simulation.scenario import ChannelModel, Coupling, Scenario
@@ -63,3 +65,14 @@ def test_uncoupled_verdict_reports_the_lag_that_was_screened(kind, expected_seco
     assert [x.ruled_out_lag_seconds for x in verdicts if x.coupled] == [None]
     lags = [x.ruled_out_lag_seconds for x in verdicts if not x.coupled]
     assert lags == pytest.approx([expected_seconds] * 5, rel=0.1)
+
+
+@pytest.mark.parametrize(("old_cap", "new_cap", "has_evidence"), [(None, 300, True), (300, None, False)])
+def test_only_a_raised_cap_of_an_agent_restarts_the_pairs_of_a_default_bound(old_cap, new_cap, has_evidence):
+    sweep = StrictSweep(build_monitor_scenario(ChannelModel(sigma=1.0), [0.0]), 0)
+    sweep.analyze_holds(sweep.execute_round(sweep.plan_round()))
+    state = replace(sweep.states[MONITOR], max_hold_seconds=old_cap)
+    assert state.open_senders and decode_evidence(state).pairs[0].experiment_count
+    state = apply_hold_cap(sweep.topology, state, new_cap)
+    assert bool(decode_evidence(state).pairs[0].experiment_count) == has_evidence
+    assert (state.max_hold_seconds, state.open_senders) == (new_cap, sweep.states[MONITOR].open_senders)

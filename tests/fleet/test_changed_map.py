@@ -58,7 +58,6 @@ def test_order_of_resources_is_not_part_of_a_plan():
     assert len(digests) == 1
 
 
-@pytest.mark.xfail(strict=True, reason="outdated_clearance_is_unmarked")
 def test_coverage_and_matrix_mark_an_outdated_clearance_until_it_is_renewed(capsys):
     plant = ChangingPlant()
 
@@ -79,7 +78,6 @@ def test_coverage_and_matrix_mark_an_outdated_clearance_until_it_is_renewed(caps
             assert await read_output() == (["-", "-"], False, False)
 
 
-@pytest.mark.xfail(strict=True, reason="changes_calls_unmeasured_pair_uncoupled")
 def test_changes_show_the_status_of_a_pair_without_a_verdict(capsys):
     plant = ChangingPlant()
 

@@ -20,7 +20,8 @@ _PLOT_LEVELS = "▁▂▃▄▅▆▇█"
 _PLOT_WIDTH = 70
 _MATRIX_LEGEND = (
     "H harmful, G coupled without a goal, C helpful, E coupled through another resource, . uncoupled,\n"
-    "R uncoupled at a reduced amplitude, X undecided, O open, N not measured, - not a pair"
+    "R uncoupled at a reduced amplitude, X undecided, O open, N not measured,\n"
+    "F uncoupled before a fleet change, - not a pair"
 )
 
 
@@ -66,11 +67,12 @@ def print_coverage(coverage: Document) -> None:
         "being measured": coverage["open_count"],
         "undecided": coverage["undecided_count"],
         "not measured": coverage["not_measured_count"],
+        "from before a fleet change": coverage.get("outdated_count", 0),
     }
     if missing_count := sum(counts.values()):
         details = ", ".join(f"{count} {label}" for label, count in counts.items() if count)
         print(f"\n{missing_count} of {coverage['pair_count']} pairs have no current verdict: {details}.")
-        if missing_count > counts["not measured"]:
+        if counts["being measured"] or counts["undecided"]:
             print("`vantra suspects` lists those that look coupled.")
 
 
@@ -166,7 +168,8 @@ def print_matrix(matrix: Document) -> None:
     column_numbers = {sender: str(index + 1) for index, sender in enumerate(senders)}
     cells = {
         name: "".join(
-            "G" if note == "G" else status.replace("U", ".") for status, note in zip(row, notes, strict=True)
+            note if note == "G" or (note == "F" and status in "UR") else status.replace("U", ".")
+            for status, note in zip(row, notes, strict=True)
         )
         for name, row, notes in zip(matrix["receivers"], matrix["rows"], matrix["notes"], strict=True)
     }
@@ -200,7 +203,8 @@ def print_changes(page: Document) -> None:
             change["sender"],
             change["receiver"],
             _summarize_verdict(change["before"]) or change["before_status"],
-            _summarize_verdict(change["after"] or change["clearance"]) or "uncoupled",
+            _summarize_verdict(change["after"] or change["clearance"])
+            or change.get("after_status", "unknown"),
             _format_impact(change["after"] or change["before"]),
         )
         for change in page["items"]
@@ -369,9 +373,9 @@ def _summarize_verdict(verdict: Document | None) -> str | None:
     if verdict is None:
         return None
     if not verdict["coupled"]:
-        return "uncoupled: " + ", ".join(
-            f"{x['channel']} below {_format_bound(x)}" for x in verdict["bounds"]
-        )
+        amplitude = f" at {verdict['amplitude']:.0%} of the amplitude" * (verdict["amplitude"] < 1)
+        bounds = ", ".join(f"{x['channel']} below {_format_bound(x)}" for x in verdict["bounds"])
+        return f"uncoupled{amplitude}: {bounds}"
     effects = [f"{effect['channel']} {_format_change(effect)}" for effect in verdict["effects"]]
     return ", ".join(filter(None, [*effects, _format_path(verdict)]))
 

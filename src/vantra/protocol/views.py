@@ -227,6 +227,7 @@ class MapCoverage(msgspec.Struct, frozen=True):
     not_measured_count: int
     undecided_reasons: dict[UndecidedReason, int]
     revision: int
+    outdated_count: int = 0  # Of the first three counts, the verdicts from before a fleet change.
 
 
 class CouplingFilter(msgspec.Struct, frozen=True):
@@ -274,7 +275,7 @@ class ResourceMatrix(msgspec.Struct, frozen=True):
     R: uncoupled at a reduced amplitude. X: undecided. O: open. N: not measured. -: not a pair.
 
     `notes[i][j]` qualifies it. G: an effect is on a channel without a goal, so it may be harmful.
-    X: a later sweep could not renew the verdict. -: neither.
+    X: a later sweep could not renew the verdict. F: the verdict is from before a fleet change. -: none.
     """
 
     resource: ResourceSummary
@@ -309,6 +310,7 @@ class PairChange(msgspec.Struct, frozen=True):
     clearance: VerdictView | None  # The uncoupled verdict that replaced `before`.
     # A new coupling whose effects are all near `min_effect`, so that the earlier sweep may have missed it.
     is_marginal: bool
+    after_status: PairStatus = PairStatus.COUPLED
 
 
 class ChangePage(ResultPage[PairChange], frozen=True):

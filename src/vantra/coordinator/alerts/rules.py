@@ -160,7 +160,8 @@ def _iterate_coupling_alerts(
                 growth_identity, channel.unit, size, now, previous_size=references[key].effects[0].effect
             )
         elif change is None and (growth := firing.get((AlertKind.GROWTH, *key))):
-            yield growth
+            version = growth.identity.verdict_version
+            yield replace(growth, identity=replace(identity, kind=AlertKind.GROWTH, verdict_version=version))
         if harm and (change or not reference):
             reference = replace(
                 verdict,

@@ -8,6 +8,7 @@ import msgspec
 
 from vantra.coordinator.diagnosis.selection import Couplings
 from vantra.coordinator.diagnosis.validity import is_outdated, list_protected_verdicts, may_harm
+from vantra.coordinator.maps.pairs import find_renewal_time
 from vantra.coordinator.maps.snapshots import MapSnapshot
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import (
@@ -20,7 +21,7 @@ from vantra.protocol.diagnoses import (
     UnmeasuredPair,
     UnmeasuredReason,
 )
-from vantra.protocol.sweeps import Sweep, SweepState
+from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
 from vantra.protocol.views import PairStatus
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
@@ -69,10 +70,7 @@ async def load_incomplete_receivers(
     resources = {resource for sender in diagnoses for resource in topology.loops[sender].resources}
     receivers = sorted({x for resource in resources for x in topology.receivers_by_resource[resource]})
     # A finished full sweep leaves each pair with a verdict or a reason, so most verdicts need not be read.
-    measured_at = max(
-        (x.started_at for x in sweeps if x.kind == "full" and x.state is SweepState.COMPLETED),
-        default=-math.inf,
-    )
+    measured_at = find_renewal_time(sweeps)
     verdicts, unverified_pairs = [], []
     async for receiver, codes in snapshot.iterate_pair_codes(receivers):
         row = snapshot.view_couplings().get_row(receiver)

@@ -42,6 +42,7 @@ class Change(NamedTuple):
     before: Verdict | None
     after: Verdict | None
     clearance: Verdict | None
+    after_status: PairStatus
 
 
 class MapComparison(NamedTuple):
@@ -62,6 +63,7 @@ def describe_change(before: FleetVersion, after: FleetVersion, change: Change) -
         describe_verdict(after, change.after) if change.after else None,
         describe_verdict(after, change.clearance) if change.clearance else None,
         is_marginal and change.before_status is PairStatus.UNCOUPLED,
+        change.after_status,
     )
 
 
@@ -91,7 +93,10 @@ async def compare_maps(before: MapSnapshot, after: MapSnapshot, run_blocking: Ru
                 }
                 has_bound = is_resolved(topology, old, clearance, converted)
             kind = "resolved" if is_cleared and has_bound else "unconfirmed"
-        change = Change(key, kind, before_statuses.get(pair, PairStatus.COUPLED), old, new, clearance)
+        before_status, after_status = (
+            x.get(pair, PairStatus.COUPLED) for x in (before_statuses, after_statuses)
+        )
+        change = Change(key, kind, before_status, old, new, clearance, after_status)
         changes.setdefault(kind, []).append(change)
         if kind != "unconfirmed":
             changes[None].append(change)

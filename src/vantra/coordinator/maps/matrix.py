@@ -2,8 +2,9 @@
 
 from vantra.coordinator.maps.directory import summarize_resource
 from vantra.coordinator.maps.effects import assess_harm, select_effects
+from vantra.coordinator.maps.pairs import iterate_outdated_pairs
 from vantra.coordinator.maps.snapshots import MapSnapshot
-from vantra.protocol.views import PairStatus, PairSummary, ResourceMatrix
+from vantra.protocol.views import PairFilter, PairStatus, PairSummary, ResourceMatrix
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
 
 _STATUS_CHARACTERS = {
@@ -21,16 +22,21 @@ _NOTE_TABLE = "".join(
 ).encode()
 
 
-async def build_resource_matrix(snapshot: MapSnapshot, resource_id: str) -> ResourceMatrix:
+async def build_resource_matrix(snapshot: MapSnapshot, resource_id: str, renewed_at: float) -> ResourceMatrix:
     topology = snapshot.fleet.topology
     senders = topology.senders_by_resource[resource_id]
     receivers = topology.receivers_by_resource[resource_id]
     columns, view = {sender: index for index, sender in enumerate(senders)}, snapshot.view_couplings()
     couplings = {receiver: view.get_row(receiver) for receiver in receivers}
     rows, note_rows, indirect_pairs = [], [], []
+    outdated_columns: dict[str, list[int]] = {}  # By receiver.
+    async for pair in iterate_outdated_pairs(snapshot, PairFilter(resource=resource_id), renewed_at):
+        outdated_columns.setdefault(pair.receiver, []).append(columns[pair.sender])
     async for receiver, codes in snapshot.iterate_pair_codes(receivers):
         code_row = bytearray([codes.get(sender, NOT_MEASURED_CODE) for sender in senders])
         row, notes = code_row.translate(_STATUS_TABLE), code_row.translate(_NOTE_TABLE)
+        for column in outdated_columns.get(receiver, ()):
+            notes[column] = ord("F")
         for sender in sorted(couplings[receiver].keys() & columns.keys()):
             effects = select_effects(topology, couplings[receiver][sender], resource=resource_id)
             is_harmed = assess_harm(topology.loops[receiver], effects)

@@ -4,7 +4,7 @@ import asyncio
 import math
 from bisect import bisect_left
 from collections import Counter
-from collections.abc import AsyncIterator, Hashable, Mapping, Sequence
+from collections.abc import AsyncIterator, Hashable, Iterable, Mapping, Sequence
 from itertools import repeat
 
 from msgspec.structs import replace
@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from vantra.coordinator.maps.cursors import Position
 from vantra.coordinator.maps.snapshots import RECEIVERS_PER_READ, MapSnapshot
 from vantra.fleet.topology import Topology
-from vantra.protocol.sweeps import Sweep
+from vantra.protocol.sweeps import Sweep, SweepState
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import MapCoverage, PairFilter, PairStatus, PairSummary
 from vantra.store.pair_codes import DECODED_PAIR_CODES, NOT_MEASURED_CODE
@@ -71,6 +71,43 @@ async def add_verdict_fields(snapshot: MapSnapshot, pairs: Sequence[PairSummary]
     ]
 
 
+def find_renewal_time(sweeps: Iterable[Sweep]) -> float:
+    """Return the start of the last completed full sweep, which left each pair with a verdict or a reason."""
+    starts = (x.started_at for x in sweeps if x.kind == "full" and x.state is SweepState.COMPLETED)
+    return max(starts, default=-math.inf)
+
+
+def list_changed_loops(snapshot: MapSnapshot, since: float) -> set[str]:
+    """Return the loops whose verdicts a fleet change has outdated from the service time `since` on."""
+    record = snapshot.fleet.record
+    tables = record.sender_change_times, record.receiver_change_times
+    return {loop_id for times in tables for loop_id, time in times.items() if time >= since}
+
+
+async def iterate_outdated_pairs(
+    snapshot: MapSnapshot, selection: PairFilter, renewed_at: float
+) -> AsyncIterator[PairSummary]:
+    """Yield the pairs with an outdated verdict and no reason. `renewed_at` is from `find_renewal_time`."""
+    topology, changed = snapshot.fleet.topology, list_changed_loops(snapshot, renewed_at)
+    if not (changed := changed & topology.loops.keys()):
+        return
+    resources = {resource for loop_id in changed for resource in topology.loops[loop_id].resources}
+    reached = changed.union(*(topology.receivers_by_resource[resource] for resource in resources))
+    receivers = sorted(reached.intersection(list_receivers(topology, selection)))
+    for start in range(0, len(receivers), RECEIVERS_PER_READ):
+        pairs = [
+            PairSummary(sender, receiver, *DECODED_PAIR_CODES[codes[sender]])
+            async for receiver, codes in snapshot.iterate_pair_codes(
+                receivers[start : start + RECEIVERS_PER_READ]
+            )
+            for sender in _list_senders(topology, selection, receiver)
+            if sender in codes and (sender in changed or receiver in changed)
+        ]
+        for pair in await add_verdict_fields(snapshot, [x for x in pairs if not x.reason]):
+            if pair.is_outdated:
+                yield pair
+
+
 async def _count_codes(snapshot: MapSnapshot, selection: PairFilter) -> Mapping[int, int]:
     if snapshot.archived_codes is not None and selection.loop is None and selection.resource is None:
         all_codes = b"".join(snapshot.archived_codes.values())
@@ -82,7 +119,13 @@ async def _count_codes(snapshot: MapSnapshot, selection: PairFilter) -> Mapping[
     return code_counts
 
 
-async def count_pairs(snapshot: MapSnapshot, selection: PairFilter) -> MapCoverage:
+async def count_pairs(
+    snapshot: MapSnapshot, selection: PairFilter, renewed_at: float = math.inf
+) -> MapCoverage:
+    """`outdated_count` has the verdicts that a fleet change from `renewed_at` on has outdated."""
+    outdated_count = 0
+    async for pair in iterate_outdated_pairs(snapshot, selection, renewed_at):
+        outdated_count += not pair.is_open
     code_counts = await _count_codes(snapshot, selection)
     counts, reason_counts = Counter[PairStatus](), Counter[UndecidedReason]()
     for code in sorted(_select_codes(selection).intersection(code_counts)):
@@ -102,6 +145,7 @@ async def count_pairs(snapshot: MapSnapshot, selection: PairFilter) -> MapCovera
         not_measured_count=counts[PairStatus.NOT_MEASURED],
         undecided_reasons=dict(reason_counts.most_common()),
         revision=snapshot.revision,
+        outdated_count=outdated_count,
     )
 
 
@@ -113,7 +157,7 @@ class CoverageCache:
         self._entry: tuple[Hashable, float, MapCoverage] | None = None
 
     async def get_coverage(
-        self, snapshot: MapSnapshot, selection: PairFilter, last_sweep: Sweep | None
+        self, snapshot: MapSnapshot, selection: PairFilter, last_sweep: Sweep | None, renewed_at: float
     ) -> MapCoverage:
         sweep_key = last_sweep and (last_sweep.id, last_sweep.state)
         key = selection, snapshot.fleet.version, sweep_key if snapshot.is_live else snapshot.revision
@@ -121,7 +165,8 @@ class CoverageCache:
         async with self._lock:
             now = asyncio.get_running_loop().time()
             if not self._entry or self._entry[0] != key or (is_changing and now > self._entry[1]):
-                self._entry = key, now + MAX_COVERAGE_AGE_SECONDS, await count_pairs(snapshot, selection)
+                coverage = await count_pairs(snapshot, selection, renewed_at)
+                self._entry = key, now + MAX_COVERAGE_AGE_SECONDS, coverage
             return self._entry[2]
 
 

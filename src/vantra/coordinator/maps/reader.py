@@ -35,7 +35,9 @@ from vantra.coordinator.maps.pairs import (
     add_verdict_fields,
     count_pairs,
     find_pairs,
+    find_renewal_time,
     is_count_cheap,
+    list_changed_loops,
 )
 from vantra.coordinator.maps.snapshots import STATES_PER_READ, MapSnapshot, MapSnapshots
 from vantra.coordinator.maps.suspects import find_suspects
@@ -161,9 +163,15 @@ class MapReader:
     async def get_resource_matrix(
         self, resource_id: str, *, sweep_id: int | None = None
     ) -> views.ResourceMatrix:
+        renewed_at = await self._load_renewal_time(sweep_id)
         snapshot = await self._snapshots.open_map(sweep_id)
         resource_id = resolve_name("resource", resource_id, snapshot.fleet.topology.senders_by_resource)
-        return await build_resource_matrix(snapshot, resource_id)
+        return await build_resource_matrix(snapshot, resource_id, renewed_at)
+
+    async def _load_renewal_time(self, sweep_id: int | None) -> float:
+        """Call it before the map is opened, which then has all results of these sweeps."""
+        sweeps = await self._snapshots.list_sweeps()
+        return find_renewal_time(x for x in sweeps if sweep_id is None or x.id <= sweep_id)
 
     async def list_pairs(
         self,
@@ -209,13 +217,16 @@ class MapReader:
         """Count pairs by status. During a sweep, the count of a large map may be of an earlier revision."""
         # Read first, so that the snapshot has every save of a sweep that is finished.
         last_sweep = await self._snapshots.load_last_sweep()
+        renewed_at = await self._load_renewal_time(sweep_id)
         snapshot = await self._snapshots.open_map(sweep_id)
         selection = resolve_filter(snapshot.fleet, views.PairFilter(loop=loop, resource=resource))
         if is_count_cheap(snapshot.fleet.topology, selection):
-            return await count_pairs(snapshot, selection)
-        if snapshot.is_live and (archive_id := await self._snapshots.find_current_archive()):
+            return await count_pairs(snapshot, selection, renewed_at)
+        # An archive lacks most clearances, and so cannot tell which of them are outdated.
+        may_use_archive = snapshot.is_live and not list_changed_loops(snapshot, renewed_at)
+        if may_use_archive and (archive_id := await self._snapshots.find_current_archive()):
             snapshot = await self._snapshots.open_map(archive_id)  # It is equal, and takes fewer reads.
-        return await self._coverage_cache.get_coverage(snapshot, selection, last_sweep)
+        return await self._coverage_cache.get_coverage(snapshot, selection, last_sweep, renewed_at)
 
     async def list_verdicts(
         self, *, cursor: str | None = None, limit: int = DEFAULT_PAGE_SIZE

@@ -39,11 +39,14 @@ export async function loadChangeNotice(paths, parameters, signal) {
 function createCoverageNotice(coverage, { loop, resource }) {
   const cancelledCount = coverage.undecided_reasons.sweep_cancelled ?? 0;
   const undecidedCount = coverage.undecided_count - cancelledCount;
-  const missingCount = coverage.open_count + coverage.undecided_count + coverage.not_measured_count;
+  const outdatedCount = coverage.outdated_count ?? 0;
+  const missingCount =
+    coverage.open_count + coverage.undecided_count + coverage.not_measured_count + outdatedCount;
   const details = [
     coverage.open_count > 0 && `${formatCount(coverage.open_count)} being measured`,
     coverage.not_measured_count > 0 &&
       `${formatCount(coverage.not_measured_count)} not measured by any sweep`,
+    outdatedCount > 0 && `${formatCount(outdatedCount)} from before a fleet change`,
     cancelledCount > 0 &&
       createLink(
         "undecided",

@@ -18,6 +18,7 @@ const CELL_TYPES = {
   U: { className: "cell-uncoupled", symbol: "", label: "Uncoupled" },
   R: { className: "cell-reduced", symbol: "~", label: "Uncoupled at reduced amplitude" },
   X: { className: "cell-undecided", symbol: "?", label: "Undecided" },
+  F: { className: "cell-undecided", symbol: "*", label: "Uncoupled before a fleet change" },
   O: { className: "cell-open", symbol: "○", label: "Open" },
   N: { className: "cell-unmeasured", symbol: "·", label: "Not measured" },
   [NOT_A_PAIR]: { className: "cell-none", symbol: "", label: "Not a pair" },
@@ -35,9 +36,9 @@ const KEY_OFFSETS = {
 
 const clampValue = (value, minimum, maximum) => Math.max(minimum, Math.min(value, maximum));
 
-/** Combine the API's status and note of a cell. A verdict that was not renewed no longer clears the pair. */
+/** Combine the API's status and note of a cell. A verdict that is not current does not clear the pair. */
 export function getCellCode(status, note) {
-  return note === "G" || (note === "X" && "UR".includes(status)) ? note : status;
+  return note === "G" || ("XF".includes(note) && "UR".includes(status)) ? note : status;
 }
 
 function createLegend(rows) {

@@ -12,10 +12,11 @@ const STATUS_SEVERITIES = {
 };
 
 /** A verdict that a later sweep could not renew is shown as undecided. */
-export function createStatusBadge({ status, reason }) {
+export function createStatusBadge({ status, reason, is_outdated: isOutdated }) {
   if (reason && status !== "undecided") {
     return [createBadge("Undecided", "warning"), " ", createBadge(`Earlier: ${status.replaceAll("_", " ")}`)];
   }
+  if (isOutdated) return [createBadge(formatEnumValue(status)), " ", createBadge("Out of date", "warning")];
   return createBadge(formatEnumValue(status), STATUS_SEVERITIES[status]);
 }
 

@@ -34,10 +34,13 @@ const KIND_OPTIONS = [
 
 const createVerdictSummary = (verdict) => [createVerdictBadges(verdict), createEffectList(verdict)];
 
-const createClearanceSummary = (verdict) => [
-  createElement("p", {}, `Uncoupled. ${describeBounds(verdict)}`),
-  verdict && createVerdictBadges(verdict),
-];
+function createClearanceSummary({ clearance, after_status: status }) {
+  if (!status.startsWith("uncoupled")) return formatEnumValue(status);
+  return [
+    createElement("p", {}, `Uncoupled. ${describeBounds(clearance)}`),
+    clearance && createVerdictBadges(clearance),
+  ];
+}
 
 function selectSeverity({ kind, before, after }) {
   if (after) return classifyCoupling(after).severity;
@@ -56,7 +59,7 @@ function createChangeTable(changes) {
           change.is_marginal &&
             ". The effect is near the smallest of interest, so that sweep may have missed it.",
         ],
-    change.after ? createVerdictSummary(change.after) : createClearanceSummary(change.clearance),
+    change.after ? createVerdictSummary(change.after) : createClearanceSummary(change),
   ]);
   return createCard("Changed pairs", createTable(["Change", "Pair", "Before", "After"], rows));
 }

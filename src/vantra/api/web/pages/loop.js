@@ -65,7 +65,9 @@ function createPairsCard(title, pairs, parameterName) {
 }
 
 function createCouplingsSection(title, verdicts, pairs, parameterName) {
-  const isMeasured = pairs.every((pair) => !pair.is_open && !pair.reason && pair.status !== "not_measured");
+  const isMeasured = pairs.every(
+    (pair) => !pair.is_open && !pair.reason && !pair.is_outdated && pair.status !== "not_measured",
+  );
   return createElement(
     "section.stack",
     { "aria-label": title },
