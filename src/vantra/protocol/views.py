@@ -89,6 +89,7 @@ class VerdictFields(msgspec.Struct, frozen=True, gc=False):
     longest_push_seconds: float | None
     is_provisional: bool
     revised_at: float | None
+    noise_units: tuple[tuple[str, float], ...]
     evidence_spans: tuple[TimeSpan, ...]
     effects: Sequence[EffectRow]
     bounds: Sequence[BoundRow]
