@@ -24,7 +24,8 @@
 - **Cause:** The bound is a multiple of the short pulses' harm, so it exempted these sides. A side outside the harmful corners was never sustained.
 - **Fix:** These sides are sustained together at their limits, and their steady-state harm is estimated from those holds alone, with a prior of 0.5
   for a slow part on the scale of the tolerance. The holds repeat until a harm of 1.25 tolerances is ruled out or confirmed, up to 12. The last hold
-  of a diagnosis checks the final limits. The rates are in [the table](../docs/diagnosis.md#slow-parts).
+  of a diagnosis checks the final limits. On new seeds, 1 of 240 limits is unsafe, which bounds the rate of the two responses together by 2.0% at 95% confidence; see
+  [the table](../docs/diagnosis.md#slow-parts). A side that short pulses help is still sustained only once a slow part has shown elsewhere.
 - **Cost:** A response of 1.5 without a slow part takes 6.9 sustained holds instead of 1.3, and keeps 0.96 of its range instead of 0.99 (21 seeds).
 - **Rejected:** Adding these holds to the main fit, and bounding the slow part on the assumption that there is one. A time constant of half the push
   is nearly a drift, so its error was still 1.2 noise units after 8 holds, and sides without any effect lost up to half of their range.
