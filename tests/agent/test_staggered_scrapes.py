@@ -13,7 +13,6 @@ from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
 
 
-@pytest.mark.xfail(strict=True, reason="sum_over_targets_is_never_decided")
 @pytest.mark.parametrize("max_lag_seconds", [15, None])
 @pytest.mark.parametrize(("target_count", "scrape_seconds"), [(2, 15), (6, 15), (30, 15), (6, 30), (6, 60)])
 def test_channel_gets_its_verdicts(target_count, scrape_seconds, max_lag_seconds, monkeypatch):

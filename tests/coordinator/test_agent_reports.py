@@ -149,6 +149,16 @@ async def finish_overwritten_sweep(harness, duplicate=None):
     return await harness.finish_sweep(), duplicate
 
 
+async def check_retest_after_exit(harness, duplicate, sweep):
+    harness.loops["a"].plant_client.write_listeners.remove(duplicate.overwrite_push)
+    duplicate.task.cancel()
+    await asyncio.sleep(HOUR)
+    retest = await harness.read_last_sweep()
+    assert retest.id > sweep.id
+    await harness.finish_sweep(retest)
+    await harness.assert_complete_map()
+
+
 def test_pairs_are_measured_again_once_an_unseen_process_has_connected_and_gone(monkeypatch):
     set_agent_options(monkeypatch, "a", read_parameters=None)
     harness = SweepHarness()
@@ -161,13 +171,7 @@ def test_pairs_are_measured_again_once_an_unseen_process_has_connected_and_gone(
         duplicate.is_reachable = True
         await asyncio.sleep(600)
         await harness.restart_coordinators(60)
-        harness.loops["a"].plant_client.write_listeners.remove(duplicate.overwrite_push)
-        duplicate.task.cancel()
-        await asyncio.sleep(HOUR)
-        retest = await harness.read_last_sweep()
-        assert retest.id > sweep.id
-        await harness.finish_sweep(retest)
-        await harness.assert_complete_map()
+        await check_retest_after_exit(harness, duplicate, sweep)
         assert (await harness.read_verdicts())["bc"] == unrelated_verdict
         await harness.assert_no_holds(DAY)
 
@@ -199,13 +203,7 @@ def test_pairs_are_measured_again_once_a_process_that_lost_its_connection_is_bac
         sweep, _ = await finish_overwritten_sweep(harness, duplicate)
         duplicate.is_reachable = True
         await asyncio.sleep(600)
-        harness.loops["a"].plant_client.write_listeners.remove(duplicate.overwrite_push)
-        duplicate.task.cancel()
-        await asyncio.sleep(HOUR)
-        retest = await harness.read_last_sweep()
-        assert retest.id > sweep.id
-        await harness.finish_sweep(retest)
-        await harness.assert_complete_map()
+        await check_retest_after_exit(harness, duplicate, sweep)
 
 
 def test_restarted_agent_has_its_range_once_it_is_connected():

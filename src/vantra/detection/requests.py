@@ -31,6 +31,8 @@ MIN_TAIL_SCHEDULES = 4
 # A confirmation waits until at most this fraction of its channel's senders, or one, are still screened.
 MAX_OPEN_FRACTION = 0.1
 MAX_AWAITED_COUNT = 12  # Or until these have had this many experiments each.
+# Reads are made in the middle of a cell, so the time errors of slow reads and of clocks reach no boundary.
+MAX_IGNORED_SPREAD_CELLS = 0.25
 STALLED_EXPERIMENT_COUNT = 2 * MAX_AWAITED_COUNT
 # After this many time constants, the rest of the loop's own transient is fitted.
 SETTLING_TIME_CONSTANTS = 1.5
@@ -149,6 +151,11 @@ def _request_train(ledger: Ledger, suspect: Suspect) -> tuple[Any, ...]:
         lag_seconds = max(
             lag_seconds, 1.25 * shape.fall.total_seconds + LATE_READING_COUNT * channel.period_seconds
         )
+    # A reading whose measurements lie on both sides of a cell boundary is unusable.
+    if (spread_seconds := channel.model.sensor.spread_seconds) > MAX_IGNORED_SPREAD_CELLS * cell_seconds:
+        width = max(width, round(channel.period_seconds / cell_seconds))
+        width += math.ceil(spread_seconds / cell_seconds)
+        lag_seconds += channel.period_seconds + spread_seconds  # The closing phase needs a whole reading.
     lag_cells = round(lag_seconds / cell_seconds)
     return (
         sender,

@@ -134,6 +134,7 @@ class SegmentBuilder:
         if len(indexes) > 3 and (len(indexes) >= sensor.BLOCK_LENGTH or not model.period_seconds):
             steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds
             model.period_seconds = max(round(steps), 1) * channel.trial_seconds
+            model.spread_seconds = 2 * compute_median(self._errors[indexes])
         last_times = times[indexes[-1:]]
         indexes = indexes[~_mark_guard_cells(times[indexes], self._errors[indexes], pushes, channel.own_lag)]
         model.reading_count += int(sensor.mark_live_readings(model, values[indexes]).sum())

@@ -43,6 +43,7 @@ class Sensor(msgspec.Struct, array_like=True):
     isolated_values: dict[float, int] = {}
     caused_values: list[float] = []  # Those that a push makes more frequent, and so are no error codes.
     gain_change_count: int = 0  # In this sweep.
+    spread_seconds: float = 0.0  # Twice the usual time error of a reading, as of a sum of staggered scrapes.
 
     def __post_init__(self) -> None:
         if self.has_off_state:
