@@ -27,6 +27,7 @@
   of a diagnosis checks the final limits. On new seeds, 1 of 240 limits is unsafe, which bounds the rate of the two responses together by 2.0% at 95% confidence; see
   [the table](../docs/diagnosis.md#slow-parts). A side that short pulses help is still sustained only once a slow part has shown elsewhere.
 - **Cost:** A response of 1.5 without a slow part takes 6.9 sustained holds instead of 1.3, and keeps 0.96 of its range instead of 0.99 (21 seeds).
+  The cost for a fleet is not measured: the simulation of 60 loops did not finish within 800 s on a loaded machine.
 - **Rejected:** Adding these holds to the main fit, and bounding the slow part on the assumption that there is one. A time constant of half the push
   is nearly a drift, so its error was still 1.2 noise units after 8 holds, and sides without any effect lost up to half of their range.
 - **Test:** `test_slow_part_on_a_side_with_a_small_fast_harm_leaves_a_safe_limit`.

@@ -8,6 +8,7 @@
 - **Fix:** The fleet record keeps each sender's earlier parameters and probes. A verdict rules out or shrinks only an effect whose push it
   covers, in the changes, the alerts and the ranges. A new diagnosis keeps the harms that it cannot measure in `retained_verdicts`, and stays
   within their range on those sides. The time of day of a response moves with its probe when the probes are reordered.
+  It then needs one look within an hour of that time, as the contract says, but not the precautionary one on the other side of it.
 - **Rejected:** Pushed values in each verdict. That repeats them for every pair, and stored verdicts would still lack them.
 - **Cost:** One entry in the fleet record per change of a sender, which is never deleted. An alert or a range whose push has left the fleet
   ends only after a retest with that push. Changes that 7e6012e has activated have no entry, and are compared by amplitude.
