@@ -189,3 +189,19 @@ async def test_no_flipped_bit_of_its_record_lifts_a_revocation(server, store, ha
         await store.commit([], [Put(entry.key, value)])
         with pytest.raises((ApiError, StoredFormatError)):
             await server.services.access.check_revocation(principal)
+
+
+@pytest.mark.xfail(strict=True, reason="corrupt_revocation_is_permanent")
+@pytest.mark.parametrize("revokes_first", [False, True])
+async def test_new_credential_replaces_those_of_a_corrupt_revocation(server, store, revokes_first):
+    access, name = server.services.access, {"role": "reader", "subject": "former", "force": True}
+    for _ in range(3):
+        await server.operator.post("/v1/credentials/revoke", name)
+    ((_, earlier),) = await access.issue_credentials(Role.READER, ["former"])
+    await store.commit([], [Put("revocations/reader/former", b"\xc1")])
+    await wait_until(lambda: is_refused(server, earlier))
+    if revokes_first:
+        await server.operator.post("/v1/credentials/revoke", name)
+    ((_, later),) = await access.issue_credentials(Role.READER, ["former"])
+    await wait_until(lambda: not is_refused(server, later))
+    assert is_refused(server, earlier)

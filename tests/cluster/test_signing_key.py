@@ -1,5 +1,6 @@
 """A signing key that was replaced never returns (X5)."""
 
+import asyncio
 import shutil
 import time
 
@@ -9,6 +10,7 @@ from tests.cluster.harness import create_node_cluster, run_vantra, wait_until
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role, generate_signing_key, issue_credential
 from vantra.api.errors import ApiError
+from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, NODE_DIGEST_PREFIX
 from vantra.cluster.backup import load_backup, write_backup
 from vantra.cluster.config import load_node_config
 from vantra.cluster.errors import ClusterError
@@ -125,3 +127,17 @@ async def test_key_that_release_0_3_0_replaced_is_refused_on_a_node_with_current
         (config.directory / "signing.key").write_text(leaked_key)
         with pytest.raises(ClusterError):
             await NodeKey(config, False).check_key(store)
+
+
+@pytest.mark.xfail(strict=True, reason="new_signing_key_lasts_one_start")
+async def test_node_that_started_once_with_a_new_key_restarts_before_a_majority_has_it(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        config, store = cluster.configs[0], MemoryStore()
+        config.data_directory.mkdir(exist_ok=True)
+        await store.commit([], [Put(CLUSTER_DIGEST_KEY, b"of the other nodes")])
+        with pytest.raises(ClusterError, match="--new-signing-key"):
+            await NodeKey(config, False).check_key(store)
+        registration = asyncio.create_task(NodeKey(config, True).register_key(store))
+        await wait_until(lambda: store.get(NODE_DIGEST_PREFIX + config.name))
+        registration.cancel()
+        await NodeKey(config, False).check_key(store)

@@ -8,10 +8,11 @@ import pytest
 from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.test_amplitudes import read_amplitudes
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons
-from tests.coordinator.test_violation_attribution import complete_first_experiment
+from tests.coordinator.test_violation_attribution import complete_first_experiment, set_store_full
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
 from vantra.protocol.records import VoidReason
 from vantra.store.interface import Delete
+from vantra.store.leases import LEASE_PREFIX
 from vantra.store.rounds import get_header_key
 
 VIOLATION = GuardrailViolation("temperature", 51, 0)
@@ -88,3 +89,36 @@ async def test_report_that_is_repeated_long_after_its_round_reduces_the_sender(c
     monitor.send_message(GuardrailViolation("temperature", 51, 0, age_seconds))
     await asyncio.sleep(1)
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="late_report_keeps_amplitude")
+@run_on_cluster
+async def test_repeated_report_adds_no_suspect_whose_push_was_only_planned(cluster):
+    agents, _, second = await complete_first_experiment(cluster, "b")
+    await cluster.sleep_until(second.start + 1)
+    agents["monitor"].send_message(VIOLATION)
+    await asyncio.sleep(1)
+    leases = (await cluster.store.get_range(LEASE_PREFIX)).entries
+    await cluster.store.commit([], [Delete(get_header_key(1)), *(Delete(x.key) for x in leases)])
+    agents["monitor"].connection.close()
+    await asyncio.sleep(1000)
+    monitor = await cluster.connect_agent(2, "monitor")
+    age_seconds = cluster.get_clock().get_time() - second.start - 1
+    monitor.send_message(GuardrailViolation("temperature", 51, 0, age_seconds))
+    await asyncio.sleep(1)
+    assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+
+
+@pytest.mark.xfail(strict=True, reason="full_store_loses_amplitude_reduction")
+@run_on_cluster
+async def test_guardrail_on_the_worker_of_the_sender_still_acts_on_a_full_store(cluster):
+    await cluster.start_fleet(build_fleet(MONITOR))
+    monitor, sender = await cluster.connect_agent(0, "monitor"), await cluster.connect_agent(0, "a")
+    (experiment,) = await cluster.save_round("a", delay=5)
+    await sender.acquire_lease(experiment)
+    await cluster.sleep_until(experiment.start + 1)
+    set_store_full(cluster, True)
+    await asyncio.sleep(TRIAL_SECONDS / 2)
+    monitor.send_message(VIOLATION)
+    await asyncio.sleep(1)
+    assert get_reasons(sender) == {VoidReason.GUARDRAIL}
