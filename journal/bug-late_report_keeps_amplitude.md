@@ -10,4 +10,4 @@ suspect. A report that some node has already attributed therefore adds no suspec
 
 **Cost.** In a fleet with guardrails, each worker keeps about one more round in memory. A node that has restarted since the round does not know it.
 
-**Tests.** The last two of `tests/coordinator/test_late_reports.py`.
+**Tests.** Two in `tests/coordinator/test_late_reports.py`.

@@ -3,8 +3,6 @@
 import json
 import socket
 
-import pytest
-
 from tests.api.harness import create_credential, wait_until
 from vantra.api.credentials import Role
 
@@ -17,11 +15,10 @@ def send_and_close(server, route, body):
         connection.sendall(f"{route} HTTP/1.1\r\n{headers}Content-Length: {len(data)}\r\n\r\n{data}".encode())
 
 
-@pytest.mark.xfail(strict=True, reason="paused_node_releases_later_quarantine")
 async def test_abandoned_stop_takes_effect_but_its_abandoned_release_does_not(server, caplog):
     caplog.set_level("INFO")
     send_and_close(server, "POST /v1/stops", {"id": "first"})
     await wait_until(lambda: server.operator.get("/v1/stops"))
     send_and_close(server, "POST /v1/stops/release", {"id": "first"})
     await wait_until(lambda: "/v1/stops/release" in caplog.text)
-    assert [x["id"] for x in await server.operator.get("/v1/stops")] == ["first"]
+    assert [x["stop"]["id"] for x in await server.operator.get("/v1/stops")] == ["first"]

@@ -191,7 +191,6 @@ async def test_no_flipped_bit_of_its_record_lifts_a_revocation(server, store, ha
             await server.services.access.check_revocation(principal)
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_revocation_is_permanent")
 @pytest.mark.parametrize("revokes_first", [False, True])
 async def test_new_credential_replaces_those_of_a_corrupt_revocation(server, store, revokes_first):
     access, name = server.services.access, {"role": "reader", "subject": "former", "force": True}

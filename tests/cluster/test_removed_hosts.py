@@ -16,7 +16,6 @@ async def list_peer_urls(cluster):
     return {url for member in await wait_until(cluster.clients[0].list_members) for url in member.peer_urls}
 
 
-@pytest.mark.xfail(strict=True, reason="replaced_host_blocks_rejoins")
 async def test_replaced_host_changes_no_member(cluster):
     expected, config = await list_peer_urls(cluster), cluster.configs[2]
     directory = shutil.copytree(
@@ -33,7 +32,6 @@ async def test_replaced_host_changes_no_member(cluster):
     assert await list_peer_urls(cluster) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="removed_host_breaks_quorum")
 @pytest.mark.parametrize("is_learner", [False, True])
 async def test_member_that_a_removed_host_has_added_is_removed(cluster, is_learner):
     expected, (address,) = await list_peer_urls(cluster), allocate_addresses(1, cluster.resources)

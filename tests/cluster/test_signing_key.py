@@ -129,7 +129,6 @@ async def test_key_that_release_0_3_0_replaced_is_refused_on_a_node_with_current
             await NodeKey(config, False).check_key(store)
 
 
-@pytest.mark.xfail(strict=True, reason="new_signing_key_lasts_one_start")
 async def test_node_that_started_once_with_a_new_key_restarts_before_a_majority_has_it(tmp_path):
     async with create_node_cluster(tmp_path) as cluster:
         config, store = cluster.configs[0], MemoryStore()

@@ -91,7 +91,6 @@ async def test_report_that_is_repeated_long_after_its_round_reduces_the_sender(c
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="late_report_keeps_amplitude")
 @run_on_cluster
 async def test_repeated_report_adds_no_suspect_whose_push_was_only_planned(cluster):
     agents, _, second = await complete_first_experiment(cluster, "b")
@@ -109,7 +108,6 @@ async def test_repeated_report_adds_no_suspect_whose_push_was_only_planned(clust
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
 
 
-@pytest.mark.xfail(strict=True, reason="full_store_loses_amplitude_reduction")
 @run_on_cluster
 async def test_guardrail_on_the_worker_of_the_sender_still_acts_on_a_full_store(cluster):
     await cluster.start_fleet(build_fleet(MONITOR))

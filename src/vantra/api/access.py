@@ -25,7 +25,7 @@ from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, compute_key_digest, find
 from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.coordinator.retention import SUBJECT_PREFIX
 from vantra.files import write_atomically
-from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, Mirror
 
@@ -131,7 +131,9 @@ class AccessControl:
     async def issue_credentials(self, role: Role, subjects: Sequence[str]) -> list[tuple[Principal, str]]:
         entries = await self._store.get_many([REVOCATION_PREFIX + _format_name(role, s) for s in subjects])
         credentials = [
-            issue_credential(self._signing_key, role, subject, _decode_entry(entry).min_generation)
+            issue_credential(
+                self._signing_key, role, subject, (await self._repair_entry(entry)).min_generation
+            )
             for subject, entry in zip(subjects, entries, strict=True)
         ]
         puts = [Put(SUBJECT_PREFIX + _format_name(role, subject), b"") for subject in dict.fromkeys(subjects)]
@@ -160,7 +162,7 @@ class AccessControl:
         key = REVOCATION_PREFIX + _format_name(role, subject)
         while True:
             entry = await self._store.get(key)
-            old = _decode_entry(entry)
+            old = await self._repair_entry(entry)
             if credential_id is None:
                 # A restore takes the record back, but its epoch id exceeds every earlier generation.
                 min_generation = max(old.min_generation + 1, await load_epoch_id(self._store))
@@ -186,6 +188,19 @@ class AccessControl:
     def close_connections(self) -> None:
         for close in [close for connections in self._connections.values() for close in connections]:
             close()
+
+    async def _repair_entry(self, entry: Entry | None) -> Revocation:
+        """Decode `entry`. A corrupt one is replaced by one that revokes every credential issued so far."""
+        while entry:
+            with SkipCorruptRecord(entry.key):
+                return _CODEC.decode(entry.value)
+            # Each revocation in this epoch raised the generation by one, and took a revision.
+            revocation = Revocation(await load_epoch_id(self._store) + entry.revision + 1)
+            await self._store.commit(
+                [Compare(entry.key, entry.revision)], [Put(entry.key, _CODEC.encode(revocation))]
+            )
+            entry = await self._store.get(entry.key)
+        return Revocation()
 
     def _get_path(self, name: str) -> Path:
         return self._directory / _hash_name(name)

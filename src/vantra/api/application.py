@@ -185,6 +185,9 @@ async def _authorize_change(services: Services, route: Route, request: web.Reque
             await services.access.check_revocation(principal)
         except StoreError as error:
             raise ApiError(503, "not_ready", f"the node has no quorum: {error}") from error
+        # After a pause of this node, the client may long since have repeated the change on another.
+        if request.transport is None or request.transport.is_closing():
+            raise ApiError(503, "not_ready", "the client has closed the connection, so nothing is changed")
 
 
 def _convert_error(error: Exception, *, has_cursor: bool) -> ApiError:

@@ -56,6 +56,8 @@ class NodeKey:
         self._is_recorded = saved_record == self._record
         has_only_new_key = saved_record.startswith(certificate_digest) and not self._is_recorded
         self.can_replace_key = is_new_key or has_only_new_key
+        # The operator's assertion must outlast a restart before a majority has the key.
+        self._pending_record = certificate_digest if is_new_key and not has_only_new_key else None
 
     async def check_key(self, store: Store) -> None:
         if defect := await signing_keys.find_key_defect(store, self._digest, self.can_replace_key):
@@ -65,6 +67,9 @@ class NodeKey:
         """Return once the key, which has passed `check_key`, is the cluster's."""
         while True:
             with suppress(StoreError, OSError):
+                if self._pending_record and not self._is_recorded:
+                    write_atomically(self._record_path, self._pending_record)
+                    self._pending_record = None
                 if await self._vote_for_key(store):
                     if not self._is_recorded:
                         write_atomically(self._record_path, self._record)

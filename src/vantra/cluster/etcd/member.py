@@ -21,6 +21,7 @@ from vantra.cluster.etcd.admin import MemberClient, find_quorum_member
 from vantra.cluster.etcd.binary import read_etcd_version
 from vantra.cluster.etcd.divergence import wait_for_divergence
 from vantra.cluster.etcd.history import History, read_history
+from vantra.cluster.etcd.host_list import has_other_hosts, list_peer_urls, remove_unknown_members
 from vantra.cluster.etcd.log_repair import repair_log
 from vantra.cluster.etcd.maintenance import SpaceMaintainer
 from vantra.cluster.etcd.member_disk import MemberDisk
@@ -72,6 +73,7 @@ class MemberSupervisor:
         self._report.lost_names = tuple(lost_names)
         self._report.bootstrap_token = secrets.token_hex(16)
         self._report.quota_bytes = config.cluster.quota_bytes
+        self._report.peer_urls = list_peer_urls(config)
         self._store = config.open_store()
         self._disk = MemberDisk(config)
         self._gateway = EtcdGateway(config.create_etcd_context())
@@ -114,10 +116,16 @@ class MemberSupervisor:
                 # Each node announces before it reads, so two connected nodes never both proceed.
                 self._report.state = MemberState.REJOINING
                 reports = await self._collect_reports()
-                if sum(report.state is MemberState.REJOINING for report in reports.values() if report) == 1:
+                is_removed = has_other_hosts(self._config, reports)
+                rejoining_count = sum(x.state is MemberState.REJOINING for x in reports.values() if x)
+                if rejoining_count == 1 and not is_removed:
                     return await self._rejoin_cluster(peer)
                 self._report.state = MemberState.WAITING if is_history_read else MemberState.STOPPED
-                self._log_blocker("another node is rejoining")
+                self._log_blocker(
+                    "the running nodes have other hosts than node.json; was this host removed or replaced?"
+                    if is_removed
+                    else "another node is rejoining"
+                )
             else:
                 if not is_history_read:
                     await self._read_history()
@@ -235,6 +243,7 @@ class MemberSupervisor:
                 group.create_task(maintainer.run()),
                 group.create_task(resign_if_slow(self._config, self._client, process)),
                 group.create_task(self._detect_divergence()),
+                group.create_task(remove_unknown_members(self._config, self._client, self._exchange)),
             ]
             if pid := process.pid:
                 client_port = self._config.address.etcd_client_port

@@ -55,6 +55,7 @@ class NodeReport(msgspec.Struct, omit_defaults=True):
     has_pending_restore: bool = False
     has_free_space: bool = True
     quota_bytes: int = 0  # As configured.
+    peer_urls: tuple[str, ...] = ()  # Of the configured nodes, sorted. Empty from 0.3.0.
     database_bytes: int = 0
     needs_defragmentation: bool = False
 

@@ -93,6 +93,10 @@ class Presence(Observable[[str]]):
     def is_online(self, loop_id: str) -> bool:
         return loop_id in self._entries
 
+    def is_local(self, loop_id: str) -> bool:
+        """Return whether the loop is connected to this node, and to no other."""
+        return self._entries.get(loop_id, {}).keys() == {self._election.node}
+
     def reports_trials(self, loop_id: str) -> bool:
         """Return whether the loop is online, and both its agent and its node support trial logs."""
         return any(entry.reports_trials for entry in self._entries.get(loop_id, {}).values())

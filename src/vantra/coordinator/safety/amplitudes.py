@@ -197,6 +197,11 @@ class Amplitudes(Observable[[str]]):
 
         return await self._update_record(sender.id, add_violation, onset, fence)
 
+    async def has_onset(self, sender_ids: Sequence[str], onset: ViolationOnset) -> bool:
+        """Return whether the violation is recorded for one of the senders."""
+        entries = await self._store.get_many([_ONSET_PREFIX + x for x in sender_ids])
+        return any(onset.matches(x) for entry in entries for x in _decode_onsets(entry))
+
     async def record_outside_cause(self, sender_id: str, reporter: str) -> None:
         def mark_violations(record: ReducedAmplitude | None) -> ReducedAmplitude | None:
             if record is None:

@@ -40,7 +40,7 @@ class Guardrails(Observable[[]]):
         self._presence = presence
         self._clock = clock
         self._topology: Topology | None = None
-        self._guarded_resources: set[str] = set()
+        self._guarding_loops: dict[str, set[str]] = {}  # By resource.
         # By resource: its loops that have an alarm, or have a guardrail and are offline or yet to report.
         self._suspects: dict[str, dict[str, Loop]] = {}
         self._offline_deadlines: dict[str, float] = {}  # Event-loop time.
@@ -49,13 +49,19 @@ class Guardrails(Observable[[]]):
         presence.add_listener(self._apply_presence)
 
     def set_topology(self, topology: Topology) -> None:
-        self._topology, self._suspects, self._guarded_resources = topology, {}, set()
+        self._topology, self._suspects, self._guarding_loops = topology, {}, {}
         for loop in topology.loops.values():
-            self._guarded_resources.update(list_guarded_resources(loop))
+            for resource in list_guarded_resources(loop):
+                self._guarding_loops.setdefault(resource, set()).add(loop.id)
             self._index_loop(loop)
 
     def is_guarded(self, resources: Iterable[str]) -> bool:
-        return not self._guarded_resources.isdisjoint(resources)
+        return not self._guarding_loops.keys().isdisjoint(resources)
+
+    def has_remote_guardrail(self, resources: Iterable[str]) -> bool:
+        """Return whether an alarm for one of `resources` could have to pass through the store."""
+        loop_ids = (x for resource in resources for x in self._guarding_loops.get(resource, ()))
+        return not all(map(self._presence.is_local, loop_ids))
 
     def find_revocation_reason(
         self, resources: Iterable[str], since: float, push_start: float, *, is_granted: bool

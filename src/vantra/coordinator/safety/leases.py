@@ -375,7 +375,8 @@ class Leases(Observable[[str]]):
         if self._presence.list_process_ids(lease.sender) - {compute_process_id(lease.incarnation)}:
             return VoidReason.AGENT_RESTARTED
         # A grant on a full store fails by itself. Otherwise the space has returned, and alarms travel again.
-        can_get_alarms = self._election.can_publish if is_granted else self._election.has_quorum
+        needs_writes = is_granted and self._guardrails.has_remote_guardrail(loop.resources)
+        can_get_alarms = self._election.can_publish if needs_writes else self._election.has_quorum
         if not can_get_alarms and self._guardrails.is_guarded(loop.resources):
             return VoidReason.GUARDRAIL_STALE
         experiment = index.experiments[lease.experiment_id]

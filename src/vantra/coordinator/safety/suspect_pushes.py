@@ -85,8 +85,13 @@ class SuspectPushes:
                 except StoredFormatError as error:
                     logger.error("Cannot read the guardrail violation in the file name=%r: %s", name, error)
 
-    async def read_possible_causes(self, report: ViolationReport) -> list[SuspectPush]:
-        """Return one push of each sender that may be the cause: that with the largest amplitude."""
+    async def read_possible_causes(
+        self, report: ViolationReport, *, requires_lease: bool = False
+    ) -> list[SuspectPush]:
+        """Return one push of each sender that may be the cause: that with the largest amplitude.
+
+        Unless `requires_lease`, every planned push of a round whose leases are deleted counts.
+        """
         records = await LeaseRepository(self._store).read_records([x.experiment_id for x in report.suspects])
         leases, causes = {record.lease.experiment_id: record.lease for record in records}, {}
         for suspect in sorted(report.suspects, key=lambda suspect: suspect.amplitude):
@@ -94,7 +99,9 @@ class SuspectPushes:
             if (
                 _has_pushed_since(lease, max(suspect.start, report.since))
                 if lease
-                else suspect.end >= report.since and await self._is_round_deleted(suspect.experiment_id)
+                else not requires_lease
+                and suspect.end >= report.since
+                and await self._is_round_deleted(suspect.experiment_id)
             ):
                 causes[suspect.sender] = suspect
         return list(causes.values())
@@ -143,13 +150,16 @@ class SuspectPushes:
         causes = None
         while True:
             with suppress(StoreError):
-                causes = await self.read_possible_causes(report) if causes is None else causes
                 topology = (await self._fleets.load_current()).topology
                 loops, onset = topology.loops, None
                 if reporter := loops.get(report.reporter):  # Two violations start at least two trials apart.
                     onset = ViolationOnset(
                         reporter.id, report.since, reporter.get_trial_seconds(topology.settings)
                     )
+                if causes is None:
+                    sender_ids = sorted({x.sender for x in report.suspects})
+                    is_repeated = bool(onset and await self._amplitudes.has_onset(sender_ids, onset))
+                    causes = await self.read_possible_causes(report, requires_lease=is_repeated)
                 for cause in causes:
                     sender, others = (
                         loops.get(cause.sender),
