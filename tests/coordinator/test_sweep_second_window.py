@@ -1,11 +1,14 @@
-"""A removed coupling is cleared although faults void every look in one of its two windows."""
+"""A removed coupling, while faults void every look in one of its two windows."""
 
 import asyncio
+
+import pytest
 
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
 
 
-def test_look_on_the_last_day_replaces_the_second_window():
+@pytest.mark.parametrize(("outage_hours", "is_cleared"), [(1.5, True), (6, False)])
+def test_coupling_is_cleared_unless_its_active_hours_could_fit_the_daily_outage(outage_hours, is_cleared):
     loops, snapshots = [build_loop(x) for x in "ab"], []
     first = SweepHarness(loops)
 
@@ -25,7 +28,7 @@ def test_look_on_the_last_day_replaces_the_second_window():
         [(start, _), *_] = (await harness.read_verdicts())["ab"].evidence_spans
         for day in range(1, 4):
             await asyncio.sleep(day * DAY + start % DAY - harness.event_loop.now)
-            await harness.restart_coordinators(6 * HOUR)
+            await harness.restart_coordinators(outage_hours * HOUR)
         await harness.finish_sweep(sweep)
-        assert await harness.read_reasons() == {}
-        assert not (await harness.read_verdicts())["ab"].coupled
+        assert await harness.read_reasons() == ({} if is_cleared else {"ab": "deadline"})
+        assert (await harness.read_verdicts())["ab"].coupled != is_cleared

@@ -51,6 +51,26 @@ def test_earlier_coupling_must_be_absent_both_before_and_after_its_time_of_day(h
     assert assessment.required_windows == (expected_windows or ())
 
 
+@pytest.mark.parametrize(
+    ("near_hour", "last_hour", "is_recurrent"),
+    [
+        pytest.param(12.5, 18, True, id="may_have_ended"),
+        pytest.param(11.5, 5, True, id="may_not_have_started"),
+        pytest.param(12.5, 8.4, True, id="four_hours_fit_between"),
+        pytest.param(12.5, 9.5, False, id="bracketed_from_before"),
+        pytest.param(11.5, 14.5, False, id="bracketed_from_after"),
+        pytest.param(11.5, 11.9, False, id="at_its_time"),
+    ],
+)
+def test_coupling_of_four_hours_a_day_is_not_cleared_from_one_side_after_a_lost_day(
+    near_hour, last_hour, is_recurrent
+):
+    looks = list_absences(near_hour, 17, 18, 19, 48 + last_hour)
+    assert (
+        assess(*looks, earlier_times=[NOON - DAY_SECONDS], earlier_effect=20.0).is_recurrent == is_recurrent
+    )
+
+
 def test_two_looks_at_its_time_of_day_do_not_rule_out_an_intermittent_response():
     assessment = assess((NOON, 20.0, RARE_DISTURBANCES), *list_absences(12.5, 35.5))
     assert assessment.is_recurrent and not assessment.required_windows

@@ -20,7 +20,7 @@ EARLIER_COUPLING = {"earlier_times": [NOON - DAY], "earlier_effect": 20.0}
     ("expiry", "deadline", "expected_probes", "expected_start"),
     [
         pytest.param(0.0, math.inf, [1], NOW + 8 * HOUR, id="needs_no_window"),
-        pytest.param(NOW - HOUR, NOW + 2 * DAY, [], NOW + 8 * HOUR, id="expired_before_the_last_day"),
+        pytest.param(NOW - HOUR, NOW + 2 * DAY, [1], NOW + 8 * HOUR, id="expired_before_the_last_day"),
         pytest.param(NOW - HOUR, NOW + 5 * HOUR, [1], NOW + 8 * HOUR, id="expired_on_the_last_day"),
         pytest.param(NOW + HOUR, NOW + 5 * HOUR, [], NOW + HOUR, id="expires_before_the_deadline"),
     ],
@@ -38,11 +38,13 @@ def test_request_is_due_outside_of_its_window(expiry, deadline, expected_probes,
     assert due.next_start == expected_start
 
 
-def test_look_after_the_expiry_replaces_the_second_window():
+def test_look_after_the_expiry_widens_the_second_window():
     absences = list_absences(12.5, 14, 15, 16)
     expiry = assess(*absences, **EARLIER_COUPLING).window_expiry
-    assert assess(*absences, (expiry - 1, 0.0), **EARLIER_COUPLING).is_recurrent
-    assert not assess(*absences, (expiry + 1, 0.0), **EARLIER_COUPLING).is_recurrent
+    before, after = (assess(*absences, (expiry + x, 0.0), **EARLIER_COUPLING) for x in (-1, 1))
+    assert before.is_recurrent and before.required_windows == ((NOON - HOUR, NOON),)
+    assert after.is_recurrent and after.required_windows[0] == (NOON - 3 * HOUR, NOON)
+    assert after.window_expiry == math.inf
 
 
 def test_windows_do_not_expire_without_a_look_in_one_of_them():

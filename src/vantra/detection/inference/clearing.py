@@ -134,8 +134,10 @@ def decide_tests(
     )
     deficits = np.maximum(member_deficits.max(axis=1), min_deficits)
     # Each look for an absent response is longer, or a periodic load could be in step with equal ones.
+    # One at a required time of day is short, so that it fits its window and escapes faults.
     for test, assessment in absent.items():
-        deficits[test] = first_deficit * 2 ** min(max(assessment.absence_count - 1, 0.0), MAX_DOUBLING_COUNT)
+        count = 0.0 if assessment.required_windows else assessment.absence_count - 1
+        deficits[test] = first_deficit * 2 ** min(max(count, 0.0), MAX_DOUBLING_COUNT)
     delays = ((is_pending | is_unexplained | is_certain) * family.lags[:, 1]).max(axis=1)
     # The fall that belongs to a coincident rise may be at any delay.
     delays = np.maximum(delays, (coincidences.scores > MAX_COINCIDENCE_SCORE) * family.lags[:, 1].max())
