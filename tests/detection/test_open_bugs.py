@@ -7,10 +7,8 @@ import pytest
 
 from tests.detection.response_plant import Response, ResponseSweep
 from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
-from tests.detection.test_recurrence import NOON, assess, list_absences
 from vantra.detection.receiver import summarize_channels
 from vantra.fleet.model import Settings
-from vantra.protocol.verdicts import DAY_SECONDS
 from vantra.simulation.scenario import ChannelModel
 
 
@@ -44,28 +42,10 @@ def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared():
     assert cleared_count == 0
 
 
-@pytest.mark.xfail(strict=True, reason="W7")
-@pytest.mark.parametrize(("codes", "rate"), [([65534.0, 65535.0], 0.2), ([65535.0], 0.6)])
-def test_adjacent_or_dominant_error_codes_hide_no_coupling(codes, rate):
-    for seed in range(3):
-        sweep, rng = ResponseSweep("ab", [Response("ab", 8)], seed), random.Random(seed)
-        sweep.plant.convert_reading = lambda _, x, rng=rng: (
-            rng.choice(codes) if rng.random() < rate else round(x)
-        )
-        verdict = sweep.run_rounds(25).get(("a", "b"))
-        assert verdict and verdict.coupled and verdict.effect == pytest.approx(8, abs=3), (seed, verdict)
-
-
 @pytest.mark.xfail(strict=True, reason="W9")
 def test_response_that_needs_two_minutes_of_load_is_not_cleared():
     sweeps = (ResponseSweep("abcdef", [Response("ab", 50, onset=8)], seed) for seed in range(3))
     assert all(sweep.run_to_deadline()["ab"].coupled for sweep in sweeps)
-
-
-@pytest.mark.xfail(strict=True, reason="W14")
-def test_coupling_that_may_end_at_its_time_of_day_is_not_cleared_by_later_looks_alone():
-    looks = [*list_absences(12.5, 14, 15, 16), (NOON + 2.25 * DAY_SECONDS, 0.0)]
-    assert assess(*looks, earlier_times=[NOON - DAY_SECONDS], earlier_effect=20.0).is_recurrent
 
 
 @pytest.mark.xfail(strict=True, reason="late_spread_cleared")

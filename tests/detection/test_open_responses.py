@@ -2,7 +2,7 @@
 
 import pytest
 
-from tests.detection.response_plant import TIMEOUT_VALUE, Response, ResponsePlant, ResponseSweep, find_effect
+from tests.detection.response_plant import Response, ResponsePlant, ResponseSweep
 
 
 class CalmIntervalPlant(ResponsePlant):
@@ -30,20 +30,6 @@ def test_temporary_low_noise_adds_no_spread_to_a_mean_effect():
         assert verdict.coupled, seed
         spreads += [(seed, x.effect) for x in verdict.effects if x.moment == "variance"]
     assert not spreads
-
-
-@pytest.mark.xfail(strict=True, reason="delayed_timeouts_misreported")
-def test_delayed_rise_of_the_timeout_rate_is_found_and_sized():
-    response, failures = Response("ab", outlier_rate=0.57, delay=3), []
-    expected = response.outlier_rate * (TIMEOUT_VALUE - 100)
-    for seed in range(8):
-        verdict = ResponseSweep("ab", [response], seed, timeout_rate=0.05).run_rounds(20).get(("a", "b"))
-        if verdict and not verdict.coupled:
-            failures.append((seed, "uncoupled"))
-        effect = verdict and find_effect(verdict, 0)
-        if effect and abs(effect.effect - expected) > 5 * effect.effect_error:
-            failures.append((seed, effect.effect, effect.effect_error))
-    assert not failures
 
 
 @pytest.mark.xfail(strict=True, reason="lasting_spread_cleared")

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from vantra.detection.channel import CERTAIN_SCORE, ChannelState
 from vantra.detection.evidence import Table
-from vantra.detection.inference.exact_values import list_code_events
+from vantra.detection.inference.exact_values import measure_rate_changes
 from vantra.detection.signal import events, kalman
 from vantra.detection.signal.events import Events
 from vantra.detection.signal.regression import SegmentFit
@@ -26,7 +26,7 @@ EVENT_SCORE = 4.5
 class Coincidences(NamedTuple):
     """The arrays are by test."""
 
-    scores: FloatArray  # See `signal.events`; 0 without an event near the test's pulses.
+    scores: FloatArray  # See `signal.events` and `signal.event_rates`; 0 without an event near the pulses.
     residual_scores: FloatArray  # Of only the changes that the test's fitted responses do not explain.
     # The channel has outliers, and the pushed readings are too few to show that they do not become frequent.
     is_rate_open: NDArray[np.bool_]
@@ -93,10 +93,7 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
     lag, period_seconds = channel.own_lag, channel.period_seconds
     positions = {key: index for index, key in enumerate(tests[["sender", "probe"]].tolist())}
     (scores, residual_scores), is_rate_open = np.zeros((2, len(tests))), np.zeros(len(tests), bool)
-    changes, codes = (
-        list_events(channel, fits),
-        list_code_events(channel, channel.model.sensor.list_error_codes()),
-    )
+    changes = list_events(channel, fits)
     keys = events.list_nearby_tests(changes, lag, period_seconds)
     for sender, probe in keys & positions.keys():
         residual_scores[positions[sender, probe]] = events.score_coincidence(
@@ -107,9 +104,6 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
         keys.update(fit.design.looks[["sender", "probe"]][sizes > EVENT_SCORE * channel.quiet_scale].tolist())
     for sender, probe in keys & positions.keys():
         scores[positions[sender, probe]] = _score_with_responses(channel, fits, changes, sender, probe)
-    for sender, probe in events.list_nearby_tests(codes, lag, period_seconds) & positions.keys():
-        score = events.score_coincidence(codes, sender, probe, lag, period_seconds)
-        scores[positions[sender, probe]] = max(scores[positions[sender, probe]], score)
     if _has_outliers(channel, fits):
         counts = np.zeros(len(channel.tests))
         for fit in fits:
@@ -119,4 +113,8 @@ def measure_coincidences(channel: ChannelState, fits: Sequence[SegmentFit], test
             np.add.at(counts, indexes[pulses[:, 0].astype(int)], widths * is_found[pulses[:, 0].astype(int)])
         min_count = math.log(1 - channel.settings.detection_probability, 1 - events.READING_PROBABILITY)
         is_rate_open = counts[channel.find_tests(tests)[0]] < min_count
+    if channel.model.sensor.isolated_values:
+        rate_scores, _, smallest_scores = np.transpose(measure_rate_changes(channel, list(positions)))
+        scores = np.maximum(scores, rate_scores)
+        is_rate_open |= smallest_scores > math.log(1 - channel.settings.detection_probability)
     return Coincidences(scores, residual_scores, is_rate_open, changes)

@@ -16,10 +16,11 @@ from scipy.ndimage import median_filter
 from vantra.detection.channel import VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, LOOK_DTYPE, Segment
 from vantra.detection.inference import budget, cfar
+from vantra.detection.inference.exact_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal.design import NO_INDEX, Design, compute_median
-from vantra.detection.signal.events import list_edges
+from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
 from vantra.detection.signal.probe_shape import ProbeShape, compute_shape_responses
 from vantra.detection.signal.regression import SegmentFit, share_lines
 from vantra.detection.signal.sensor import BLOCK_LENGTH
@@ -88,11 +89,31 @@ def _fit_without_draw(
     return fit, steps
 
 
-def _measure_steps(fit: SegmentFit, steps: FloatArray, window: slice, is_variance: bool) -> cfar.Steps:
-    if is_variance:
-        values = fit.design.values - fit.design.columns @ fit.coefficients
+def _transform_readings(channel: ChannelState, fit: SegmentFit, test: int) -> FloatArray | None:
+    """Return the series that shows a change of the spread, or of the rate of isolated values; else None.
+
+    The rate's score is that of the earlier holds.
+    """
+    sender, probe = channel.tests[test].item()[:2]
+    design, segment = fit.design, fit.segment
+    if channel.tests["is_variance"][test]:
+        values = design.values - design.columns @ fit.coefficients
         deviations = np.abs(values - median_filter(values, BLOCK_LENGTH + 1, mode="mirror"))
-        tested = np.column_stack([steps, math.sqrt(math.pi / 2) * deviations])[window]
+        return np.asarray(math.sqrt(math.pi / 2) * deviations)
+    if channel.model.sensor.caused_values and fit.model.get_shape(sender, probe):
+        [change] = measure_rate_changes(channel, [(sender, probe)])
+        is_isolated = mark_isolated_readings(channel, segment, design.times)
+        if change.score > SIGNIFICANT_SCORE and not is_isolated.all():
+            return np.asarray((design.values - compute_median(design.values[~is_isolated])) * is_isolated)
+    return None
+
+
+def _measure_steps(
+    fit: SegmentFit, steps: FloatArray, window: slice, series: FloatArray | None
+) -> cfar.Steps:
+    """Test `series` without the noise model, or else the readings with it."""
+    if series is not None:
+        tested = np.column_stack([steps, series])[window]
         residuals, window = tested - tested.mean(axis=0), slice(None)
     else:
         tested, residuals = fit.project_series(steps)
@@ -198,7 +219,7 @@ def confirm_suspect(
     window, scale = slice(max(first - 2, 0), last + 2), fit.design.scale
     rng = np.random.default_rng([push.token, zlib.crc32(ledger.loop.id.encode())])
     schedule = recover_schedule(train, push.experiment.pulses)
-    equations = _measure_steps(fit, steps, window, is_variance)
+    equations = _measure_steps(fit, steps, window, _transform_readings(channel, fit, suspect.test))
     if shape:
         equations = equations._replace(compute_changes=_bind_shape(fit, look, shape, boundaries))
     edges = cfar.evaluate_edges(

@@ -12,6 +12,7 @@ from vantra.detection.evidence import EXPLORER_DTYPE, MIN_READING_COUNT, Segment
 from vantra.detection.inference.phases import CompletedPush
 from vantra.detection.signal import error_codes, events
 from vantra.detection.signal.error_codes import Causes, HoldValues
+from vantra.detection.signal.event_rates import RateChange, RateScorer
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS, MAX_LONG_DELAY_TRIALS
 from vantra.experiment.lag import FloatArray
 
@@ -89,39 +90,63 @@ def _drop_codes(segment: Segment, codes: Iterable[float]) -> Segment:
     return segment
 
 
-def _restore_code(segment: Segment, code: float) -> Segment:
+def _restore_codes(segment: Segment, restored_codes: Sequence[float]) -> Segment:
     (times, values), (code_times, codes) = segment.get_readings(), _get_codes(segment)
-    times = np.append(times, code_times[codes == code])
-    values = np.append(values, codes[codes == code] - segment.baseline)
+    is_code = ~np.isin(codes, restored_codes)
+    times = np.append(times, code_times[~is_code])
+    values = np.append(values, codes[~is_code] - segment.baseline)
     stored_times, stored_values = (x[times.argsort()].astype("<f4").tobytes() for x in (times, values))
     segment = replace(segment, times=stored_times, values=stored_values, code_times=b"", code_values=b"")
-    return add_codes(segment, code_times[codes != code], codes[codes != code])
+    return add_codes(segment, code_times[is_code], codes[is_code])
 
 
-def list_code_events(channel: ChannelState, codes: Sequence[float]) -> list[events.Events]:
-    """Return the starts of the runs of `codes` in each of the channel's segments."""
+def _list_occurrences(channel: ChannelState, values: Sequence[float]) -> list[events.Events]:
+    """Return the readings of `values` among all those of each segment, dropped or not."""
     history = []
-    for segment in channel.model.segments if codes else ():
-        code_times, values = _get_codes(segment)
-        times = np.append(code_times[np.isin(values, codes)], segment.get_readings()[0])
-        is_code = times.argsort() < len(times) - segment.reading_count
-        history.append(events.Events(segment, np.sort(times), is_code & ~np.append(False, is_code[:-1])))
+    for segment in channel.model.segments if values else ():
+        code_times, codes = _get_codes(segment)
+        times = np.append(code_times, segment.get_readings()[0])
+        is_value = np.append(np.isin(codes, values), _mark_values(segment, values))
+        history.append(events.Events(segment, np.sort(times), is_value[times.argsort()]))
     return history
 
 
+def _list_value_sets(values: Sequence[float]) -> list[list[float]]:
+    """A push may change the rate of one value, or of all of them."""
+    return [[x] for x in values] + [list(values)] * (len(values) > 1)
+
+
+def _build_rate_scorer(channel: ChannelState, values: Sequence[float]) -> RateScorer:
+    return RateScorer(_list_occurrences(channel, values), channel.own_lag.delay, channel.trial_seconds)
+
+
+def measure_rate_changes(channel: ChannelState, keys: Sequence[tuple[int, int]]) -> list[RateChange]:
+    """Return the best evidence that each sender and probe changes the rate of the isolated values.
+
+    The channel must have some.
+    """
+    value_sets = _list_value_sets(list(channel.model.sensor.isolated_values))
+    scorers = [_build_rate_scorer(channel, values) for values in value_sets]
+    changes = ([x.score_probe(*key) for x in scorers] for key in keys)
+    return [max(x)._replace(smallest_change_score=x[-1].smallest_change_score) for x in changes]
+
+
+def _is_caused(channel: ChannelState, codes: Sequence[float]) -> bool:
+    scorer, keys = _build_rate_scorer(channel, codes), channel.tests[["sender", "probe"]].tolist()
+    # Any of the channel's tests could have reached the score, at any delay.
+    min_score = events.SIGNIFICANT_SCORE + math.log(len(keys)) / 2 + math.log(1 + MAX_EXCESS_DELAY_TRIALS)
+    return any(scorer.score_probe(*key).score > min_score for key in keys)
+
+
 def restore_caused_values(channel: ChannelState) -> bool:
-    """Treat each error code as a reading if a push makes it more frequent. Return whether there is one."""
-    model, lag, period_seconds = channel.model, channel.own_lag, channel.period_seconds
-    codes = model.sensor.list_error_codes()
-    for code in codes:
-        history = list_code_events(channel, [code])
-        keys = events.list_nearby_tests(history, lag, period_seconds)
-        scores = (events.score_coincidence(history, *key, lag, period_seconds) for key in keys)
-        # Any of the channel's tests could have reached the score.
-        if any(x > events.SIGNIFICANT_SCORE + math.log(len(channel.tests)) / 2 for x in scores):
-            model.sensor.caused_values = [*model.sensor.caused_values, code]
-            model.segments = [_restore_code(segment, code) for segment in model.segments]
-    return codes != model.sensor.list_error_codes()
+    """Treat each error code as a reading if a push changes its rate. Return whether there is one."""
+    model, sensor = channel.model, channel.model.sensor
+    codes = sensor.list_error_codes()
+    caused = [x for values in _list_value_sets(codes) if _is_caused(channel, values) for x in values]
+    if caused:
+        sensor.caused_values = sorted({*sensor.caused_values, *caused})
+        model.segments = [_restore_codes(x, caused) for x in model.segments]
+    return bool(caused)
 
 
 def _drop_stored_codes(channel: ChannelState) -> None:
@@ -150,33 +175,25 @@ def ingest_exact_values(
     previous_codes = sensor.list_error_codes()
     are_clearances_valid = bool(sensor.isolated_values)  # Until then, such a value raises the noise unit.
 
-    def list_pulses(has_trains: bool) -> list[_Pulse]:
+    def list_pulses() -> list[_Pulse]:
         """The readings of a train must not depend on its draw, so each of its cells counts as a pulse."""
-        parts = (
-            (x, _list_possible_pulses(push)) for x, push in pushes if has_trains or not push.experiment.train
-        )
-        return [(x, start, end) for x, edges in parts for start, end in (edges - origin).tolist()]
+        parts = ((x, _list_possible_pulses(push) - origin) for x, push in pushes)
+        return [(x, start, end) for x, edges in parts for start, end in edges.tolist()]
 
     def describe_causes() -> Causes:
         return _describe_causes(
             times,
             _list_possible_causes(channel, are_clearances_valid),
-            list_pulses(has_trains=True),
+            list_pulses(),
             list_explorers(),
         )
 
     if not values.all():
-        starts, ends = np.sort(
-            np.array([x[1:] for x in list_pulses(has_trains=True)]).reshape(-1, 2), axis=0
-        ).T
+        starts, ends = np.sort(np.array([x[1:] for x in list_pulses()]).reshape(-1, 2), axis=0).T
         error_codes.update_off_state(sensor, values, starts.searchsorted(times) == ends.searchsorted(times))
     error_codes.update_isolated_values(
         sensor, values, map(_load_values, channel.model.segments), describe_causes
     )
-    if not (codes := sensor.list_error_codes()):
-        return np.ones(len(values), bool)
-    if codes != previous_codes:
+    if (codes := sensor.list_error_codes()) != previous_codes:
         _drop_stored_codes(channel)
-    pulses = list_pulses(has_trains=False)
-    causes = _describe_causes(times, {x: _compute_max_delay(channel, x) for x, _, _ in pulses}, pulses, b"")
-    return ~error_codes.mark_unusable_readings(sensor, values, causes)
+    return ~np.isin(values, codes)

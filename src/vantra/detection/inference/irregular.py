@@ -17,10 +17,11 @@ from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
 from vantra.detection.evidence import Estimate, Neighbor
 from vantra.detection.inference.clearing import MAX_COINCIDENCE_SCORE
 from vantra.detection.inference.coincidence import mark_abrupt_changes
-from vantra.detection.inference.exact_values import mark_isolated_readings
+from vantra.detection.inference.exact_values import mark_isolated_readings, measure_rate_changes
 from vantra.detection.inference.noise_unit import MAX_MISFIT_FRACTION
 from vantra.detection.inference.shape_search import MeanModel, ShapeSearch, SpreadModel
 from vantra.detection.inference.sizing import NOISE_ERROR_FACTORS, compute_error_factor, summarize_mixture
+from vantra.detection.inference.value_rates import RateModel
 from vantra.detection.signal import events
 from vantra.detection.signal.events import SIGNIFICANT_SCORE, Events
 from vantra.detection.signal.probe_shape import ProbeShape, compute_shape_responses
@@ -194,7 +195,7 @@ class ProbeAnalysis:
     def search_spread_shape(self, spread: float) -> ProbeShape | None:
         model = SpreadModel(self.fits, *self.key, spread, self.channel.quiet_scale)
         search = ShapeSearch(model.compute_costs, self.channel.trial_seconds)
-        shape, cost = search.search_asymmetric(self.start, self.sender_shape)
+        shape, cost = search.search_asymmetric(self.start, search.search_symmetric(self.sender_shape)[0])
         is_better = cost + self.get_penalty() < search.select_shape([self.sender_shape])[1]
         return ProbeShape.from_row(shape) if is_better else None
 
@@ -241,6 +242,34 @@ class ProbeAnalysis:
         error = spread * math.sqrt((responses**4).sum() + 1e-9) / norm**2
         error = math.hypot(error, self.channel.model.noise.scale / norm) * NOISE_ERROR_FACTORS[0]
         return Estimate(effect, error, abs(effect) / error)
+
+    def measure_rate_response(self, fitted_effect: float) -> Irregularity | None:
+        """Return the response if the probe changes the rate of isolated values, and is not just a trip.
+
+        Without evidence of a change, it replaces a `fitted_effect` that chance runs of those values explain.
+        """
+        channel, sensor = self.channel, self.channel.model.sensor
+        if len(sensor.isolated_values) == len(sensor.list_error_codes()):
+            return None
+        [change] = measure_rate_changes(channel, [self.key])
+        model = RateModel(channel, self.fits, *self.key)
+        if change.score < SIGNIFICANT_SCORE / (1 + bool(self.known)):
+            moments = model.measure_moments(self.sender_shape, change.score)
+            if not (moments and abs(model.gap) / 4 < abs(fitted_effect) < 2 * abs(model.gap)):
+                return None
+            mean = replace(moments[0], score=min(abs(moments[0].effect) / moments[0].error, VISIBLE_SCORE))
+            return Irregularity(None, mean, None, False, self.look_count, self.pushed_count)
+        search = ShapeSearch(model.compute_costs, channel.trial_seconds)
+        # Few readings tell little of a shape, so each more general one must fit clearly better.
+        shape, cost = search.select_shape([(0.0, change.delay) * 2])
+        symmetric = search.search_symmetric(shape)
+        if symmetric[1] + MIN_SHAPE_GAIN < cost:
+            shape, cost = symmetric
+        asymmetric = search.search_asymmetric(shape, symmetric[0])
+        shape = asymmetric[0] if asymmetric[1] + 2 * MIN_SHAPE_GAIN < cost else shape
+        if not (moments := model.measure_moments(shape, change.score)):
+            return None
+        return Irregularity(ProbeShape.from_row(shape), *moments, False, self.look_count, self.pushed_count)
 
     def measure_irregularity(self, shape: ProbeShape | None, is_ambiguous: bool) -> Irregularity:
         """`is_ambiguous` is that of the shape."""

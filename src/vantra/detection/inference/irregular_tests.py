@@ -17,6 +17,7 @@ from vantra.detection.inference.measurement import SUSPECT_SCORE, Measurement
 from vantra.detection.inference.screening import compute_first_deficit
 from vantra.detection.signal.events import SIGNIFICANT_SCORE
 from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
 from vantra.experiment.lag import FloatArray
 
 MAX_AMBIGUOUS_LOOK_COUNT = 8  # After these, a shape or a spread that has not become clear is absent.
@@ -28,6 +29,7 @@ LONG_LOOK_FACTOR = 10  # Of a first look's deficit. On a channel with white nois
 # After these, a probe of a coupled sender is no longer screened at other lags than that sender's.
 MAX_OTHER_LAG_LOOK_COUNT = 12
 SEARCH_INTERVAL = 4  # Looks between the searches for a shape, after `MAX_AMBIGUOUS_LOOK_COUNT`.
+MAX_ERROR_RATIO = 4.0  # A fit whose error is this far below that of the plain mean has rejected the spread.
 MAX_TERM_RATIO = 1.5  # A smaller change of a term does not outdate the fit.
 
 T = TypeVar("T")
@@ -66,6 +68,9 @@ def _write_test(channel: ChannelState, test: Table, result: Irregularity, is_con
     is_sized = (
         mean and mean.score > 2 * CERTAIN_SCORE and not (spread and abs(mean.effect) < 2 * spread.effect)
     )
+    if mean and result.mean:
+        # A robust fit sizes the most frequent pushed value, such as that of a timeout, instead of the mean.
+        is_sized = is_sized and result.mean.error < MAX_ERROR_RATIO * mean.error
     if result.mean and (result.shape or not is_sized):
         mean = result.mean
     # A mean that the spread exceeds is the weaker evidence. Failed trains alternate between the two.
@@ -140,6 +145,10 @@ def write_irregularities(
         is_open & (coincidences.residual_scores > SIGNIFICANT_SCORE) | is_other_probe & has_other_lag
     )
     is_selected = is_known | is_unexplained | (tests["score"] > SUSPECT_SCORE)
+    if channel.model.sensor.isolated_values:
+        is_selected |= coincidences.scores > SIGNIFICANT_SCORE
+        delay = channel.own_lag.delay + MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
+        tests["delay"] = np.maximum(tests["delay"], delay * (coincidences.is_rate_open & is_open))
     has_new_shape = set[int]()
     for test in (is_selected | is_visible & history.is_confirmed).nonzero()[0].tolist():
         sender, probe, effect = tests[test].item()[:3]
@@ -152,7 +161,12 @@ def write_irregularities(
         elif tests["is_variance"][test] or not is_visible[test]:
             effect = 0.0
         count = analysis.look_count
-        if sender in searched_senders and (count <= MAX_AMBIGUOUS_LOOK_COUNT or count % SEARCH_INTERVAL == 0):
+        is_due = sender in searched_senders and (
+            count <= MAX_AMBIGUOUS_LOOK_COUNT or not count % SEARCH_INTERVAL
+        )
+        if rate_response := analysis.measure_rate_response(float(tests["effect"][test])):
+            result = rate_response
+        elif is_due:
             has_other_response = bool(is_other.any()) and sender not in has_new_shape
             result = analysis.find_irregularity(effect, bool(is_unexplained[test]), has_other_response)
         else:

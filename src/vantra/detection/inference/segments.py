@@ -118,18 +118,17 @@ class SegmentBuilder:
         completed = [
             (self._ledger.sender_indexes.get(x.sender), x) for x in pushes if isinstance(x, CompletedPush)
         ]
-        indexes = indexes[
-            ingest_exact_values(
-                channel,
-                self._observation.start,
-                (times[indexes], values[indexes]),
-                completed,
-                lambda: self._list_explorers(channel)[0],
-            )
-        ]
-        codes = np.array([times, values])[:, self._is_timely & np.isin(values, model.list_error_codes())]
+        is_usable = ingest_exact_values(
+            channel,
+            self._observation.start,
+            (times[indexes], values[indexes]),
+            completed,
+            lambda: self._list_explorers(channel)[0],
+        )
+        indexes, codes = indexes[is_usable], np.array([times, values])[:, indexes[~is_usable]]
         sensor.update_resolution(model, values[indexes])
         is_stuck = sensor.find_stuck_readings(model, values[indexes])
+        is_stuck &= ~np.isin(values[indexes], model.caused_values)
         indexes = indexes[~is_stuck]
         if len(indexes) > 3 and (len(indexes) >= sensor.BLOCK_LENGTH or not model.period_seconds):
             steps = compute_median(np.diff(times[indexes])) / channel.trial_seconds

@@ -21,7 +21,7 @@ _LEVELS = np.linspace(-0.5, 0.5, 41)
 _STEPS = np.arange(-2, 3)
 _DIVISORS = np.arange(1.0, 201.0)[:, None]
 # An error count rests at 0 and a success ratio at 1. Each has the direction in which events move it.
-_BOUNDS = ((0.0, 1), (1.0, -1))
+BOUNDS = ((0.0, 1), (1.0, -1))
 MIN_SPONTANEOUS_COUNT = 2  # Of `Sensor.isolated_values`, from which a value is an error code.
 
 
@@ -36,8 +36,8 @@ class Sensor(msgspec.Struct, array_like=True):
     period_seconds: float = 0.0  # The usual time between readings.
     reading_count: int = 0
     sampled_seconds: float = 0.0  # In which these readings were taken.
-    # For each of `_BOUNDS`, the readings that returned to it less all others; -inf after a reading beyond it.
-    bound_balances: tuple[float, ...] = (0.0,) * len(_BOUNDS)
+    # For each of `BOUNDS`, the readings that returned to it less all others; -inf after a reading beyond it.
+    bound_balances: tuple[float, ...] = (0.0,) * len(BOUNDS)
     has_off_state: bool = False  # Only in data of earlier releases, for an error code of 0.
     # By exact value that recurs apart from the operating range, its runs that no loop can have caused.
     isolated_values: dict[float, int] = {}
@@ -111,13 +111,13 @@ def update_resolution(sensor: Sensor, values: FloatArray) -> None:
     if counts.max() > 1:
         sensor.idle_value = float(run_values[counts.argmax()])
     balances = []
-    for balance, (bound, direction) in zip(sensor.bound_balances, _BOUNDS, strict=True):
+    for balance, (bound, direction) in zip(sensor.bound_balances, BOUNDS, strict=True):
         has_returned = counts[run_values == bound].sum() > 1  # A sensor that fails to a bound stays there.
         balance += float(has_returned * (values == bound).sum() - (values != bound).sum())
         balances.append(balance if (direction * (values - bound)).min() >= 0 else -math.inf)
     sensor.bound_balances = tuple(balances)
     if sensor.is_event_count:
-        sensor.idle_value = _BOUNDS[int(np.argmax(balances))][0]
+        sensor.idle_value = BOUNDS[int(np.argmax(balances))][0]
 
 
 def find_stuck_readings(sensor: Sensor, values: FloatArray) -> NDArray[np.bool_]:

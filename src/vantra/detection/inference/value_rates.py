@@ -1,0 +1,104 @@
+"""Fit the response of a probe that changes the rate of a channel's isolated values, such as timeouts.
+
+A robust fit of the readings would size the more frequent of their two levels, instead of their mean.
+"""
+
+import math
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from vantra.detection.channel import CERTAIN_SCORE, VISIBLE_SCORE, ChannelState
+from vantra.detection.evidence import Estimate
+from vantra.detection.inference.exact_values import mark_isolated_readings
+from vantra.detection.inference.sizing import NOISE_ERROR_FACTORS
+from vantra.detection.signal import events
+from vantra.detection.signal.probe_shape import compute_shape_responses
+from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.spread import NEUTRAL_FRACTION
+from vantra.experiment.lag import FloatArray
+
+# Agresti and Coull's estimate of a rate adds this many readings of each kind, which keeps its error above 0.
+ADDED_COUNT = 2
+MIN_RATE = 0.005  # Of either kind of reading in a likelihood, so that one mistimed reading excludes no shape.
+# With fewer pushed readings of the rarer kind, the response is a trip, which the ordinary fit sizes.
+MIN_MIXED_COUNT = 2
+
+
+class Rate(NamedTuple):
+    value: float
+    variance: float  # Of `value`.
+
+
+def _estimate_rate(is_isolated: FloatArray) -> Rate:
+    count = len(is_isolated) + 2 * ADDED_COUNT
+    adjusted = (float(is_isolated.sum()) + ADDED_COUNT) / count
+    return Rate(float(is_isolated.mean()), adjusted * (1 - adjusted) / count)
+
+
+class RateModel:
+    """Each reading of `fits` is isolated with a probability that is linear in the probe's response."""
+
+    def __init__(self, channel: ChannelState, fits: Sequence[SegmentFit], sender: int, probe: int) -> None:
+        self._parts = [(x.design.times, events.list_edges(x.segment, sender, probe)) for x in fits]
+        columns = []
+        for fit, (times, edges) in zip(fits, self._parts, strict=True):
+            design, segment = fit.design, fit.segment
+            # The sender's trials and its other probes may change the rate too.
+            is_other = events.mark_pulses(times, events.list_edges(segment, sender) + channel.own_lag.delay)
+            is_other &= ~events.mark_pulses(times, edges + channel.own_lag.delay)
+            is_other |= events.mark_exploration(segment, times, sender)
+            stored_times, offsets = segment.get_readings()
+            residuals = design.scale * (fit.residuals + fit.compute_probe_response(sender, probe))
+            is_isolated = mark_isolated_readings(channel, segment, times)
+            if not is_isolated.all():
+                residuals -= np.median(residuals[~is_isolated])
+            values = segment.baseline + offsets[stored_times.searchsorted(times)]
+            columns.append([is_isolated, is_other, values, residuals])
+        self._is_isolated, is_other, values, self._residuals = np.hstack(columns)
+        self._is_other, is_isolated = is_other > 0, self._is_isolated > 0
+        self.gap = 0.0  # From the other readings to the isolated ones.
+        if is_isolated.any() and not is_isolated.all():
+            self.gap = float(values[is_isolated].mean() - np.median(values[~is_isolated]))
+
+    def _compute_responses(self, shapes: FloatArray) -> FloatArray:
+        return np.vstack([compute_shape_responses(*part, shapes)[0] for part in self._parts])
+
+    def compute_costs(self, shapes: FloatArray) -> FloatArray:
+        """Return the negative log-likelihood of each shape, with rates from least squares."""
+        responses = self._compute_responses(shapes)[~self._is_other]
+        marks, centered = self._is_isolated[~self._is_other], responses - responses.mean(axis=0)
+        slopes = marks @ centered / ((centered**2).sum(axis=0) + 1e-9)
+        rates = (marks.mean() + slopes * centered).clip(MIN_RATE, 1 - MIN_RATE)
+        return np.asarray(-marks @ np.log(rates) - (1 - marks) @ np.log1p(-rates))
+
+    def measure_moments(self, shape: FloatArray, score: float) -> tuple[Estimate, Estimate | None] | None:
+        """Return the effect on the mean, and any rise of the spread. `score` is that of the rate's change.
+
+        The result is None unless the pushed readings or the neutral ones are of both kinds.
+        """
+        response, is_isolated = self._compute_responses(shape)[:, 0], self._is_isolated > 0
+        is_pushed, is_idle = response > response.max() / 2, (response < NEUTRAL_FRACTION) & ~self._is_other
+        is_pushed_mixed, is_idle_mixed = (
+            np.bincount(is_isolated[x], minlength=2).min() >= MIN_MIXED_COUNT for x in (is_pushed, is_idle)
+        )
+        if not (is_pushed.any() and is_idle.any() and (is_pushed_mixed or is_idle_mixed)):
+            return None
+        pushed, idle = (_estimate_rate(self._is_isolated[x]) for x in (is_pushed, is_idle))
+        gap = self.gap
+        fraction, effect = float(response[is_pushed].mean()), gap * (pushed.value - idle.value)
+        if (is_pushed & ~is_isolated).any() and (is_idle & ~is_isolated).any():
+            levels = [np.median(self._residuals[x & ~is_isolated]) for x in (is_pushed, is_idle)]
+            effect += (1 - pushed.value) * float(levels[0] - levels[1])
+        error = abs(gap) * math.sqrt(pushed.variance + idle.variance) * NOISE_ERROR_FACTORS[0]
+        score = max(math.sqrt(2 * max(score, 0.0)), CERTAIN_SCORE)
+        mean = Estimate(effect / fraction, error / fraction, score)
+        excess = pushed.value * (1 - pushed.value) - idle.value * (1 - idle.value)
+        deviation = math.sqrt(
+            sum(x.variance * ((1 - 2 * x.value) ** 2 + 2 * x.variance) for x in (pushed, idle))
+        )
+        if not is_pushed_mixed or excess < VISIBLE_SCORE / 2 * deviation:
+            return mean, None
+        spread = abs(gap) * math.sqrt(excess)
+        return mean, Estimate(spread, spread * deviation / excess / 2 * NOISE_ERROR_FACTORS[0], score)
