@@ -206,6 +206,43 @@ def test_pairs_are_measured_again_once_a_process_that_lost_its_connection_is_bac
         await check_retest_after_exit(harness, duplicate, sweep)
 
 
+@pytest.mark.xfail(strict=True, reason="reconnected_duplicate_keeps_verdict")
+def test_pairs_are_measured_again_if_a_process_is_back_after_its_replacement_has_left(monkeypatch):
+    set_agent_options(monkeypatch, "a", read_parameters=None)
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    @harness.run_script
+    async def run_test():
+        duplicate = UnseenProcess(harness)
+        duplicate.is_reachable = True
+        harness.loops["b"].process.start_task(duplicate.run_trials())
+        await asyncio.sleep(60)
+        duplicate.is_reachable = False
+        duplicate.agent._driver.connection.close()
+        await asyncio.sleep(HOUR)
+        sweep, _ = await finish_overwritten_sweep(harness, duplicate)
+        await harness.start_fault("crash", "tuner", "a")
+        await asyncio.sleep(600)
+        duplicate.is_reachable = True
+        await asyncio.sleep(600)
+        assert (await harness.read_last_sweep()).id > sweep.id
+
+
+def test_reconnection_of_the_only_process_starts_no_retest():
+    harness = SweepHarness([*map(build_loop, "ab")])
+
+    async def list_spans(node):
+        return [span for x in "ab" for span in node.presence.list_unseen_spans(x)]
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.finish_sweep()
+        await harness.restart_coordinators(600)
+        await harness.assert_no_holds(HOUR)
+        assert (await harness.read_last_sweep()).id == sweep.id
+        assert await harness.retry_request(list_spans) == []
+
+
 def test_restarted_agent_has_its_range_once_it_is_connected():
     harness = SweepHarness([*map(build_loop, "ab")])
 

@@ -12,6 +12,7 @@ from vantra.coordinator.safety.stop_storage import MemoryStopStorage
 from vantra.protocol.sweeps import ConflictError
 from vantra.simulation.virtual.network import SimulatedConnector
 from vantra.store.codec import Codec
+from vantra.store.interface import StoreUnavailableError
 
 OVERSIZED_RESOURCES = tuple(f"{index:0200d}" for index in range(8000))
 
@@ -257,4 +258,23 @@ async def test_release_ends_the_copy_that_a_reachable_node_cannot_date(cluster):
     await restart_without_quorum(cluster, 0)
     cluster.links[0].connected.set()
     await cluster.nodes[1].stops.clear_stop("s1", "operator")
+    assert await read_scopes_after_recovery(cluster) == {}
+
+
+@pytest.mark.xfail(strict=True, reason="paused_node_revives_released_stop")
+@run_on_cluster
+async def test_request_is_refused_if_its_node_sees_the_release_before_its_write_fails(cluster):
+    await cluster.start_fleet()
+    stops = cluster.nodes[0].stops
+
+    async def fail_write(_):
+        await cluster.nodes[1].stops.create_stop(None, "", "operator", "s1")
+        await asyncio.sleep(0.1)
+        await cluster.nodes[1].stops.clear_stop("s1", "operator")
+        await asyncio.sleep(0.1)
+        raise StoreUnavailableError("the write timed out")
+
+    stops._repository.create_stop = fail_write
+    with pytest.raises(ConflictError, match="new id"):
+        await stops.create_stop(None, "", "operator", "s1")
     assert await read_scopes_after_recovery(cluster) == {}
