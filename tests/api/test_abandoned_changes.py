@@ -3,8 +3,6 @@
 import json
 import socket
 
-import pytest
-
 from tests.api.harness import create_credential, serve_api, wait_until
 from tests.api.test_failover import create_partitioned_store
 from vantra.api.credentials import Role
@@ -27,7 +25,6 @@ async def test_abandoned_stop_takes_effect_but_its_abandoned_release_does_not(se
     assert [x["stop"]["id"] for x in await server.operator.get("/v1/stops")] == ["first"]
 
 
-@pytest.mark.xfail(strict=True, reason="paused_node_revives_released_stop")
 async def test_abandoned_stop_without_a_quorum_takes_effect_unless_it_was_released(
     server, store, tmp_path, caplog
 ):

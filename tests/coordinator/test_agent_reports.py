@@ -113,8 +113,8 @@ def test_veto_whose_end_no_agent_reports_starts_no_retest():
 class UnseenProcess:
     """A second process of loop "a", which cannot connect until `is_reachable`."""
 
-    def __init__(self, harness):
-        self.host, self.is_reachable = harness.loops["a"], False
+    def __init__(self, harness, machine="a"):
+        self.host, self.is_reachable = harness.loops[machine], False
         host = self.host
         self.connector = SimulatedConnector(harness.network, host.process, host._servers, host.rng)
         self.agent = AsyncAgent(
@@ -206,14 +206,13 @@ def test_pairs_are_measured_again_once_a_process_that_lost_its_connection_is_bac
         await check_retest_after_exit(harness, duplicate, sweep)
 
 
-@pytest.mark.xfail(strict=True, reason="reconnected_duplicate_keeps_verdict")
 def test_pairs_are_measured_again_if_a_process_is_back_after_its_replacement_has_left(monkeypatch):
     set_agent_options(monkeypatch, "a", read_parameters=None)
     harness = SweepHarness([*map(build_loop, "ab")])
 
     @harness.run_script
     async def run_test():
-        duplicate = UnseenProcess(harness)
+        duplicate = UnseenProcess(harness, machine="b")
         duplicate.is_reachable = True
         harness.loops["b"].process.start_task(duplicate.run_trials())
         await asyncio.sleep(60)

@@ -261,7 +261,6 @@ async def test_release_ends_the_copy_that_a_reachable_node_cannot_date(cluster):
     assert await read_scopes_after_recovery(cluster) == {}
 
 
-@pytest.mark.xfail(strict=True, reason="paused_node_revives_released_stop")
 @run_on_cluster
 async def test_request_is_refused_if_its_node_sees_the_release_before_its_write_fails(cluster):
     await cluster.start_fleet()

@@ -25,6 +25,7 @@ from vantra.api.routing import (
     RouteTable,
     Services,
     decode_arguments,
+    has_client_left,
 )
 from vantra.api.stalled_exports import abort_if_stalled
 from vantra.api.static_files import add_static_routes
@@ -186,7 +187,7 @@ async def _authorize_change(services: Services, route: Route, request: web.Reque
         except StoreError as error:
             raise ApiError(503, "not_ready", f"the node has no quorum: {error}") from error
         # After a pause of this node, the client may long since have repeated the change on another.
-        if request.transport is None or request.transport.is_closing():
+        if has_client_left(request):
             raise ApiError(503, "not_ready", "the client has closed the connection, so nothing is changed")
 
 

@@ -74,6 +74,13 @@ class RequestContext:
         """The name that the audit log records."""
         return self.principal.subject
 
+    def is_abandoned(self) -> bool:
+        return has_client_left(self.request)
+
+
+def has_client_left(request: web.Request) -> bool:
+    return request.transport is None or request.transport.is_closing()
+
 
 @dataclass(frozen=True)
 class Route:

@@ -249,6 +249,7 @@ class Coordinator:
             self.quarantines,
             self.stops,
             self.presence,
+            self._incarnations,
             self.faults,
             self._observations,
             self._recommendations,

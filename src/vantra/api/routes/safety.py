@@ -92,7 +92,9 @@ async def create_stop(context: RequestContext, body: StopRequest) -> StopResult:
         context.actor,
     )
     creation = asyncio.create_task(
-        context.coordinator.stops.create_stop(stop.resources, stop.reason, stop.actor, stop.id)
+        context.coordinator.stops.create_stop(
+            stop.resources, stop.reason, stop.actor, stop.id, context.is_abandoned
+        )
     )
     await asyncio.wait([creation], timeout=_FORWARD_DELAY_SECONDS)
     if creation.done() and (error := creation.exception()):
@@ -116,7 +118,9 @@ def _build_view(context: RequestContext, status: StopStatus) -> StopView:
 async def accept_forwarded_stop(context: RequestContext, stop: ForwardedStop) -> StopStatus:
     """Accept an emergency stop from another node."""
     stops = context.coordinator.stops
-    return await stops.apply_stop(stops.build_stop(stop.resources, stop.reason, stop.actor, stop.id))
+    return await stops.apply_stop(
+        stops.build_stop(stop.resources, stop.reason, stop.actor, stop.id), context.is_abandoned
+    )
 
 
 @routes.register_route("GET", "/v1/stops", READERS, requires_ready=False)

@@ -150,7 +150,12 @@ class Stops(Observable[[]]):
         return Stop(stop_id, tuple(sorted(set(resources or ()))), reason, actor, self._clock.get_time())
 
     async def create_stop(
-        self, resources: Sequence[str] | None, reason: str, actor: str, stop_id: str | None = None
+        self,
+        resources: Sequence[str] | None,
+        reason: str,
+        actor: str,
+        stop_id: str | None = None,
+        is_abandoned: Callable[[], bool] = lambda: False,
     ) -> StopStatus:
         """Stop the loops on `resources`, or on all if there are none. Idempotent by `stop_id`."""
         if unknown_resources := self._list_unknown_resources(resources or ()):
@@ -158,10 +163,14 @@ class Stops(Observable[[]]):
         stop = self.build_stop(resources, reason, actor, stop_id)
         if (other := self._stops.get(stop.id)) and not covers_scope(other.resources, stop.resources):
             raise ConflictError(f"stop_id={stop.id!r} is in use for other resources")
-        return await self.apply_stop(stop)
+        return await self.apply_stop(stop, is_abandoned)
 
-    async def apply_stop(self, stop: Stop) -> StopStatus:
-        """Put a new or forwarded stop in force, in addition to any other with its id."""
+    async def apply_stop(self, stop: Stop, is_abandoned: Callable[[], bool] = lambda: False) -> StopStatus:
+        """Put a new or forwarded stop in force, in addition to any other with its id.
+
+        A request that `is_abandoned` by its client gets no acknowledgment. It may have waited in the socket
+        of a paused node, so any release of its id ends it.
+        """
         _validate_stop(stop)
         if stop.id in self._released_ids:
             raise _build_release_conflict(stop.id)
@@ -172,8 +181,12 @@ class Stops(Observable[[]]):
         try:
             revision = await self._repository.create_stop(copy)
         except StoreError:
-            await self._local.save_copy(replace(copy, name=self._draw_name(stop.id), is_acknowledged=True))
-            return self._build_local_status(merge_stops(self._stops.get(stop.id), stop))
+            if stop.id not in self._released_ids:
+                if not is_abandoned():
+                    name = self._draw_name(stop.id)
+                    await self._local.save_copy(replace(copy, name=name, is_acknowledged=True))
+                return self._build_local_status(merge_stops(self._stops.get(stop.id), stop))
+            revision = None
         if revision is None:
             self._remove_copy(copy)
             raise _build_release_conflict(stop.id)

@@ -188,18 +188,8 @@ class Connections:
             session.configure(loop, topology, epoch.id)
             if is_new:
                 self._publish_presence(loop.id, has_guardrail(loop))
-                self._publish_unseen_span(session.hello, topology.settings.trial_seconds)
         else:
             self._connections[session].reject(f"loop={session.hello.loop!r} is not in the fleet")
-
-    def _publish_unseen_span(self, hello: Hello, min_seconds: float) -> None:
-        presence, now = self._services.presence, self._services.clock.get_time()
-        # Without another process, the loop had no push while this one was offline.
-        has_other_process = len(presence.list_process_ids(hello.loop)) > 1
-        seconds = hello.unseen_seconds or (hello.offline_seconds if has_other_process else 0.0)
-        if not hello.is_watchdog and min_seconds <= seconds < math.inf:
-            entry = replace(presence.get_local_presence(hello.loop), unseen_span=(now - seconds, now))
-            presence.set_local_presence(hello.loop, entry)
 
     def _publish_presence(self, loop_id: str, has_guardrail: bool = True) -> None:
         presence = self._services.presence

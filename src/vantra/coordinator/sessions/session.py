@@ -25,6 +25,7 @@ from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.plans import Plans
 from vantra.coordinator.safety.guardrail_monitor import GuardrailMonitor
 from vantra.coordinator.safety.guardrails import has_guardrail
+from vantra.coordinator.safety.incarnations import Incarnations
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
 from vantra.coordinator.safety.stops import Stops
@@ -81,6 +82,7 @@ class SessionServices:
     quarantines: Quarantines
     stops: Stops
     presence: Presence
+    incarnations: Incarnations
     faults: LoopFaults
     observations: ObservationRouter
     recommendations: Recommendations
@@ -148,6 +150,9 @@ class Session:
                 self._start_recovery(self._follow_carried_stops)
             if self.hello.round_ids:
                 self._start_recovery(self._cancel_removed_rounds)
+            seconds, now = self.hello.unseen_seconds or self.hello.offline_seconds, services.clock.get_time()
+            if settings.trial_seconds <= seconds < math.inf:
+                self._start_recovery(lambda: self._publish_unseen_span(now - seconds, now))
         self.send_unacknowledged()
 
     def update_round(self, index: RoundIndex) -> None:
@@ -349,6 +354,16 @@ class Session:
         self._tasks.append(
             services.tasks.start_task(retry_store_errors(recover, services.timing.retry_seconds))
         )
+
+    async def _publish_unseen_span(self, start: float, end: float) -> None:
+        """Without another process since `start`, the loop had no hold for this one to overwrite."""
+        services, hello = self._services, self.hello
+        if (
+            hello.unseen_seconds
+            or await services.incarnations.read_sole_writer_time(hello.loop, hello.incarnation) > start
+        ):
+            entry = replace(services.presence.get_local_presence(hello.loop), unseen_span=(start, end))
+            services.presence.set_local_presence(hello.loop, entry)
 
     async def _cancel_removed_rounds(self) -> None:
         plans = self._services.plans
