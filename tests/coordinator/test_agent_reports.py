@@ -14,6 +14,7 @@ from vantra.protocol.verdicts import UndecidedReason
 from vantra.protocol.views import PairStatus
 from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
+from vantra.simulation.virtual.event_loop import Process
 from vantra.simulation.virtual.network import SimulatedConnector
 from vantra.simulation.virtual.runner import start_diagnosis
 
@@ -113,10 +114,10 @@ def test_veto_whose_end_no_agent_reports_starts_no_retest():
 class UnseenProcess:
     """A second process of loop "a", which cannot connect until `is_reachable`."""
 
-    def __init__(self, harness, machine="a"):
-        self.host, self.is_reachable = harness.loops[machine], False
+    def __init__(self, harness, process=None):
+        self.host, self.is_reachable = harness.loops["a"], False
         host = self.host
-        self.connector = SimulatedConnector(harness.network, host.process, host._servers, host.rng)
+        self.connector = SimulatedConnector(harness.network, process or host.process, host._servers, host.rng)
         self.agent = AsyncAgent(
             "a", read=dict, clock=host, connector=self, marker_storage=MemoryMarkerStorage(), rng=host.rng
         )
@@ -212,9 +213,10 @@ def test_pairs_are_measured_again_if_a_process_is_back_after_its_replacement_has
 
     @harness.run_script
     async def run_test():
-        duplicate = UnseenProcess(harness, machine="b")
+        process = Process(harness.event_loop, "a")
+        duplicate = UnseenProcess(harness, process)
         duplicate.is_reachable = True
-        harness.loops["b"].process.start_task(duplicate.run_trials())
+        process.start_task(duplicate.run_trials())
         await asyncio.sleep(60)
         duplicate.is_reachable = False
         duplicate.agent._driver.connection.close()
