@@ -1,14 +1,17 @@
-# A delayed channel that never settles keeps too large a noise unit
-
-Status: open
+# A delayed channel that never settles kept too large a noise unit
 
 **Found by** [simulations](raw-scale.md) with a delay of 20 s, a `min_effect` of 10 to 200, and every neighbour coupled. 4 of 100
 fleets cleared 9 large couplings.
 
 **Cause.** The pulses for such a `min_effect` are so short that every change between readings is part of a response.
 
-**Tried.** [The check of coincidences](irregular-responses.md), a scale with the decays removed, and a bound from the calmest
-readings. None has calm readings to work with here: in four fleets, most channels kept a unit of 4 to 290 times the true one. The
-rate of clearances was not measured again.
+**Fix.** With a `min_effect` above 2, a channel's first hold begins with a [washout](washouts.md) of all senders. The changes 40 trials or more after
+the last move of any loop bound the scale and the noise unit. The washout also serves the clearances, so it adds no hold. It needs a hold cap of 107 trials;
+under a shorter one, only the test at 2 noise units protects the channel.
 
-**Test.** `test_delayed_channel_that_never_settles_has_its_true_noise_unit` in `tests/detection/test_open_bugs.py`.
+**Result.** Sixteen such fleets cleared none of 220 couplings, and 1 of 64 channels kept over twice its true unit.
+
+**What failed.** [The check of coincidences](irregular-responses.md), a scale with the decays removed, and a bound from the calmest
+readings. None had calm readings to work with: in four fleets, most channels kept a unit of 4 to 290 times the true one.
+
+**Test.** `test_delayed_channel_that_never_settles_has_its_true_noise_unit` in `tests/detection/test_washouts.py`.

@@ -1,6 +1,6 @@
 """Small fleets for the detector's tests, and a sweep whose fleet can change."""
 
-from vantra.detection.evidence import decode_evidence
+from vantra.detection.evidence import decode_evidence, store_evidence
 from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Channel, Fleet, Loop, Parameter, Resource, Settings
 from vantra.fleet.topology import Topology
@@ -26,6 +26,14 @@ def build_scenario(
     models = {loop_id: {channel.id: model for channel in channels} for loop_id in loop_ids}
     fleet = Fleet((Resource("shared"),), loops, settings or Settings())
     return Scenario(fleet, PlantModel(models, tuple(couplings), **plant))
+
+
+def skip_washouts(state):
+    """Return `state` with pairs that their first looks can clear."""
+    evidence = decode_evidence(state)
+    for pair in evidence.pairs:
+        pair.is_washed_out = True
+    return store_evidence(state, evidence)
 
 
 class StrictSweep(IdealSweep):

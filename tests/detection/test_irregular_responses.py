@@ -71,7 +71,6 @@ def test_spread_that_dominates_the_first_hold_stays_out_of_the_noise_unit(loop_i
             assert_effect(verdict, probe_index, 15, "variance", max_relative_error=0.4)
 
 
-@pytest.mark.xfail(strict=True, reason="calm_interval_collapses_min_effect")
 @pytest.mark.parametrize(("first_index", "noise_ratio"), [(5, 0.02), (0, 0.1), (30, 0.001)])
 def test_temporary_low_noise_keeps_no_uncoupled_pair_open(first_index, noise_ratio):
     for seed in SEEDS:

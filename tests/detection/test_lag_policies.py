@@ -5,7 +5,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
-from tests.detection.sweeps import StrictSweep, build_scenario
+from tests.detection.sweeps import StrictSweep, build_scenario, skip_washouts
 from vantra.detection.ledger import Ledger
 from vantra.detection.receiver import apply_lag_policies
 from vantra.detection.signal.own_lag import OwnLag
@@ -84,7 +84,7 @@ def test_long_delays_are_screened_only_while_a_coupling_has_one():
 )
 def test_pair_with_an_unmeasured_own_range_stays_open_or_gets_a_verdict(are_neighbors_slower, is_cleared):
     sweep = StrictSweep(build_scenario("ab", []), 0)
-    ledger = Ledger(sweep.topology, sweep.states["a"])
+    ledger = Ledger(sweep.topology, skip_washouts(sweep.states["a"]))
     (channel,) = ledger.channels
     channel.model.own_lag = OwnLag(Lag(30.0), 0.01, is_verified=True)
     channel.model.noise = replace(channel.model.noise, unit=1.0, scale=1.0, difference_count=100)

@@ -72,10 +72,16 @@ def test_approximation_of_a_first_order_response_is_its_lag():
 
 @pytest.mark.parametrize("name", ["rejected", "inverse"])
 def test_effect_is_the_steady_state_change(name):
-    sweep, gains = create_sweep([STEP_RESPONSES[name]] * 2, 0, loop_ids="abcd")
-    verdicts = sweep.run_rounds()
-    effects = {pair: abs(verdict.effect) * verdict.coupled for pair, verdict in verdicts.items()}
-    assert effects == pytest.approx(gains, rel=0.25)
+    deviations = []
+    for seed in range(4):
+        sweep, gains = create_sweep([STEP_RESPONSES[name]] * 2, seed, loop_ids="abcd")
+        verdicts = sweep.run_rounds()
+        assert {pair: x.coupled for pair, x in verdicts.items()} == {
+            pair: bool(x) for pair, x in gains.items()
+        }
+        deviations += [abs(verdicts[pair].effect) / gain - 1 for pair, gain in gains.items() if gain]
+    assert not exceeds_rate(sum(abs(x) > 0.25 for x in deviations), len(deviations), 0.02)
+    assert abs(np.mean(deviations)) < 0.1 and np.sqrt(np.mean(np.square(deviations))) < 0.15
 
 
 def test_marginal_coupling_is_found_on_a_channel_with_a_slow_part():

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.detection.sweeps import skip_washouts
 from vantra.detection.analysis import analyze_hold
 from vantra.detection.evidence import decode_evidence
 from vantra.detection.inference.phases import has_complete_phases, list_pushes
@@ -40,6 +41,7 @@ class DecisiveHold:
 @functools.cache
 def find_decisive_hold(is_coupled):
     sweep = IdealSweep(build_uniform_scenario(SignalKind(), Settings(), 6, is_coupled, 8, 0), 0)
+    sweep.states = {x: skip_washouts(state) for x, state in sweep.states.items()}
     for plan in iter(sweep.plan_round, None):
         results = sweep.execute_round(plan)
         for observation, context in results:

@@ -36,9 +36,10 @@ def map_two_part_responses(fast_gain, slow_gain, seed):
 
 
 def test_slow_part_of_a_response_is_sized_with_longer_pushes():
-    effects = sorted(map_two_part_responses(20, 60, 0), key=lambda x: x.effect)
-    assert effects[1].effect == pytest.approx(80, rel=0.25)
-    assert effects[1].longest_push_seconds >= 150
+    effects = map_two_part_responses(20, 60, 0)
+    assert [x.effect for x in effects] == pytest.approx([80] * 3, rel=0.25)
+    assert all(x.longest_push_seconds >= 150 or x.effect_error < MAX_RELATIVE_ERROR * 80 for x in effects)
+    assert statistics.median(x.longest_push_seconds for x in effects) >= 150
 
 
 def test_slow_part_that_short_pushes_only_suggest_is_sized():

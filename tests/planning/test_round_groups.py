@@ -25,7 +25,7 @@ def build_requests(rows):
     flags, zeros, values = np.zeros(len(rows), bool), np.zeros(len(rows), int), np.full(len(rows), 8.0)
     widths = (cell_counts > 0).astype(int)
     shapes = cell_counts, cell_counts, widths, zeros, zeros, values, zeros
-    return Requests(receivers, senders, receivers, probes, flags, flags, values, *shapes, flags)
+    return Requests(receivers, senders, receivers, probes, flags, flags, values, *shapes, flags, zeros)
 
 
 @pytest.mark.parametrize(

@@ -15,7 +15,7 @@ from tests.simulation.schedules import (
     run_faults,
 )
 from vantra.agent.hold import LocalHold
-from vantra.detection.inference import cfar, phases
+from vantra.detection.inference import cfar, phases, washout
 from vantra.experiment.round_index import RoundIndex
 from vantra.experiment.trains import draw_schedules
 from vantra.fleet.model import Channel
@@ -73,6 +73,7 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return list_pushes(observation, replace(context, leases=leases))
 
     monkeypatch.setattr(phases, "list_pushes", assume_planned_pulses)
+    monkeypatch.setattr(washout, "MAX_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
     checks_of_wrong_verdicts = [checks for is_coupled, checks in collect_outcomes() if not is_coupled]
     assert checks_of_wrong_verdicts
     assert all("token_without_push" in checks for checks in checks_of_wrong_verdicts)

@@ -16,6 +16,7 @@ from vantra.detection.inference.exact_values import restore_caused_values
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.raw_scale import has_gain_changed
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
+from vantra.detection.inference.washout import record_washouts
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.receiver import open_pairs, summarize_demand
@@ -171,6 +172,8 @@ class _HoldAnalyzer:
         if model.own_lag.shape != shape:
             has_new_lag = True
             self.decisions.reopen_couplings(channel)
+            if not model.own_lag.shape and model.segments:  # It was refuted.
+                self.decisions.restate_clearances(channel)
         is_stored = validated.segment.reading_count >= MIN_READING_COUNT and (
             bool(senders) or not channel.is_calibrated
         )
@@ -183,9 +186,28 @@ class _HoldAnalyzer:
             restore_caused_values(channel) or has_new_lag or model.sensor.isolated_values != isolated_values
         )
         if model.segments and (is_stored or is_outdated):
-            update_tests(channel, None if is_outdated else senders | shown, self.pair_context)
+            fit = update_tests(channel, None if is_outdated else senders | shown, self.pair_context)
+            if is_stored and fit and record_washouts(ledger, index, fit, self._list_sender_holds()):
+                update_tests(channel, None, self.pair_context)
         if is_stored and model.sensor.gain_change_count < MAX_GAIN_CHANGE_COUNT and has_gain_changed(channel):
             channel.restart_measurement()
+
+    def _list_sender_holds(self) -> dict[int, tuple[float, float]]:
+        """Return the planned holds with their reported starts. After a failure, only a report counts."""
+        planned, indexes = self.context.round_index.holds, self.ledger.sender_indexes
+        reported = {
+            x.sender: x.sender_hold
+            for x in self.pushes
+            if isinstance(x, CompletedPush) and x.sender_hold[0] < x.start
+        }
+        experiments = self.context.round_index.experiments
+        failed = {experiments[x].sender for x in self.voids}
+        holds = {
+            x: (reported[x][0] if x in reported else planned[x].start, planned[x].end)
+            for x in indexes
+            if x in planned and x not in failed
+        }
+        return {indexes[x]: hold for x, hold in (reported | holds).items() if x in indexes}
 
     def _record_looks(self, channel: ChannelState, validated: ValidatedSegment, pending: set[int]) -> None:
         ledger, segment = self.ledger, validated.segment

@@ -61,7 +61,9 @@ def _start_sweep(model: ChannelModel) -> ChannelModel:
         model,
         segments=[],
         survey=b"",
-        noise=replace(model.noise, difference_count=0, fitted_count=0, is_unexplained=False, scale=0.0),
+        noise=replace(
+            model.noise, difference_count=0, fitted_count=0, is_unexplained=False, scale=0.0, calm_scale=0.0
+        ),
         own_lag=own_lag,
         sensor=Sensor(
             model.sensor.quantum, dither=model.sensor.dither, period_seconds=model.sensor.period_seconds

@@ -15,6 +15,11 @@ from vantra.detection.inference.bursts import list_burst_senders
 from vantra.detection.inference.neighbors import is_survey_due
 from vantra.detection.inference.noise_unit import MIN_DIFFERENCE_COUNT
 from vantra.detection.inference.screening import compute_first_deficit
+from vantra.detection.inference.washout import (
+    compute_screening_washout,
+    compute_train_washout,
+    is_washout_requested,
+)
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal import kalman
 from vantra.detection.signal.pulse_gains import Sampling, compute_cell_gains, compute_pulse_gains
@@ -315,7 +320,8 @@ def _report_lags(ledger: Ledger, suspects: dict[int, Suspect]) -> dict[str, LagR
 
 def _is_screening_over(ledger: Ledger, channel: ChannelState, senders: set[int]) -> bool:
     """Return whether a train should no longer wait for `senders`, which would have to hold for it."""
-    senders = {sender for sender in senders if not ledger.pairs[sender].required_windows}
+    pairs = ledger.pairs
+    senders = {x for x in senders if not (pairs[x].required_windows or is_washout_requested(pairs[x]))}
     if len(senders) <= max(1, MAX_OPEN_FRACTION * len(set(channel.tests["sender"].tolist()))):
         return True
     return sum(ledger.pairs[sender].experiment_count for sender in senders) > MAX_AWAITED_COUNT * len(senders)
@@ -329,13 +335,20 @@ def build_payload(ledger: Ledger) -> bytes:
     is_coupled = np.array([pair.is_confirmed for pair in ledger.pairs], bool)
     is_coupled[list(suspects)] = True
     requests, neighbors, unscreened_channels = [], [], []
+    washouts: list[tuple[int, bool, float]] = []
     channels = np.zeros(len(ledger.channels) if ledger.is_open.any() else 0, demand.CHANNEL_DTYPE)
     for index, channel in enumerate(ledger.channels[: len(channels)]):
         is_screened = ledger.mark_screened_tests(channel, is_coupled)
         if not (is_screened.any() or trains[index]):
             continue
         requests.append(screening := _request_screening(ledger, channel, index, is_screened))
-        senders = set(screening["sender"].tolist()) - suspects.keys()
+        senders = set(screening["sender"].tolist())
+        washouts += [(x, False, compute_screening_washout(ledger, index, x)) for x in sorted(senders)]
+        washouts += [
+            (int(channel.tests["sender"][x.test]), True, compute_train_washout(ledger, x))
+            for x in trains[index]
+        ]
+        senders -= suspects.keys()
         if is_unscreened := bool(trains[index]) and not _is_screening_over(ledger, channel, senders):
             unscreened_channels.append(index)
         # The planner runs the trains of an unscreened channel only in a late sweep, after the first looks.
@@ -358,5 +371,6 @@ def build_payload(ledger: Ledger) -> bytes:
         b"".join(table.tobytes() for table in neighbors),
         _report_lags(ledger, suspects),
         unscreened_channels=tuple(unscreened_channels),
+        washouts=tuple(x for x in washouts if x[-1]),
     )
     return demand.encode_payload(payload)

@@ -92,6 +92,8 @@ class DemandPayload(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_compressed: bool = False  # Of `requests` and `neighbors`. Only in the encoded form.
     # Channels on which many senders are still screened. They must hold for its trains, which therefore wait.
     unscreened_channels: tuple[int, ...] = ()
+    # A sender, whether its train or its screening is meant, and for how long it and the receiver hold first.
+    washouts: tuple[tuple[int, bool, float], ...] = ()
 
 
 _PAYLOAD_DECODER = msgspec.msgpack.Decoder(DemandPayload)

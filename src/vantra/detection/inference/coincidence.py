@@ -33,7 +33,7 @@ class Coincidences(NamedTuple):
     history: list[Events]  # By fit, without the error codes.
 
 
-def _compute_min_event(channel: ChannelState) -> float:
+def compute_min_event(channel: ChannelState) -> float:
     return min(
         channel.min_effect,
         channel.configuration.min_effect_absolute or channel.settings.min_effect * channel.quiet_scale,
@@ -50,13 +50,13 @@ def mark_abrupt_changes(
     added = fit.extras[kalman.EXPOSURE] + allows_spreads * fit.design.added_variances
     steps = np.maximum(np.diff(fit.design.times) / channel.period_seconds, 1.0)
     variances = (1 + steps) * channel.quiet_scale**2 + (added[1:] + added[:-1]) * fit.design.scale**2
-    limits = np.maximum(EVENT_SCORE * np.sqrt(variances), _compute_min_event(channel))
+    limits = np.maximum(EVENT_SCORE * np.sqrt(variances), compute_min_event(channel))
     return np.append(False, np.abs(np.diff(fit.residuals + restored)) * fit.design.scale > limits)
 
 
 def list_events(channel: ChannelState, fits: Sequence[SegmentFit]) -> list[Events]:
     """Return the abrupt changes and the fitted level shifts."""
-    min_variance = _compute_min_event(channel) ** 2
+    min_variance = compute_min_event(channel) ** 2
     return [
         Events(
             x.segment,

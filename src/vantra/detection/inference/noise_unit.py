@@ -17,7 +17,7 @@ from vantra.detection.inference.coincidence import mark_abrupt_changes
 from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.imitation import is_replicated
 from vantra.detection.inference.neighbors import list_curves
-from vantra.detection.inference.raw_scale import RawScale
+from vantra.detection.inference.raw_scale import MAX_CALM_RATIO, RawScale
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
@@ -43,8 +43,8 @@ MAX_MISFIT_FRACTION = 0.25  # Of a response. A burst that passes for one is abou
 BOUND_SCORE = 1.5  # Standard errors in an upper bound that fails about as often as a test misses.
 MAX_CYCLE_READING_COUNT = 6  # A longer cycle adds little to the changes between readings.
 CYCLE_SCORE = 3.0  # Standard errors by which the changes over a cycle are smaller than consecutive ones.
-# Noise of more than this multiple of the calmest readings' may be a response, whose sender must be found.
-MAX_CALM_RATIO = 5.0
+# Readings after older edges rank equal, or an idle interval at the end of a washout would set the unit.
+MAX_EDGE_AGE_TRIALS, MAX_EDGE_AGE_LAGS = 20, 10
 MAX_UNIT_RATIO = 1.15  # One standard error of the ratio of two units from `MIN_PRECISE_COUNT` changes.
 
 
@@ -130,7 +130,11 @@ def _mark_outlying_misfits(fit: SegmentFit, activities: FloatArray, max_scale: f
 def _compute_edge_activity(fit: SegmentFit) -> FloatArray:
     """Rank the readings by how recent the last edge is, for responses that the fit has taken for noise."""
     times, edges = fit.design.times, np.sort(np.append(fit.design.pulses[:, 1:3], -math.inf))
-    return np.asarray(2 * MAX_EXACT_ACTIVITY + 1 / (times - edges[edges.searchsorted(times) - 1]))
+    ages = times - edges[edges.searchsorted(times) - 1]
+    max_age = max(
+        MAX_EDGE_AGE_TRIALS * fit.model.trial_seconds, MAX_EDGE_AGE_LAGS * fit.model.own_lag.total_seconds
+    )
+    return np.asarray((2 * MAX_EXACT_ACTIVITY + 1 / ages) * (np.minimum(ages, times) < max_age))
 
 
 def _drop_misfits(changes: FloatArray, activities: FloatArray) -> FloatArray:
@@ -340,10 +344,10 @@ def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: Ra
     """Estimate the noise unit, and the dither of a quantized sensor."""
     noise, sensor_model = channel.model.noise, channel.model.sensor
     differences, series, is_calibrated = _collect_differences(channel, fits, raw_scale.upper_bound)
-    if estimate_unit(differences) > MAX_CALM_RATIO * raw_scale.calm_scale:
-        is_calm = np.abs(differences) < OUTLIER_SCORE * math.sqrt(2) * raw_scale.calm_scale
-        differences = differences[is_calm] if is_calm.any() else np.array([raw_scale.calm_scale])
     noise.unit, noise.difference_count = estimate_unit(differences), len(differences) * is_calibrated
+    if noise.unit > MAX_CALM_RATIO * raw_scale.calm_scale:  # The excess consists of responses.
+        noise.unit = raw_scale.calm_scale
+        noise.difference_count = max(noise.difference_count, MIN_DIFFERENCE_COUNT)
     if is_calibrated:
         _limit_unit(channel, fits)
     if quantum := sensor_model.quantum:

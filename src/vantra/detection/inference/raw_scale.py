@@ -7,13 +7,13 @@ import math
 from typing import NamedTuple
 
 import numpy as np
-from numpy.lib.stride_tricks import sliding_window_view
 from numpy.typing import NDArray
 
 from vantra.detection.channel import ChannelState
 from vantra.detection.evidence import EXPLORER_DTYPE, PULSE_DTYPE, Segment
 from vantra.detection.signal.design import compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
+from vantra.detection.signal.noise import estimate_unit
 from vantra.experiment.lag import FloatArray
 
 MIN_CHANGE_COUNT = 3
@@ -27,8 +27,8 @@ MEDIAN_ERROR = 1.3
 MIN_REVERSAL_FRACTION = 1 / 6
 MIN_PAIR_COUNT = 8  # Of consecutive changes while all neighbors held.
 MAX_ROUNDING_FRACTION = 1e-9  # Of the readings' range. Smaller reversals are rounding errors.
-# Among `PRECISE_COUNT` normal changes, a run of this length is this much calmer about once in 20 times.
-CALM_RUN_LENGTH, CALM_RUN_RATIO = 8, 2.5
+MAX_CALM_RATIO = 1.5  # Two standard errors of `RawScale.calm_scale`, which rests on 20 changes or more.
+SETTLING_TRIALS = 40  # The remainder of a washout then has `PRECISE_COUNT` changes.
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
 MIN_GAIN_CHANGE_COUNT = 8
 MIN_GAIN_RATIO = 20.0
@@ -41,7 +41,7 @@ class RawScale(NamedTuple):
     # The least scale that the changes between edges, or those that no push reached, make plausible.
     # It is infinite for a channel without noise.
     quiet_scale: float = math.inf
-    calm_scale: float = math.inf  # The same for the calmest run of changes, wherever it lies.
+    calm_scale: float = math.inf  # The noise in washouts, where the other readings may all have responses.
 
 
 def compute_min_scale(channel: ChannelState) -> float:
@@ -100,15 +100,22 @@ def _estimate_decay_scale(channel: ChannelState, min_count: int) -> float:
     return min(scales, default=math.inf)
 
 
-def _bound_calm_scale(channel: ChannelState) -> float:
-    """Return an upper bound on the noise of the calmest run. A push's noise may outlast it by any time."""
-    changes = np.concatenate([_list_undisturbed_changes(x)[0] for x in channel.model.segments])
-    if len(changes := changes[changes != 0]) < CALM_RUN_LENGTH:
+def _list_settled_changes(channel: ChannelState, segment: Segment) -> FloatArray:
+    """Return the changes `SETTLING_TRIALS` or more after the last move of any loop on the channel."""
+    times, (changes, marks) = segment.get_readings()[0][:-1], _mark_undisturbed_changes(segment)
+    starts = np.frombuffer(segment.explorers, EXPLORER_DTYPE)["start"]
+    moves = np.sort([*segment.transient_starts, *starts, *np.frombuffer(segment.pulses, PULSE_DTYPE)["end"]])
+    elapsed = times - moves[moves.searchsorted(times, side="right") - 1]
+    return np.asarray(changes[marks[2] & (elapsed > SETTLING_TRIALS * channel.trial_seconds)])
+
+
+def measure_settled_scale(channel: ChannelState) -> float:
+    """Return the noise after all responses have decayed; infinite unless it is needed and measured."""
+    segments = channel.model.segments if channel.needs_settled_readings else []
+    changes = np.concatenate([np.empty(0), *(_list_settled_changes(channel, x) for x in segments)])
+    if len(changes) < PRECISE_COUNT:
         return math.inf
-    variances = sliding_window_view(changes**2, CALM_RUN_LENGTH).mean(axis=1) / 2
-    # The lower tail of a run's deviation is a power of its degrees of freedom, which is 3/4 of its length.
-    ratio = CALM_RUN_RATIO * (len(changes) / PRECISE_COUNT) ** (4 / 3 / CALM_RUN_LENGTH)
-    return float(ratio * math.sqrt(variances.min()))
+    return max(estimate_unit(changes), compute_min_scale(channel))
 
 
 def measure_raw_scale(channel: ChannelState) -> RawScale:
@@ -121,11 +128,13 @@ def measure_raw_scale(channel: ChannelState) -> RawScale:
             ratio = MAX_SCALE_RATIO ** math.sqrt(max(1.0, PRECISE_COUNT / len(changes)))
             scales.append(RawScale(ratio * scale, scale))
             quiet_scale = min(quiet_scale, scale * math.exp(1.5 * MEDIAN_ERROR / math.sqrt(len(changes))))
+    if (settled_scale := measure_settled_scale(channel)) < math.inf:
+        scales.append(RawScale(MAX_SCALE_RATIO * settled_scale, settled_scale))
+    calm_scale = min(channel.model.noise.calm_scale or math.inf, settled_scale)
     if not _has_noise(channel):
-        return min(scales)
+        return min(scales)._replace(calm_scale=calm_scale)
     decay_scale = _estimate_decay_scale(channel, PRECISE_COUNT // 2)
-    calm_scale = _bound_calm_scale(channel)
-    quiet_scale = min(quiet_scale, MAX_SCALE_RATIO * decay_scale, calm_scale)
+    quiet_scale = min(quiet_scale, MAX_SCALE_RATIO * decay_scale, MAX_CALM_RATIO * calm_scale)
     return min(scales)._replace(quiet_scale=quiet_scale, calm_scale=calm_scale)
 
 

@@ -255,6 +255,10 @@ def _compute_delayed_variances(
             start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
             is_exposed = (times > start) & (times < start + neighbor.lag.delay)
             variances += is_exposed * _compute_exploration_variance(model, sender, neighbor.size / scale)
+        for probe in neighbor.spreads.keys() & neighbor.shapes.keys():  # It may be released late.
+            start = explorers["start"][explorers["sender"] == sender].max(initial=0.0)
+            is_exposed = times < start + neighbor.shapes[probe].fall.total_seconds
+            variances += is_exposed * (neighbor.spreads[probe].effect / scale) ** 2
     for log in covariates:
         curve = model.neighbors[log.sender].curves[log.parameter]
         if times[0] < (end := np.frombuffer(log.times, "<f4")[0] + curve.lag.delay):

@@ -1,6 +1,7 @@
 """Collect the receivers' requests that the loops' constraints allow in this round."""
 
 import copy
+import math
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -45,6 +46,7 @@ PROBE_KEY_COUNT = max(MAX_PROBES_PER_LOOP, MAX_DEFAULT_PROBE_COUNT)
 # A response is within 5% of its end after this many lags, and a wider pulse then mainly averages noise.
 SATURATING_LAG_COUNT = 3
 AVERAGING_CELLS = 8  # About as long as that pays under drift.
+WASHOUT_PHASE_COUNT = 8  # Follow a washout: those of the shortest train, and one at each end of a hold.
 
 
 class Requests(NamedTuple):
@@ -68,11 +70,16 @@ class Requests(NamedTuple):
     cells: FloatArray  # About how long it takes if it is served alone.
     resources: IntArray  # One through which the sender reaches the channel.
     is_carried: NDArray[np.bool_]  # An earlier sweep left the pair open, and it comes first.
+    washout_cells: IntArray  # For which the sender and the receiver hold before the sender's first pulse.
 
     @property
     def probe_keys(self) -> IntArray:
         """Equal for the requests of one sender and probe."""
         return np.asarray(self.senders.astype(np.int64) * PROBE_KEY_COUNT + self.probes)
+
+    def compute_sender_washouts(self, loop_count: int) -> IntArray:
+        """Return the longest washout by sender. All of its jobs follow it, or they would interrupt it."""
+        return reduce_groups(np.maximum, self.senders, self.washout_cells, np.zeros(loop_count, np.int64))
 
     def select_rows(self, selection: NDArray[np.bool_]) -> "Requests":
         return self if selection.all() else Requests._make(column[selection] for column in self)
@@ -213,6 +220,7 @@ class RoundDemand:
         fleet = self._fleet
         indexes, encoded_payloads, channel_parts, neighbor_parts, row_counts = [], [], [], [], []
         is_carried = np.zeros(len(fleet.senders.values), bool)  # By pair.
+        self._washout_cells = np.zeros((len(fleet.senders.values), 2), np.int32)  # By pair: screening, train.
         self.is_unscreened = np.zeros(len(fleet.channel_loops), bool)  # By channel.
         for index, loop_id in enumerate(fleet.loop_ids):
             summary = request.demands.get(loop_id)
@@ -226,6 +234,10 @@ class RoundDemand:
                     row_counts.append(len(payload.requests) // demand.REQUEST_DTYPE.itemsize)
                     for channel in payload.unscreened_channels:
                         self.is_unscreened[fleet.channel_offsets[index] + channel] = True
+                    for sender, is_train, seconds in payload.washouts:
+                        cells = min(math.ceil(seconds / fleet.cell_seconds), MAX_CELLS)
+                        key = fleet.senders.offsets[index] + sender, int(is_train)
+                        self._washout_cells[key] = max(self._washout_cells[key], cells)
                     if summary.carried_senders and request.remaining_fraction > SHARED_DEADLINE_FRACTION:
                         is_carried[fleet.senders.offsets[index] + summary.carried_senders] = True
         loops = np.array(indexes, np.int64)
@@ -307,6 +319,11 @@ class RoundDemand:
         cells = np.maximum(first / rates[:, 0] + (deficits - first) / rates[:, 1], counts * widths).clip(
             1, MAX_CELLS
         )
+        pairs = fleet.senders.offsets[receivers] + rows["sender"]
+        washouts = self._washout_cells[pairs, np.sign(counts)]
+        selected = np.flatnonzero(washouts)
+        limits = self._compute_washout_limits(receivers[selected], senders[selected], channels[selected])
+        washouts[selected] = np.minimum(washouts[selected], limits)
         return Requests(
             receivers,
             senders,
@@ -322,8 +339,18 @@ class RoundDemand:
             gain_rows,
             cells,
             _find_shared_resources(fleet.locks, fleet.channel_resources, senders, channels),
-            is_carried[fleet.senders.offsets[receivers] + rows["sender"]],
+            is_carried[pairs],
+            washouts,
         )
+
+    def _compute_washout_limits(self, receivers: IntArray, senders: IntArray, channels: IntArray) -> IntArray:
+        """Return the longest washouts beside which a short experiment fits the caps of this round."""
+        fleet = self._fleet
+        trials = np.maximum(fleet.trial_cells[senders], fleet.trial_cells[receivers])
+        phases = np.maximum(trials, round_up(self.period_cells[channels]))
+        phases += fleet.ramp_cells[senders] + fleet.dwell_cells[senders]
+        caps = np.minimum(self.cap_cells[receivers], self.cap_cells[senders])
+        return np.asarray((caps - WASHOUT_PHASE_COUNT * phases).clip(min=0))
 
     def _describe_channels(self) -> None:
         channels, loops = self.channels, self._fleet.channel_loops

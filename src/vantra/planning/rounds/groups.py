@@ -24,8 +24,20 @@ SPLIT_RATIO = 3.5
 TRAIN_SPLIT_RATIO = 1.8
 
 
+def _defer_washouts(demand: RoundDemand, requests: Requests, retest_limits: FloatArray) -> Requests:
+    """A washout shortens all jobs of its sender, so it waits for its trains and for most of its retests."""
+    is_train, senders, count = requests.cell_counts > 0, requests.senders, len(retest_limits)
+    may_wait = (requests.washout_cells > 0) & ~is_train & ~requests.is_first
+    is_deferred = np.bincount(senders, ~may_wait & ~is_train, count) > retest_limits
+    is_deferred |= np.bincount(senders, is_train, count) > 0
+    is_deferred &= demand.lateness <= MAX_WAITING_LATENESS
+    return requests.select_rows(~(may_wait & is_deferred[senders]))
+
+
 def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Requests) -> Requests:
     """Leave out the trains that will need fewer loops, or be shared by more requests, if they wait."""
+    limits = np.maximum(MAX_OPEN_RETESTS, MAX_OPEN_RETEST_FRACTION * np.diff(fleet.senders.offsets))
+    requests = _defer_washouts(demand, requests, limits)
     max_counts = MAX_EARLY_HELD_FRACTION * fleet.held_limit * demand.lateness**2
     trains = np.flatnonzero(requests.cell_counts)
     trains = trains[demand.is_unscreened[requests.channels[trains]]]
@@ -35,7 +47,6 @@ def select_due_requests(fleet: FleetArrays, demand: RoundDemand, requests: Reque
     requests = requests.select_rows(is_due)
 
     loop_count, is_screening = len(fleet.loop_ids), requests.cell_counts == 0
-    limits = np.maximum(MAX_OPEN_RETESTS, MAX_OPEN_RETEST_FRACTION * np.diff(fleet.senders.offsets))
     has_many_retests = np.bincount(requests.senders, is_screening, loop_count) > limits
     sender_counts = compute_lock_loads(fleet, np.arange(loop_count), has_many_retests.astype(np.int64))
     can_confirm = (sender_counts <= MAX_SCREENING_SENDERS) | (demand.lateness > MAX_WAITING_LATENESS)

@@ -77,6 +77,12 @@ def compute_settling_cells(demand: RoundDemand, requests: Requests) -> IntArray:
     )
 
 
+def compute_tail_limits(demand: RoundDemand, requests: Requests) -> IntArray:
+    """Return the longest wait for each request's response. A train's washout lasts for one release."""
+    washouts = requests.washout_cells * (requests.cell_counts > 0)
+    return np.asarray(np.maximum(demand.cap_cells[requests.receivers] // 3, washouts))
+
+
 class _Limits(NamedTuple):
     """What each block must respect."""
 
@@ -96,12 +102,14 @@ def _compute_available_cells(
     A request for which it does not is left out later, and must not shrink the block.
     """
     caps = demand.cap_cells[requests.receivers]
-    totals = caps - compute_settling_cells(demand, requests) - 1
+    totals = caps - np.maximum(compute_settling_cells(demand, requests), requests.washout_cells) - 1
     trains = np.flatnonzero(requests.cell_counts)
     owners, neighbors = gather_rows(demand.required_neighbors, requests.channels[trains])
     totals = reduce_groups(np.minimum, trains[owners], demand.cap_cells[neighbors] - 1, totals)
     shortest = phase_cells * np.where(requests.cell_counts > 0, MIN_CELL_COUNT + 2, 3) - 1
-    return np.maximum(totals - np.minimum(requests.lag_cells, caps // 3), shortest), totals >= shortest
+    return np.maximum(
+        totals - np.minimum(requests.lag_cells, compute_tail_limits(demand, requests)), shortest
+    ), totals >= shortest
 
 
 def compute_phase_cells(fleet: FleetArrays, senders: IntArray, trial_cells: IntArray) -> IntArray:
@@ -120,6 +128,7 @@ def _compute_limits(
     trials = reduce_groups(np.maximum, blocks, periods[requests.channels], fleet.trial_cells[senders])
     phases = compute_phase_cells(fleet, senders, trials)
     totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
+    totals -= requests.compute_sender_washouts(len(fleet.loop_ids))[senders]
     for batch, batch_blocks in requests.iterate_batches(blocks):
         cells, is_feasible = _compute_available_cells(demand, batch, phases[batch_blocks])
         totals = reduce_groups(np.minimum, batch_blocks[is_feasible], cells[is_feasible], totals)

@@ -9,7 +9,7 @@ from vantra.experiment.demand import compute_reference_cells
 from vantra.planning.rounds.arrays import IntArray, gather_rows, reduce_groups, round_nearest, round_up
 from vantra.planning.rounds.demand import Requests, RoundDemand
 from vantra.planning.rounds.fleet import FleetArrays
-from vantra.planning.rounds.jobs import Jobs, compute_settling_cells
+from vantra.planning.rounds.jobs import Jobs, compute_settling_cells, compute_tail_limits
 
 # Readings that show the latest response of the detection contract.
 LATE_READING_COUNT = 3
@@ -62,17 +62,20 @@ def _list_receivers(
     )
     late = requests.lag_cells + round_up(LATE_READING_COUNT * periods) - widths
     tails = np.maximum(references + lags, late * (requests.cell_counts == 0)) - jobs.gap_cells[request_jobs]
-    tails = np.minimum(tails, np.maximum(demand.cap_cells[requests.receivers] // 3, round_up(periods)))
+    tails = np.minimum(tails, np.maximum(compute_tail_limits(demand, requests), round_up(periods)))
     leads = references - lags // 2 - jobs.lead_cells[request_jobs] - 1
     leads = leads.clip(0, np.maximum(spare - tails, spare // 4))
     befores, afters = settling + 1 + leads, lengths + tails.clip(0, spare - leads)
     return Participants(request_jobs, requests.receivers, befores, afters)
 
 
-def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Participants) -> Participants:
+def _list_senders(
+    fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Participants, washouts: IntArray
+) -> Participants:
     """Return one row per job, which covers the mean reference windows of its screening `receivers`.
 
     A sender's exploration during them would shift the reference toward a one-sided effect.
+    `washouts` are by loop.
     """
     job_count, dwells = len(jobs.senders), fleet.dwell_cells[jobs.senders]
     counts = np.bincount(receivers.jobs, minlength=job_count).clip(min=1)
@@ -81,9 +84,10 @@ def _list_senders(fleet: FleetArrays, caps: IntArray, jobs: Jobs, receivers: Par
         for cells in (receivers.befores, receivers.afters)
     )
     afters = jobs.lengths + round_nearest(SENDER_TAIL_FRACTION * (afters - jobs.lengths))
-    befores = round_nearest(SENDER_LEAD_FRACTION * befores)
-    afters = np.maximum(np.minimum(afters, caps[jobs.senders] - 1 - dwells), jobs.lengths + dwells)
-    return Participants(np.arange(job_count), jobs.senders, np.maximum(befores, 1 + dwells), afters)
+    min_befores = 1 + np.maximum(dwells, washouts[jobs.senders])
+    befores = np.maximum(round_nearest(SENDER_LEAD_FRACTION * befores), min_befores)
+    afters = np.maximum(np.minimum(afters, caps[jobs.senders] - min_befores), jobs.lengths + dwells)
+    return Participants(np.arange(job_count), jobs.senders, befores, afters)
 
 
 def _merge_participants(fleet: FleetArrays, demand: RoundDemand, parts: list[Participants]) -> Participants:
@@ -111,7 +115,8 @@ def list_participants(
     """Return each feasible job's sender, its receivers, and the neighbors that must hold for them."""
     caps, lengths = demand.cap_cells, jobs.lengths[request_jobs]
     settling = compute_settling_cells(demand, requests)
-    receivers = _list_receivers(fleet, demand, requests, request_jobs, jobs, settling)
+    extensions = (requests.washout_cells - settling).clip(min=0)
+    receivers = _list_receivers(fleet, demand, requests, request_jobs, jobs, settling + extensions)
     is_served = receivers.befores + receivers.afters <= caps[receivers.loops]
     trains = np.flatnonzero(requests.cell_counts)
     owners, required = gather_rows(demand.required_neighbors, requests.channels[trains])
@@ -131,9 +136,9 @@ def list_participants(
     neighbors = Participants(
         request_jobs[rows], loops, np.minimum(references.befores[rows], caps[loops] - afters), afters
     )
-    senders = _list_senders(
-        fleet, caps, jobs, references.select_rows(is_served & (requests.cell_counts == 0))
-    )
+    screened = references._replace(befores=references.befores - extensions)
+    screened = screened.select_rows(is_served & (requests.cell_counts == 0))
+    senders = _list_senders(fleet, caps, jobs, screened, requests.compute_sender_washouts(len(caps)))
     is_held = is_served[rows] & (caps[loops] > lengths[rows])
     parts = [
         senders.select_rows(is_feasible),

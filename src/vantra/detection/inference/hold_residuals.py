@@ -1,0 +1,83 @@
+"""Find the changes of level and of spread that the fit of one hold leaves unexplained."""
+
+import math
+
+import numpy as np
+from numpy.lib.stride_tricks import sliding_window_view
+from numpy.typing import NDArray
+
+from vantra.detection.channel import ChannelState
+from vantra.detection.inference.coincidence import EVENT_SCORE, compute_min_event
+from vantra.detection.inference.raw_scale import (
+    compute_min_scale,
+)
+from vantra.detection.signal import kalman
+from vantra.detection.signal.events import mark_pulses
+from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.experiment.lag import FloatArray
+
+SETTLED_COUNT = 10  # Readings at the end of a washout, after the latest release.
+MEDIAN_LENGTH = 7  # A spike or a step moves no median of this many readings, or of their changes.
+# In multiples of the smallest event. Drift seldom moves the level this far in a hold, and a slow decay does.
+MAX_LEVEL_RANGE = 4.0
+MIN_CALM_FRACTION = 1 / 3  # The scale of `SETTLED_COUNT` normal changes is below this once in 300.
+MIN_RETURN_COUNT = 3  # Abrupt changes at the start of a pulse. A spike makes two.
+RISE_COUNT = MAX_EXCESS_DELAY_TRIALS + MIN_RETURN_COUNT  # Readings in which they are awaited.
+
+
+def _compute_medians(values: FloatArray) -> FloatArray:
+    return np.asarray(np.median(sliding_window_view(values, min(MEDIAN_LENGTH, len(values))), axis=1))
+
+
+class HoldResiduals:
+    """What the fit of one segment leaves unexplained, in the channel's unit. Error codes are included."""
+
+    def __init__(self, channel: ChannelState, fit: SegmentFit) -> None:
+        design, segment, min_event = fit.design, fit.segment, compute_min_event(channel)
+        self._channel, self.fit = channel, fit
+        self._shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
+        ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
+        level_range = np.ptp(_compute_medians(fit.residuals + ramp)) * design.scale
+        self._has_level_changed = bool(len(self._shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
+        times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
+        values = np.append(
+            fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
+        )
+        self._times, self._changes = np.sort(times)[1:], np.abs(np.diff(values[times.argsort()]))
+        self._max_median_change = _compute_medians(self._changes).max()
+        # By change: the noise of the changes before it. That after the last change follows.
+        sums = np.convolve(self._changes**2, np.ones(SETTLED_COUNT))[: len(self._changes)]
+        self._scales = np.append(0.0, np.sqrt(sums / SETTLED_COUNT / 2)).clip(min=compute_min_scale(channel))
+        self._scales[:SETTLED_COUNT] = math.inf
+        is_abrupt = self._changes > EVENT_SCORE * math.sqrt(2) * self._scales[:-1]
+        self.onset_times = np.array(
+            [
+                x
+                for x in self._times[is_abrupt].tolist()
+                if self.has_noise_returned(x - channel.period_seconds / 2)
+            ]
+        )
+
+    def get_scale(self, end: float) -> float:
+        """Return the noise of the last readings before `end`; infinite if they are too few."""
+        return float(self._scales[self._times.searchsorted(end)])
+
+    def is_steady(self, scale: float) -> bool:
+        """Return whether the level is constant, and no noise of this or another hold far exceeds `scale`."""
+        is_calm = scale < MIN_CALM_FRACTION * self._channel.model.noise.unit
+        return not (self._has_level_changed or is_calm or self._max_median_change > EVENT_SCORE * scale)
+
+    def mark_rises(self, times: FloatArray, starts: FloatArray) -> NDArray[np.bool_]:
+        """Mark the `times` at which a response to one of the pulses at `starts` may begin."""
+        seconds = self._channel.own_lag.total_seconds + RISE_COUNT * self._channel.period_seconds
+        return mark_pulses(times, np.column_stack([starts, starts + seconds]))
+
+    def has_shift(self, start: float) -> bool:
+        """Return whether the level shifts with the pulse at `start`."""
+        return bool(self.mark_rises(self._shift_times, np.array([start])).any())
+
+    def has_noise_returned(self, start: float) -> bool:
+        """Return whether noise far above that of the last readings begins at `start`."""
+        abrupt_times = self._times[self._changes > EVENT_SCORE * math.sqrt(2) * self.get_scale(start)]
+        return bool(self.mark_rises(abrupt_times, np.array([start])).sum() >= MIN_RETURN_COUNT)

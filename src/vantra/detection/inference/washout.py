@@ -1,0 +1,245 @@
+"""The check that a sender's own trials have not kept its response on during the looks at it.
+
+A response that is released late can be at its full size before a push, which then changes nothing. A washout
+is an interval in which the sender stays at neutral for longer than any release, while the receiver records.
+Long holds supply most washouts at no cost. A pair without one requests it when nothing else keeps it open.
+"""
+
+import math
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from vantra.detection.channel import CERTAIN_SCORE, ChannelState
+from vantra.detection.evidence import PairEvidence, Washout, WashoutLooks
+from vantra.detection.inference.clearing import MIN_DEFICIT_FRACTION
+from vantra.detection.inference.hold_residuals import (
+    MIN_CALM_FRACTION,
+    RISE_COUNT,
+    SETTLED_COUNT,
+    HoldResiduals,
+)
+from vantra.detection.inference.raw_scale import (
+    PRECISE_COUNT,
+    SETTLING_TRIALS,
+    measure_settled_scale,
+)
+from vantra.detection.inference.screening import compute_first_deficit
+from vantra.detection.inference.shape_search import MAX_RELEASE_TRIALS
+from vantra.detection.ledger import Ledger, Suspect
+from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
+from vantra.detection.signal.regression import SegmentFit
+from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
+
+MAX_CAP_FRACTION = 0.6  # The rest of a hold is needed for the pulses.
+# After this many holds without the requested washout, the planner's limits evidently leave no room for it.
+MAX_MISSED_COUNT = 6
+# A hold with room to spare counts this much, because its pulses probably served other receivers.
+LONG_HOLD_WEIGHT, LONG_HOLD_RATIO = 0.25, 1.25
+MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
+MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
+START_TOLERANCE_TRIALS = 2  # A hold begins at a trial boundary, and its first reading is up to a trial later.
+UNREPORTED_WEIGHT = 0.5  # A hold that was only planned may have failed, so it takes two.
+RETURN_PROBABILITY = 0.8  # That a spread of `VARIANCE_FACTOR` times `min_effect` causes them, at least.
+MIN_CALM_COUNT = 2  # Washouts whose calm a pulse has ended. A single one may be an idle interval.
+
+
+def compute_washout_seconds(ledger: Ledger, channel: ChannelState, sender: int) -> float:
+    loop = ledger.topology.loops[ledger.pairs[sender].sender]
+    cap_seconds = min(channel.max_hold_seconds, loop.get_max_hold_seconds(ledger.settings))
+    seconds = MAX_RELEASE_TRIALS * channel.trial_seconds + SETTLED_COUNT * channel.period_seconds
+    return min(seconds, MAX_CAP_FRACTION * cap_seconds)
+
+
+def _score_returns(washout: Washout, looks: WashoutLooks) -> float:
+    """Return the log-likelihood ratio that the probe, and not chance, ends the calm of its washouts."""
+    chance = min(RISE_COUNT * (washout.onset_count + 0.5) / (washout.reading_count + 1), RETURN_PROBABILITY)
+    count = len(looks.calm_scales)
+    return count * math.log(RETURN_PROBABILITY / chance) + (looks.count - count) * math.log(
+        (1 - RETURN_PROBABILITY) / (1 - chance)
+    )
+
+
+def _update_calm_scale(ledger: Ledger, index: int) -> bool:
+    """Set `NoiseModel.calm_scale`. Return whether it has become known or unknown."""
+    channel, min_score = ledger.channels[index], SIGNIFICANT_SCORE + math.log(len(ledger.pairs))
+    scales = {
+        sender: float(np.median(looks.calm_scales))
+        for sender, pair in enumerate(ledger.pairs)
+        if (washout := pair.washouts.get(index))
+        for looks in washout.looks.values()
+        if len(looks.calm_scales) >= MIN_CALM_COUNT and _score_returns(washout, looks) > min_score
+    }
+    noise = channel.model.noise
+    was_known, noise.calm_scale = bool(noise.calm_scale), min(scales.values(), default=0.0)
+    if scales and not was_known:  # The other senders' looks may have met the spread, and seem to cause it.
+        is_exposed = ledger.is_open & ~np.array([pair.is_confirmed for pair in ledger.pairs])
+        is_exposed[list(scales)] = False
+        channel.reset_tests(is_exposed[channel.tests["sender"]])
+    return bool(scales) != was_known
+
+
+def _record_looks(
+    channel: ChannelState,
+    residuals: HoldResiduals,
+    washout: Washout,
+    sender: int,
+    start: float,
+    seconds: float,
+) -> None:
+    """Add the looks at `sender`, whose hold began at `start` and whose washout takes `seconds`."""
+    fit, keys = residuals.fit, residuals.fit.design.looks
+    is_caused = residuals.mark_rises(residuals.onset_times, list_edges(fit.segment, sender)[:, 0])
+    washout.onset_count += int((~is_caused).sum())
+    washout.reading_count += len(fit.design.times)
+    for probe in sorted(set(keys["probe"][(keys["sender"] == sender) & keys["is_valid"]].tolist())):
+        if channel.get_probe_factor(sender, probe) > 1:
+            continue
+        looks = washout.looks.setdefault(probe, WashoutLooks())
+        rise = float(list_edges(fit.segment, sender, probe)[0, 0])
+        looks.lead_seconds = max(looks.lead_seconds, rise - start)
+        scale, has_returned = residuals.get_scale(rise), residuals.has_noise_returned(rise)
+        washout.is_requested |= has_returned and scale < MIN_CALM_FRACTION * channel.model.noise.unit
+        # Under a short cap, a whole washout has too few readings for `scale`.
+        if rise - start >= seconds and (scale < math.inf or rise >= seconds):
+            has_shape = bool(fit.model.get_shape(sender, probe))  # It leaves no shift in the residuals.
+            looks.count += 1
+            looks.response_count += has_returned or has_shape or residuals.has_shift(rise)
+            looks.calm_scales += [scale] * has_returned
+
+
+def record_washouts(
+    ledger: Ledger, index: int, fit: SegmentFit, holds: Mapping[int, tuple[float, float]]
+) -> bool:
+    """Add the newest segment of the channel at `index`. Return whether its noise model is outdated.
+
+    `holds` has, by sender, the interval in which it held, in service time. Only a sender with a valid look
+    has reported that it did.
+    """
+    channel, segment, times = ledger.channels[index], fit.segment, fit.design.times
+    residuals, measured = HoldResiduals(channel, fit), segment.list_measured_senders()
+    tolerance = START_TOLERANCE_TRIALS * channel.trial_seconds
+    pushed = set(fit.design.looks["sender"].tolist())
+    for sender in sorted(holds.keys() & set(channel.tests["sender"].tolist())):
+        pair = ledger.pairs[sender]
+        if pair.is_washed_out or not (ledger.is_open[sender] or sender in measured):
+            continue
+        washout = pair.washouts.setdefault(index, Washout())
+        start, end = (x - segment.start for x in holds[sender])
+        seconds = compute_washout_seconds(ledger, channel, sender) - tolerance
+        if sender in measured:
+            is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
+            washout.missed_count += washout.is_requested * (LONG_HOLD_WEIGHT if is_long else 1.0)
+            _record_looks(channel, residuals, washout, sender, start, seconds)
+        edges = list_edges(segment, sender).ravel().tolist() if sender in pushed else []
+        bounds = [start, *edges, min(end, float(times[-1]))]
+        ends = [y for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
+        if ends and (scale := residuals.get_scale(ends[0])) < math.inf:
+            weight = 1.0 if sender in measured else UNREPORTED_WEIGHT
+            if residuals.is_steady(scale):
+                washout.steady_count += weight
+                washout.unseen_seconds = min(washout.unseen_seconds, float(times[0] - start))
+            else:
+                washout.changed_count += weight
+    return _update_calm_scale(ledger, index)
+
+
+def _has_response(looks: WashoutLooks) -> bool:
+    """Return whether at least half of the probe's pulses after a washout have shown a response."""
+    return 2 * looks.response_count >= max(looks.count, 1)
+
+
+def _is_steady(washout: Washout) -> bool:
+    return washout.steady_count >= 1 and washout.steady_count > washout.changed_count
+
+
+def _mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bool_]:
+    """Mark the sender's tests of full probes whose looks may have met a response that was already on."""
+    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
+    is_masked = np.asarray(channel.tests["sender"] == sender)
+    # A release that ended before the first reading has masked only the looks with a shorter lead.
+    tolerance = START_TOLERANCE_TRIALS * channel.trial_seconds
+    min_lead = washout.unseen_seconds - tolerance if _is_steady(washout) else math.inf
+    for row in is_masked.nonzero()[0].tolist():
+        probe = int(channel.tests["probe"][row])
+        looks = washout.looks.get(probe, WashoutLooks())
+        is_full = channel.get_probe_factor(sender, probe) == 1
+        is_due = not looks.count and looks.lead_seconds < min_lead and washout.missed_count < MAX_MISSED_COUNT
+        is_masked[row] = is_full and (is_due or _has_response(looks))
+    return is_masked
+
+
+def _is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
+    """Return whether an open pair's next washout may show that a spread has inflated the noise unit."""
+    return not ledger.channels[index].model.noise.calm_scale and any(
+        x.calm_scales and _has_response(x)
+        for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
+        if is_open and not pair.is_confirmed and index in pair.washouts
+        for x in pair.washouts[index].looks.values()
+    )
+
+
+def request_washouts(ledger: Ledger, is_cleared: NDArray[np.bool_]) -> NDArray[np.bool_]:
+    """Withdraw the masked tests of the senders that `is_cleared` marks. Mark those that must stay open."""
+    is_waiting = np.zeros(len(ledger.pairs), bool)
+    senders = [x for x in is_cleared.nonzero()[0].tolist() if not ledger.pairs[x].is_washed_out]
+    deficit = MIN_DEFICIT_FRACTION * compute_first_deficit(1 - ledger.settings.detection_probability)
+    for index, channel in enumerate(ledger.channels if senders else ()):
+        tests = channel.tests
+        rows = np.isin(tests["sender"], senders if _is_unit_in_doubt(ledger, index) else []).nonzero()[0]
+        is_waiting[tests["sender"][rows]] = True
+        # One of them keeps a request, so that they are decided even if the other pair is abandoned.
+        tests["cleared"][rows[:1]], tests["deficit"][rows[:1]] = 0, deficit
+        for sender in senders:
+            if (is_masked := _mark_masked_tests(ledger, index, sender)).any():
+                tests["cleared"][is_masked], tests["deficit"][is_masked] = 0, deficit
+                tests["delay"][is_masked] = MAX_EXCESS_DELAY_TRIALS * channel.trial_seconds
+                ledger.pairs[sender].washouts.setdefault(index, Washout()).is_requested = True
+                is_waiting[sender] = True
+    for sender in senders:
+        if not is_waiting[sender]:
+            ledger.pairs[sender].is_washed_out, ledger.pairs[sender].washouts = True, {}
+    return is_waiting
+
+
+def is_washout_requested(pair: PairEvidence) -> bool:
+    return any(x.is_requested for x in pair.washouts.values())
+
+
+def _is_settling_due(channel: ChannelState) -> bool:
+    """Return whether the channel's pulses are so short that only a washout lets its responses decay."""
+    seconds = SETTLING_TRIALS * channel.trial_seconds + PRECISE_COUNT * channel.period_seconds
+    is_possible = seconds < MAX_CAP_FRACTION * channel.max_hold_seconds
+    is_due = channel.needs_settled_readings and len(channel.model.segments) < MAX_SETTLING_HOLD_COUNT
+    return is_possible and is_due and measure_settled_scale(channel) == math.inf
+
+
+def compute_screening_washout(ledger: Ledger, index: int, sender: int) -> float:
+    """Return the seconds of washout that the next look at `sender` needs on the channel at `index`."""
+    channel, washout = ledger.channels[index], ledger.pairs[sender].washouts.get(index, Washout())
+    # Without it, a spread that is released late would fill the readings of every sender's look.
+    is_needed = bool(channel.model.noise.calm_scale)
+    is_needed |= _is_settling_due(channel)
+    is_needed |= any(map(_has_response, washout.looks.values()))
+    if washout.is_requested:
+        look_count = max((x.count for x in washout.looks.values()), default=0)
+        is_needed |= not _is_steady(washout) and look_count < MAX_LOOK_COUNT
+        is_needed |= bool(_mark_masked_tests(ledger, index, sender).any())
+    return compute_washout_seconds(ledger, channel, sender) if is_needed else 0.0
+
+
+def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:
+    """Return the seconds after which a late release is over, so that the train's first rise shows."""
+    channel = ledger.channels[suspect.channel]
+    sender, probe, _, _, score = channel.tests[suspect.test].item()[:5]
+    shape = channel.build_signal_model().get_shape(sender, probe)
+    washout = ledger.pairs[sender].washouts.get(suspect.channel, Washout())
+    if not (shape and score >= CERTAIN_SCORE and (washout.is_requested or washout.changed_count)):
+        return 0.0
+    seconds = shape.fall.delay + START_TOLERANCE_TRIALS * channel.trial_seconds
+    # One level shift also fits a shape that never falls, so only repeated rises justify half of a hold.
+    is_repeated = washout.looks.get(probe, WashoutLooks()).response_count > 1
+    if 2 * seconds > channel.max_hold_seconds and not is_repeated:
+        return 0.0
+    return min(seconds, compute_washout_seconds(ledger, channel, sender))
