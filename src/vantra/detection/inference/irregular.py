@@ -230,7 +230,10 @@ class ProbeAnalysis:
                 self.compute_response(fit, shape.build_row() if shape else self.sender_shape),
             )
             values = design.scale * (fit.residuals + fit.compute_probe_response(*self.key))
-            if (is_idle := response < NEUTRAL_FRACTION).any():
+            # The response to the sender's trials is released as late as that to a push.
+            times = design.times - (shape.fall.delay if shape else 0.0)
+            is_released = (times > 0) & ~events.mark_exploration(fit.segment, times, self.key[0])
+            if (is_idle := (response < NEUTRAL_FRACTION) & (is_released | (not shape))).any():
                 parts.append(
                     np.array([response, values - np.median(values[is_idle])])[
                         :, response > response.max() / 2
