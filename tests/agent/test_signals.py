@@ -68,3 +68,41 @@ with optuna_tuner.create_agent():
     await wait_until(lambda: live.service.list_messages(Hello))
     async with asyncio.timeout(15):
         assert await tuner.wait() == -signal.SIGTERM
+
+
+@pytest.mark.xfail(strict=True, reason="handled_signal_ends_tuner")
+async def test_signal_with_a_temporary_handler_does_not_end_the_process(live):
+    script = """
+import signal, sys, time, optuna_tuner
+with optuna_tuner.create_agent():
+    sys.setswitchinterval(1)  # No other thread runs until the handler is restored.
+    for _ in range(10):
+        calls = []
+        previous_handler = signal.signal(signal.SIGALRM, lambda *arguments: calls.append(arguments))
+        signal.setitimer(signal.ITIMER_REAL, 0.01)
+        while not calls:
+            pass
+        signal.signal(signal.SIGALRM, previous_handler)
+        time.sleep(0.05)
+"""
+    tuner = await live.start_process(sys.executable, "-c", script)
+    assert await tuner.wait() == 0
+
+
+@pytest.mark.xfail(strict=True, reason="child_signal_ends_tuner")
+async def test_signal_to_a_child_that_is_still_forking_ends_only_the_child(live):
+    script = """
+import os, signal, time
+os.register_at_fork(after_in_child=lambda: time.sleep(0.1))  # It precedes the agent's hooks.
+import optuna_tuner
+with optuna_tuner.create_agent():
+    for _ in range(5):
+        if not (pid := os.fork()):
+            time.sleep(5)
+            os._exit(0)
+        os.kill(pid, signal.SIGTERM)
+        assert os.waitstatus_to_exitcode(os.waitpid(pid, 0)[1]) == -signal.SIGTERM
+    assert not signal.pthread_sigmask(signal.SIG_BLOCK, [])
+"""
+    tuner = await live.start_process(sys.executable, "-c", script)
+    assert await tuner.wait() == 0
