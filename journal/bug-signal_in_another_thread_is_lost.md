@@ -4,7 +4,7 @@
 
 **Cause.** The kernel gives a signal to any thread if the main one already has one pending. Python runs the handler only when the main thread next executes, and does not wake it.
 
-**Fix.** Unless the application has its own wakeup descriptor, a thread reads the signals from one and starts the shutdown. This also works while the main thread is in a long call of C code.
+**Fix.** Unless the application has its own wakeup descriptor, a thread reads the signals from one and wakes the main thread. At first it started the shutdown itself, which [ended processes wrongly](bug-handled_signal_ends_tuner.md).
 
 **Rejected.** Blocking the signals in the agent's threads: a callback's child processes would inherit the mask, and the application's threads would still receive them.
 

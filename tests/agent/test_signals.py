@@ -70,7 +70,6 @@ with optuna_tuner.create_agent():
         assert await tuner.wait() == -signal.SIGTERM
 
 
-@pytest.mark.xfail(strict=True, reason="handled_signal_ends_tuner")
 async def test_signal_with_a_temporary_handler_does_not_end_the_process(live):
     script = """
 import signal, sys, time, optuna_tuner
@@ -89,7 +88,6 @@ with optuna_tuner.create_agent():
     assert await tuner.wait() == 0
 
 
-@pytest.mark.xfail(strict=True, reason="child_signal_ends_tuner")
 async def test_signal_to_a_child_that_is_still_forking_ends_only_the_child(live):
     script = """
 import os, signal, time

@@ -4,6 +4,7 @@ import concurrent.futures
 import contextlib
 import ctypes
 import os
+import select
 import signal
 import threading
 import time
@@ -21,6 +22,10 @@ TERMINATING_SIGNALS = (
     signal.SIGPIPE,
     signal.SIGXCPU,
 )
+# Interrupts a system call of the main thread. It is ignored if the application resets its handler.
+WAKEUP_SIGNAL = signal.SIGURG
+# A signal that arrives just before a system call does not interrupt it.
+WAKEUP_RETRY_SECONDS = 0.5
 
 # Starts to close an agent, from any thread. Returns the result and the seconds for which to await it.
 StartClose = Callable[[], tuple[concurrent.futures.Future[None], float]]
@@ -41,26 +46,36 @@ class _SignalListener:
     """Python runs handlers in the main thread, but does not wake it if another thread receives the signal.
 
     An application that sets its own wakeup descriptor, as asyncio does, wakes the main thread through that.
+    The listener only wakes it: a byte in the pipe shows neither which handler nor which process it is for.
     """
 
     def __init__(self) -> None:
         self._descriptors: tuple[int, int] | None = None
+        self._needs_wakeup = False
         os.register_at_fork(after_in_child=self._close_inherited_pipe)
 
     def start_listening(self) -> None:
+        if _get_handler(WAKEUP_SIGNAL) == signal.SIG_DFL:
+            signal.signal(WAKEUP_SIGNAL, self._record_wakeup)
         if self._descriptors is None:
             self._descriptors = os.pipe()
             os.set_blocking(self._descriptors[1], False)
+            arguments = (self._descriptors[0], threading.get_ident())
             threading.Thread(
-                target=self._read_signals, args=self._descriptors[:1], name="vantra-signals", daemon=True
+                target=self._read_signals, args=arguments, name="vantra-signals", daemon=True
             ).start()
         if (previous := signal.set_wakeup_fd(self._descriptors[1])) != -1:
             signal.set_wakeup_fd(previous)
 
-    def _read_signals(self, descriptor: int) -> None:
-        while data := os.read(descriptor, 1):
-            if signal.getsignal(data[0]) is _handle_signal:
-                _handle_signal(data[0], None)
+    def _read_signals(self, descriptor: int, main_thread_id: int) -> None:
+        while data := os.read(descriptor, select.PIPE_BUF):
+            self._needs_wakeup = any(signal.getsignal(number) is _handle_signal for number in data)
+            while self._needs_wakeup and signal.getsignal(WAKEUP_SIGNAL) == self._record_wakeup:
+                signal.pthread_kill(main_thread_id, WAKEUP_SIGNAL)
+                time.sleep(WAKEUP_RETRY_SECONDS)
+
+    def _record_wakeup(self, _signal_number: int, _frame: object) -> None:
+        self._needs_wakeup = False
 
     def _close_inherited_pipe(self) -> None:
         if self._descriptors:
@@ -72,7 +87,28 @@ class _SignalListener:
             self._descriptors = None
 
 
+class _ForkMask(threading.local):
+    """Python discards a signal that a forked child receives before it runs, unless the signal is blocked."""
+
+    _signal_numbers: frozenset[int] = frozenset()
+
+    def block_signals(self) -> None:
+        handled = frozenset(x for x in TERMINATING_SIGNALS if signal.getsignal(x) is _handle_signal)
+        self._signal_numbers = handled - signal.pthread_sigmask(signal.SIG_BLOCK, ())
+        signal.pthread_sigmask(signal.SIG_BLOCK, self._signal_numbers)
+
+    def unblock_signals(self) -> None:
+        signal.pthread_sigmask(signal.SIG_UNBLOCK, self._signal_numbers)
+
+
 _signal_listener = _SignalListener()
+_fork_mask = _ForkMask()
+# Registered last, so that a child has dropped its parent's agents and pipe when it receives a signal.
+os.register_at_fork(
+    before=_fork_mask.block_signals,
+    after_in_parent=_fork_mask.unblock_signals,
+    after_in_child=_fork_mask.unblock_signals,
+)
 
 
 def install_signal_handlers() -> None:
@@ -137,7 +173,7 @@ def _handle_signal(signal_number: int, _frame: object) -> None:
         target=_close_agents, args=(signal_number,), name="vantra-shutdown", daemon=False
     )
     _shutdown_threads.append(thread)
-    if _shutdown_threads[0] is thread:  # The main thread and `_SignalListener` may both get here.
+    if _shutdown_threads[0] is thread:  # The handler of a second signal may have interrupted this one.
         thread.start()
 
 
