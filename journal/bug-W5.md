@@ -13,4 +13,8 @@ version before had cleared 7, both among about 70. A receiver whose pairs are al
 Reopening it needs a new budget and new tests, and was not built. No check can find a coupling that is inactive during its only
 look.
 
+A second attempt kept a test open for three more looks after a step within one of its pulses, and varied the length of repeated trains, which had recurred exactly at the
+period of the response. The first alone did not help: 22 of 165 pairs whose response had shown in any reading were cleared, against 8 of 71. First pushes of 10 trials alone
+left 7 of 274. All three are in [long-pushes.diff](long-pushes.diff), which is [not applied](bug-W9.md). A third of the pairs show nothing in their only look.
+
 **Test.** `test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared` in `tests/detection/test_open_bugs.py`.

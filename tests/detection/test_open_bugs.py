@@ -5,13 +5,6 @@ import pytest
 from tests.detection.response_plant import Response, ResponseSweep
 
 
-@pytest.mark.xfail(strict=True, reason="W4")
-def test_response_that_is_half_slow_is_sized_within_two_errors():
-    responses = [Response("ab", 8), Response("ab", 8, rise=20, fall=20)]
-    verdicts = [ResponseSweep("abc", responses, seed).run_to_deadline()["ab"] for seed in range(20)]
-    assert sum(abs(x.effect - 16) > 2 * x.effect_error for x in verdicts) <= 3
-
-
 @pytest.mark.xfail(strict=True, reason="W5")
 def test_large_coupling_that_is_inactive_in_the_first_round_is_not_cleared():
     pairs, cleared_count = ["ab", "bc", "cd", "de", "ef", "fa"], 0

@@ -30,11 +30,10 @@ PRIOR_MULTIPLE = 3.0
 NOISE_ERROR_FACTORS = (1.15, 1.7)
 SLOW_TRIALS = 20
 # A slow part is suspected from this probability. Short pushes cannot make even a large one probable, so also
-# if a push of `SLOW_TRIALS` is expected to add this fraction of the effect, or of twice `min_effect` if that
-# is larger. At that size, about 95% of the slow parts of three times the fast one exceed it, and 2% of absent
-# ones. Each false suspicion costs about one held loop-hour.
+# if a push of `SLOW_TRIALS` is expected to add this fraction of twice `min_effect`. Errors do not grow with
+# the effect, so neither does this limit. journal/bug-W4.md compares other values.
 MIN_SLOW_PART_PROBABILITY = 0.1
-MIN_EXPECTED_INCREASE = 0.004
+MIN_EXPECTED_INCREASE = 0.001
 # A grid is narrowed by `ZOOM_FACTOR` while one time constant has this share of its posterior.
 MAX_CELL_SHARE = 0.6
 ZOOM_FACTOR = 2.5
@@ -277,7 +276,7 @@ def size_response(
     slow_seconds, push_seconds, probe = 0.0, SLOW_TRIALS * channel.trial_seconds, scores.argmax()
     effect = single.effects[best, probe]
     increases = np.maximum(slow.effects[:, probe] * np.sign(effect), 0.0) - abs(effect)
-    increases /= max(abs(effect), 2 * channel.min_effect)
+    increases /= 2 * channel.min_effect
     increase = slow_probabilities @ (increases * -np.expm1(-push_seconds / slow.lags[:, 1, 0]))
     if slow_probabilities.sum() > MIN_SLOW_PART_PROBABILITY or increase > MIN_EXPECTED_INCREASE:
         # Two errors reach the effect with a slow part, until longer pushes have measured or excluded it.
