@@ -3,6 +3,9 @@
 import pytest
 
 from tests.cluster.harness import create_node_cluster
+from vantra.cluster.disaster_recovery import STAGED_DIGESTS_FILE, read_staged_key_digests
+from vantra.cluster.errors import ClusterError
+from vantra.cluster.etcd.member_disk import MemberDisk
 
 ALL = (0, 1, 2)
 
@@ -35,3 +38,33 @@ async def test_node_with_zeroed_bootstrap_token_recovers(tmp_path):
         cluster.start_nodes(2)
         await cluster.wait_for_voters(*ALL)
         await cluster.check_acknowledged_keys(*ALL)
+
+
+@pytest.mark.xfail(strict=True, reason="damaged_member_file_ends_node")
+async def test_node_with_damaged_member_file_recovers(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        cluster.start_nodes(*ALL)
+        await cluster.wait_for_voters(*ALL)
+        await cluster.write_keys()
+        await cluster.kill_nodes(2)
+        (cluster.configs[2].data_directory / "member").write_bytes(b"\xe5tcd-0")
+        cluster.start_nodes(2)
+        await cluster.wait_for_voters(*ALL)
+        await cluster.check_acknowledged_keys(*ALL)
+
+
+@pytest.mark.xfail(strict=True, reason="damaged_member_file_ends_node")
+async def test_damaged_small_files_raise_no_decoding_error(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        config = cluster.configs[0]
+        directory = config.data_directory
+        for name in ("etcd-2", "etcd-3"):
+            (directory / name).mkdir(parents=True)
+        for content in (b"", bytes(6), b"\xe5tcd-2", b"etcd/2"):
+            (directory / "member").write_bytes(content)
+            assert MemberDisk(config).get_current_copy() == directory / "etcd-2"
+        (directory / STAGED_DIGESTS_FILE).write_bytes(b"\xe1" * 64 + b" " + b"a" * 64)
+        assert read_staged_key_digests(config) == ["a" * 64]
+        (config.directory / "signing.key").write_bytes(b"\xe1" * 64)
+        with pytest.raises(ClusterError, match=r"signing\.key is damaged"):
+            config.read_signing_key()

@@ -12,6 +12,7 @@ from vantra.protocol.sweeps import SweepState
 from vantra.simulation.dry_run import estimate_sweep
 from vantra.simulation.virtual.runner import start_diagnosis
 from vantra.store.interface import Put
+from vantra.store.sweeps import SweepRepository
 
 
 async def corrupt_records(harness, *prefixes):
@@ -114,3 +115,26 @@ def test_corrupt_diagnosis_can_be_repeated():
         await corrupt_records(harness, "diagnosis/result/")
         sweep = await harness.finish_sweep(await start_diagnosis(harness, request), DAY)
         assert [x.sweep_id for x in await harness.call_service("diagnoses.list_limits")] == [sweep.id]
+
+
+@pytest.mark.xfail(strict=True, reason="corrupt_old_fleet_passes_backup")
+def test_live_map_is_compared_without_its_corrupt_archive():
+    harness = SweepHarness([build_loop(x) for x in "ab"])
+
+    @harness.run_script
+    async def run_test():
+        first, last = await harness.finish_sweep(), await harness.finish_sweep()
+        await corrupt_records(harness, f"history/map/{last.id:010d}")
+        assert (await harness.call_service("maps.list_changes", first.id)).items == []
+
+
+@pytest.mark.xfail(strict=True, reason="corrupt_old_fleet_passes_backup")
+def test_cost_with_a_corrupt_fleet_counts_as_absent():
+    harness = SweepHarness([build_loop(x) for x in "ab"])
+
+    @harness.run_script
+    async def run_test():
+        await harness.finish_sweep()
+        await harness.store.data.commit([], [Put("fleet/version/0000000001", b"\x01\xc1")])
+        with pytest.raises(LookupError):
+            await SweepRepository(harness.store.data).load_measured_sweep()
