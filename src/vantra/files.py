@@ -1,11 +1,26 @@
 """Private files that survive a power loss."""
 
+import errno
 import os
 import tempfile
 from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import BinaryIO
+
+_EUCLEAN = 117  # Linux's error for a corrupt file system; `errno` lacks it elsewhere.
+# These errors of a read concern the file's data, and not the process or its permissions.
+DAMAGE_ERRNOS = frozenset({errno.EIO, errno.EBADMSG, errno.EISDIR, _EUCLEAN})
+
+
+def read_replaceable_file(path: Path) -> bytes:
+    """Return no bytes if `path` is missing, or if the disk cannot return its data."""
+    try:
+        return path.read_bytes()
+    except OSError as error:
+        if error.errno == errno.ENOENT or error.errno in DAMAGE_ERRNOS:
+            return b""
+        raise
 
 
 @contextmanager

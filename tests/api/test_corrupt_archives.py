@@ -9,7 +9,6 @@ from vantra.store.interface import Put
 CORRUPT_VALUE = b"\x01\xc1"
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_audit_record_hides_log")
 async def test_corrupt_audit_record_is_listed_as_unreadable(server, store):
     for stop_id in "abc":
         await server.operator.post("/v1/stops", {"id": stop_id})
@@ -22,7 +21,6 @@ async def test_corrupt_audit_record_is_listed_as_unreadable(server, store):
     assert (corrupt["action"], corrupt["time"]) == ("unreadable", pytest.approx(records[1]["time"], abs=0.01))
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_old_fleet_passes_backup")
 @pytest.mark.parametrize("key", ["fleet/version/0000000001", "history/map/0000000001"])
 async def test_history_omits_only_the_corrupt_map(server, store, tmp_path, key):
     await archive_map(server)

@@ -40,7 +40,6 @@ async def test_node_with_zeroed_bootstrap_token_recovers(tmp_path):
         await cluster.check_acknowledged_keys(*ALL)
 
 
-@pytest.mark.xfail(strict=True, reason="damaged_member_file_ends_node")
 async def test_node_with_damaged_member_file_recovers(tmp_path):
     async with create_node_cluster(tmp_path) as cluster:
         cluster.start_nodes(*ALL)
@@ -53,7 +52,6 @@ async def test_node_with_damaged_member_file_recovers(tmp_path):
         await cluster.check_acknowledged_keys(*ALL)
 
 
-@pytest.mark.xfail(strict=True, reason="damaged_member_file_ends_node")
 async def test_damaged_small_files_raise_no_decoding_error(tmp_path):
     async with create_node_cluster(tmp_path) as cluster:
         config = cluster.configs[0]

@@ -117,7 +117,6 @@ def test_corrupt_diagnosis_can_be_repeated():
         assert [x.sweep_id for x in await harness.call_service("diagnoses.list_limits")] == [sweep.id]
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_old_fleet_passes_backup")
 def test_live_map_is_compared_without_its_corrupt_archive():
     harness = SweepHarness([build_loop(x) for x in "ab"])
 
@@ -128,7 +127,6 @@ def test_live_map_is_compared_without_its_corrupt_archive():
         assert (await harness.call_service("maps.list_changes", first.id)).items == []
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_old_fleet_passes_backup")
 def test_cost_with_a_corrupt_fleet_counts_as_absent():
     harness = SweepHarness([build_loop(x) for x in "ab"])
 

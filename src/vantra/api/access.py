@@ -24,7 +24,7 @@ from vantra.api.errors import ApiError
 from vantra.api.signing_keys import CLUSTER_DIGEST_KEY, compute_key_digest, find_key_defect
 from vantra.coordinator.membership.epochs import load_epoch_id
 from vantra.coordinator.retention import SUBJECT_PREFIX
-from vantra.files import write_atomically
+from vantra.files import read_replaceable_file, write_atomically
 from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
 from vantra.store.interface import MAX_TRANSACTION_OPERATIONS, Compare, Entry, Put, Store, StoreError
 from vantra.store.mirror import RETRY_SECONDS, Mirror
@@ -245,7 +245,7 @@ class AccessControl:
                 path.unlink(missing_ok=True)
         for name, revocation in revocations.items() - (saved or {}).items():
             path, data = self._get_path(name), _CODEC.encode(revocation)
-            if not path.exists() or path.read_bytes() != data:
+            if read_replaceable_file(path) != data:
                 write_atomically(path, data)
 
     def _close_revoked_connections(self, name: str, _: Revocation | None, new: Revocation | None) -> None:

@@ -147,7 +147,7 @@ class WorkerMetrics(Collector):
         snapshots = {}
         for path in self._path.parent.glob("*.snapshot"):
             # Snapshots are not synchronized to disk, so a power loss can leave an invalid one.
-            with suppress(OSError, msgspec.DecodeError):
+            with suppress(OSError, msgspec.DecodeError, UnicodeDecodeError):
                 snapshot = msgspec.msgpack.decode(path.read_bytes(), type=_Snapshot)
                 if 0 <= time.monotonic() - snapshot.monotonic_time <= MAX_SNAPSHOT_AGE_SECONDS:
                     snapshots[path.stem] = snapshot

@@ -157,7 +157,11 @@ class NodeConfig(msgspec.Struct, frozen=True):
         )
 
     def read_signing_key(self) -> str:
-        return (self.directory / SIGNING_KEY_FILE).read_text().strip()
+        path = self.directory / SIGNING_KEY_FILE
+        try:
+            return path.read_text().strip()
+        except UnicodeDecodeError:
+            raise ClusterError(f"{path} is damaged; copy it from another node") from None
 
     def create_etcd_context(self) -> ssl.SSLContext | None:
         return create_mutual_context(self.etcd_tls) if self.etcd_tls else None

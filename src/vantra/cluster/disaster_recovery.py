@@ -1,7 +1,9 @@
 """Backup and restore for a node's configuration: online, from a stopped member, and staged."""
 
 import asyncio
+import logging
 import os
+import re
 import shutil
 import tempfile
 import time
@@ -21,10 +23,13 @@ from vantra.cluster.etcd.raft_log import read_log_state
 from vantra.cluster.key_rotation import compute_key_digest, replace_signing_key
 from vantra.cluster.local import allocate_addresses
 from vantra.cluster.process import POLL_SECONDS
-from vantra.files import open_atomically, write_atomically
+from vantra.files import open_atomically, read_replaceable_file, write_atomically
 from vantra.store.etcd_gateway import EtcdGateway
 
 STAGED_DIGESTS_FILE = "staged.retired-keys"
+_DIGEST = re.compile(r"[0-9a-f]{64}")
+
+logger = logging.getLogger(__name__)
 
 
 def get_staged_backup_path(config: NodeConfig) -> Path:
@@ -34,7 +39,11 @@ def get_staged_backup_path(config: NodeConfig) -> Path:
 def read_staged_key_digests(config: NodeConfig) -> list[str]:
     """Return the digests of the signing keys that the staged restore retires."""
     path = config.data_directory / STAGED_DIGESTS_FILE
-    return path.read_text().split() if path.exists() else []
+    words = read_replaceable_file(path).decode(errors="replace").split()
+    digests = [word for word in words if _DIGEST.fullmatch(word)]
+    if digests != words:
+        logger.error("%s is damaged, so the restore may not retire a replaced signing key", path)
+    return digests
 
 
 async def back_up_cluster(config: NodeConfig, path: Path) -> int:
@@ -84,7 +93,7 @@ async def restore_cluster(config: NodeConfig, path: Path, *, keep_credentials: b
         if not config.cluster.external_etcd and MemberDisk(config).get_current_copy().exists():
             raise ClusterError(
                 f"data directory {config.data_directory} has etcd data; "
-                "stop every node and rename each node's data directory first"
+                "stop every node and move the files of each node's data directory away first"
             )
         source_path = path if path.is_file() else _copy_stream(path, config.data_directory, resources)
         key_count = verify_backup(source_path, name=path)

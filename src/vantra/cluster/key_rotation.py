@@ -22,7 +22,7 @@ from vantra.api.signing_keys import (
 )
 from vantra.cluster.config import CERTIFICATE_FILE, SIGNING_KEY_FILE, NodeConfig
 from vantra.cluster.errors import ClusterError
-from vantra.files import write_atomically
+from vantra.files import read_replaceable_file, write_atomically
 from vantra.store.interface import Compare, Put, Store, StoreError
 
 REGISTRATION_INTERVAL_SECONDS = 1.0
@@ -52,7 +52,7 @@ class NodeKey:
         certificate_digest = hashlib.sha256((config.directory / CERTIFICATE_FILE).read_bytes()).digest()
         self._record = certificate_digest + self._digest.encode()
         self._record_path = config.data_directory / "certificate-digest"
-        saved_record = self._record_path.read_bytes() if self._record_path.exists() else b""
+        saved_record = read_replaceable_file(self._record_path)
         self._is_recorded = saved_record == self._record
         has_only_new_key = saved_record.startswith(certificate_digest) and not self._is_recorded
         self.can_replace_key = is_new_key or has_only_new_key

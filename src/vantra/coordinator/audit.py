@@ -7,8 +7,8 @@ from typing import Any
 import msgspec
 
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.store.codec import Codec
-from vantra.store.interface import Compare, Delete, Put, Store, StoreFullError
+from vantra.store.codec import Codec, SkipCorruptRecord
+from vantra.store.interface import Compare, Delete, Entry, Put, Store, StoreFullError
 
 AUDIT_PREFIX = "audit/"
 MAX_TEXT_LENGTH = 2000
@@ -25,6 +25,15 @@ class AuditRecord(msgspec.Struct, frozen=True):
 
 
 _CODEC = Codec(AuditRecord)
+
+
+def _decode_entry(entry: Entry) -> AuditRecord:
+    """A corrupt record keeps its position in the log, and the time that its key has."""
+    with SkipCorruptRecord(entry.key):
+        return _CODEC.decode(entry.value)
+    record_id = entry.key.removeprefix(AUDIT_PREFIX)
+    time = (_MAX_MICROSECONDS - int(record_id.partition("-")[0])) / 1e6
+    return AuditRecord(record_id, time, "", "unreadable", "", "the stored record is corrupt")
 
 
 def validate_text(**texts: str) -> None:
@@ -78,4 +87,4 @@ class AuditLog:
     async def list_records(self, limit: int = 100, start_after: str = "") -> list[AuditRecord]:
         """Return records, newest first. `start_after` is the last id of the previous page."""
         page = await self._store.get_range(AUDIT_PREFIX, start_after=AUDIT_PREFIX + start_after, limit=limit)
-        return [_CODEC.decode(entry.value) for entry in page.entries]
+        return [_decode_entry(entry) for entry in page.entries]

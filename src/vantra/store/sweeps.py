@@ -203,10 +203,11 @@ class SweepRepository:
         return None
 
     async def load_measured_sweep(self) -> MeasuredSweep:
-        if (record := await self.load_cost()) is None:
-            raise LookupError("no completed full sweep has recorded its cost")
-        fleet_record = await FleetRepository(self._store).load_version(record.fleet_version)
-        return MeasuredSweep(record.sweep_id, fleet_record.fleet, record.cost)
+        if record := await self.load_cost():
+            with SkipCorruptRecord(f"fleet version {record.fleet_version}"):
+                fleet_record = await FleetRepository(self._store).load_version(record.fleet_version)
+                return MeasuredSweep(record.sweep_id, fleet_record.fleet, record.cost)
+        raise LookupError("no completed full sweep has recorded its cost")
 
     async def load_absences(self) -> dict[str, Absence]:
         page = await load_prefix(self._store, _ABSENCE_PREFIX)

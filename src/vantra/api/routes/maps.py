@@ -29,6 +29,7 @@ from vantra.protocol.views import (
     VerdictRow,
     VerdictView,
 )
+from vantra.store.codec import SkipCorruptRecord
 
 routes = RouteTable()
 
@@ -181,7 +182,7 @@ async def get_pair_history(context: RequestContext, query: HistoryQuery) -> List
             continue
         if len(entries) == query.limit or (entries and time.monotonic() > deadline):
             return ListPage(entries, None, str(entries[-1].sweep_id))
-        with suppress(LookupError):
+        with suppress(LookupError), SkipCorruptRecord(f"the map of sweep {sweep.id}"):
             pair = await maps.get_pair(query.sender, query.receiver, sweep_id=sweep.id)
             entries.append(PairHistoryEntry(sweep.id, sweep.finished_at, pair))
     if not (entries or query.cursor):

@@ -42,6 +42,7 @@ from vantra.cluster.etcd.reports import ReportExchange
 from vantra.cluster.etcd.slow_leader import resign_if_slow
 from vantra.cluster.process import ManagedProcess
 from vantra.coordinator.membership.epochs import load_epoch_id
+from vantra.files import DAMAGE_ERRNOS
 from vantra.store.etcd_gateway import EtcdGateway
 from vantra.store.interface import StoreError
 
@@ -55,7 +56,7 @@ MAX_FAILURE_COUNT = 3
 STABLE_UPTIME_SECONDS = 60.0
 DAMAGED_RETRY_SECONDS = 10.0
 # These errors of a read concern the file, and not the process, so the disk counts as damaged at once.
-_DAMAGE_ERRNOS = frozenset({errno.EIO, errno.EBADMSG, errno.EUCLEAN, errno.EACCES, errno.EISDIR})
+_DAMAGE_ERRNOS = DAMAGE_ERRNOS | {errno.EACCES}
 
 _Result = TypeVar("_Result")
 

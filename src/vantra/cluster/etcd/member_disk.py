@@ -4,6 +4,7 @@ import fcntl
 import hashlib
 import logging
 import os
+import re
 import secrets
 import shutil
 import sys
@@ -18,7 +19,7 @@ from vantra.cluster.config import NodeConfig
 from vantra.cluster.errors import ClusterError
 from vantra.cluster.etcd.history import History, read_history
 from vantra.cluster.etcd.raft_log import LogState
-from vantra.files import write_atomically
+from vantra.files import read_replaceable_file, write_atomically
 
 # A memory file system: it is cleared at boot, and is in no disk snapshot or backup.
 _VOLATILE_DIRECTORY = Path("/dev/shm")
@@ -27,6 +28,7 @@ _RESERVE_BYTES = 4 * 1024**2
 _MIN_RESTART_BYTES = 128 * 1024**2
 _RESTART_RESERVE_FACTOR = 1.5  # Other writers may take some of the freed space first.
 _CHUNK_BYTES = 4 * 1024**2
+_COPY_NAME = re.compile(rb"etcd-\d+")
 
 logger = logging.getLogger(__name__)
 
@@ -56,7 +58,12 @@ class MemberDisk:
         self.shutdown_record_path = _VOLATILE_DIRECTORY / f"vantra-{digest[:32]}"
 
     def get_current_copy(self) -> Path:
-        return self._directory / (self._pointer_path.read_text() if self._pointer_path.exists() else "etcd-0")
+        """If the pointer is damaged, take the oldest copy: a later one may be an interrupted transfer."""
+        if not self._pointer_path.exists():
+            return self._directory / "etcd-0"
+        if _COPY_NAME.fullmatch(name := read_replaceable_file(self._pointer_path)):
+            return self._directory / name.decode()
+        return self._directory / f"etcd-{min(self._list_copies(), default=0)}"
 
     def has_free_space(self, additional_bytes: int = 0) -> bool:
         return shutil.disk_usage(self._directory).free >= self._min_free_bytes + additional_bytes

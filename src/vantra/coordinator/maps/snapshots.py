@@ -13,6 +13,7 @@ from vantra.coordinator.membership.epochs import EpochCache
 from vantra.coordinator.tasks import RunBlocking
 from vantra.protocol.sweeps import Sweep
 from vantra.protocol.verdicts import Verdict
+from vantra.store.codec import SkipCorruptRecord
 from vantra.store.fleets import FLEET_HEAD_KEY, decode_fleet_head
 from vantra.store.history import (
     ARCHIVE_CODEC,
@@ -177,12 +178,14 @@ class MapSnapshots:
         return [*sweeps, last_sweep] if last_sweep and not last_sweep.state.is_finished else sweeps
 
     async def find_current_archive(self) -> int | None:
-        """Return the id of the finished sweep whose archive equals the live map, if there is one."""
+        """Return the id of the finished sweep whose archive equals the live map, if it is readable."""
         fleet = await self._fleets.load_current()
         sweep = await self.load_last_sweep()
-        return (
-            sweep.id if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version else None
-        )
+        if sweep and sweep.state.is_finished and sweep.fleet_version == fleet.version:
+            with SkipCorruptRecord(f"the map of sweep {sweep.id}"):
+                await self._open_archive(sweep.id, 0)
+                return sweep.id
+        return None
 
     async def encode_archive(self) -> list[bytes]:
         """Return the live map as encoded `ArchivedMap` shards. No receiver may change meanwhile."""
