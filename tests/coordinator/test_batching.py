@@ -9,12 +9,14 @@ from vantra.coordinator.analysis.process import AnalysisProcess, Priority
 from vantra.coordinator.analysis.trial_logs import EncodedTrialLogs, encode_trial_log
 from vantra.detection.analysis import analyze_hold
 from vantra.fleet.model import Settings
+from vantra.fleet.topology import Topology, UnitChange
 from vantra.simulation.ideal_sweep import IdealSweep
+from vantra.simulation.plant import Plant
 from vantra.simulation.signal_kinds import SIGNAL_KINDS, build_uniform_scenario
 from vantra.store.batching import BatchingStore
 from vantra.store.interface import Compare, Delete, Put
 from vantra.store.memory import MemoryStore
-from vantra.store.receiver_states import encode_state
+from vantra.store.receiver_states import decode_state, encode_state
 from vantra.store.receivers import prepare_write
 
 
@@ -93,6 +95,34 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
         await analyzer.close()
     assert verdict_count >= 20
     assert log_count > 0
+
+
+@pytest.mark.xfail(strict=True, reason="analysis_child_lacks_unit_history")
+async def test_analysis_process_drops_earlier_bounds_in_an_old_unit():
+    kind = SIGNAL_KINDS["missing_readings"]
+    scenario = build_uniform_scenario(kind, Settings(), 3, 0.5, 8, 0)
+    sweep = IdealSweep(build_uniform_scenario(kind, Settings(), 3, 0.0, 8, 0), 0)
+    assert all(verdict.bounds for verdict in sweep.run_rounds().values())
+    changes = {
+        x.id: [UnitChange(y.id, "kW", sweep.time + 1) for y in x.channels] for x in scenario.fleet.loops
+    }
+    sweep.topology, sweep.plant = Topology(scenario.fleet, changes), Plant(scenario, 0)
+    sweep.start_sweep()
+    analyzer, couplings = AnalysisProcess(), []
+    try:
+        for plan in iter(sweep.plan_round, None):
+            results = sweep.execute_round(plan)
+            batch = [
+                (encode_state(sweep.states[x.loop]), x, encode_trial_logs(context, sweep.topology))
+                for x, context in results
+            ]
+            for analysis in await analyzer.analyze_holds(batch):
+                state = decode_state(replace(analysis.write.state, bundle=None))
+                couplings += [x for x in state.verdicts if x.coupled]
+            sweep.analyze_holds(results)
+    finally:
+        await analyzer.close()
+    assert couplings and not any(verdict.earlier_bounds for verdict in couplings)
 
 
 async def test_analysis_process_without_cpu_time_is_replaced_at_a_higher_priority():

@@ -206,6 +206,20 @@ async def test_save_replaces_a_corrupt_state_with_its_intact_verdicts(key, sende
     assert list((await repository.load_pair_codes(["b"]))[0]) == list(senders)
 
 
+@pytest.mark.xfail(strict=True, reason="corrupt_receiver_lowers_version")
+async def test_recovered_state_has_at_least_the_version_of_its_lost_verdicts():
+    repository = await create_repository(FIRST_FORMAT_VALUE)
+    for version in (1, 2, 3):
+        verdict = replace(build_verdict("a", "b", version=version), coupled=False)
+        await save_state(repository, build_state("b", [verdict]))
+    # A release of format 1 saves no verdict parts.
+    await repository.store.commit(
+        [], [Put("receiver/b", b"\x01\xc1"), Delete(VERDICTS_PREFIX, is_prefix=True)]
+    )
+    state = (await repository.load_receiver("b")).state
+    assert not state.verdicts and state.version >= 3
+
+
 async def test_uncoupled_verdict_of_an_absent_part_is_not_claimed():
     repository = await create_repository()
     verdicts = [replace(build_verdict(x, "b"), coupled=False) for x in "ac"]
