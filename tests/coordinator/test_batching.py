@@ -97,7 +97,6 @@ async def test_analysis_process_matches_the_detector_and_is_replaced_after_a_cra
     assert log_count > 0
 
 
-@pytest.mark.xfail(strict=True, reason="analysis_child_lacks_unit_history")
 async def test_analysis_process_drops_earlier_bounds_in_an_old_unit():
     kind = SIGNAL_KINDS["missing_readings"]
     scenario = build_uniform_scenario(kind, Settings(), 3, 0.5, 8, 0)

@@ -206,7 +206,6 @@ async def test_save_replaces_a_corrupt_state_with_its_intact_verdicts(key, sende
     assert list((await repository.load_pair_codes(["b"]))[0]) == list(senders)
 
 
-@pytest.mark.xfail(strict=True, reason="corrupt_receiver_lowers_version")
 async def test_recovered_state_has_at_least_the_version_of_its_lost_verdicts():
     repository = await create_repository(FIRST_FORMAT_VALUE)
     for version in (1, 2, 3):

@@ -35,8 +35,8 @@ class Topology:
         probe_changes: Mapping[str, Sequence[ProbeChange]] | None = None,
     ) -> None:
         """The changes are those of earlier fleet versions, by loop id and the oldest first."""
-        self._unit_changes = unit_changes or {}
-        self._probe_changes = probe_changes or {}
+        self.unit_changes = unit_changes or {}
+        self.probe_changes = probe_changes or {}
         self.fleet = fleet
         self.settings = fleet.settings
         self.loops: dict[str, Loop] = {loop.id: loop for loop in sorted(fleet.loops, key=lambda x: x.id)}
@@ -56,7 +56,7 @@ class Topology:
 
     def find_old_units(self, loop_id: str, time: float) -> dict[str, str]:
         """Return the unit at `time` of each channel that has another one in this fleet, or is absent."""
-        if not (changes := self._unit_changes.get(loop_id)):
+        if not (changes := self.unit_changes.get(loop_id)):
             return {}
         units = {x.channel: x.old_unit for x in reversed(changes) if time <= x.time}
         current = {channel.id: channel.unit for channel in self.loops[loop_id].channels}
@@ -65,7 +65,7 @@ class Topology:
     def find_sender(self, loop_id: str, time: float) -> Loop:
         """Return the loop with the parameters and probes that it had at `time`, if that is recorded."""
         loop = self.loops[loop_id]
-        change = next((x for x in self._probe_changes.get(loop_id, ()) if time <= x.time), None)
+        change = next((x for x in self.probe_changes.get(loop_id, ()) if time <= x.time), None)
         return replace(loop, parameters=change.parameters, probes=change.probes) if change else loop
 
     def list_observed_resources(self, loop_id: str) -> list[str]:

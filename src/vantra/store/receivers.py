@@ -403,7 +403,8 @@ class ReceiverRepository:
         parts = [Entry(*x, revision) for x in zip(keys, entry.verdict_parts, strict=True)]
         verdicts = decode_optional(couplings, decode_couplings) or []
         verdicts += [x for part in decode_readable(parts, decode_part).values() for x in part]
-        version = 0
+        # The record may have had any version. A store has many revisions for each change of one receiver.
+        version = revision
         with suppress(StoredFormatError):
             old = decode_partial_state(await resolve_chunked(self.store, key, entry.record.value, revision))
             verdicts, version = [*old.verdicts, *verdicts], old.version

@@ -9,7 +9,7 @@ import itertools
 import multiprocessing
 import os
 import sys
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from contextlib import suppress
 from enum import StrEnum
 from multiprocessing.connection import Connection
@@ -24,7 +24,7 @@ from vantra.detection.analysis import HoldContext, analyze_hold, compile_detecto
 from vantra.experiment.round_index import RoundIndex
 from vantra.fleet.model import Fleet
 from vantra.fleet.sharing import share_equal_values
-from vantra.fleet.topology import Topology
+from vantra.fleet.topology import ProbeChange, Topology, UnitChange
 from vantra.protocol.records import Lease, Observation, VoidReason
 from vantra.protocol.rounds import RoundPlan
 from vantra.store.receiver_recovery import restart_recovered_pairs
@@ -88,8 +88,18 @@ class _Job(msgspec.Struct, array_like=True):
     inputs: HoldInputs
 
 
+class _TopologyInputs(msgspec.Struct, array_like=True):
+    encoded_fleet: bytes
+    unit_changes: Mapping[str, Sequence[UnitChange]]
+    probe_changes: Mapping[str, Sequence[ProbeChange]]
+
+    def build_topology(self) -> Topology:
+        fleet = share_equal_values(msgspec.msgpack.decode(self.encoded_fleet, type=Fleet))
+        return Topology(fleet, self.unit_changes, self.probe_changes)
+
+
 class _Request(msgspec.Struct, array_like=True):
-    new_fleets: dict[int, bytes] = {}
+    new_fleets: dict[int, _TopologyInputs] = {}
     new_rounds: dict[int, tuple[int, bytes]] = {}  # With the key of the round's fleet.
     retained_keys: set[int] = set()
     jobs: list[_Job] = []
@@ -140,7 +150,9 @@ class AnalysisChild:
             topology = index.topology
             if topology not in keys:
                 keys[topology] = next(self._key_counter)
-                request.new_fleets[keys[topology]] = _encode_by_element(topology.fleet)
+                request.new_fleets[keys[topology]] = _TopologyInputs(
+                    _encode_by_element(topology.fleet), topology.unit_changes, topology.probe_changes
+                )
             if index not in keys:
                 keys[index] = next(self._key_counter)
                 request.new_rounds[keys[index]] = (keys[topology], _encode_by_element(index.plan))
@@ -196,8 +208,7 @@ def _serve_requests(connection: Connection, priority: Priority | None) -> None:
         request = msgspec.msgpack.decode(data, type=_Request)
         topologies = {key: value for key, value in topologies.items() if key in request.retained_keys}
         rounds = {key: value for key, value in rounds.items() if key in request.retained_keys}
-        for key, fleet in request.new_fleets.items():
-            topologies[key] = Topology(share_equal_values(msgspec.msgpack.decode(fleet, type=Fleet)))
+        topologies |= {key: inputs.build_topology() for key, inputs in request.new_fleets.items()}
         for key, (fleet_key, plan) in request.new_rounds.items():
             rounds[key] = RoundIndex(topologies[fleet_key], msgspec.msgpack.decode(plan, type=RoundPlan))
         results = [_run_job(job, rounds[job.round_key]) for job in request.jobs]
