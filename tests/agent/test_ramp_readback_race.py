@@ -63,3 +63,16 @@ async def test_lagging_or_rounded_readback_is_no_other_writer(convert, lag_secon
     await sleep_until(HOLD_END + 100)
     assert abort_seconds or harness.service.list_void_reasons() == [None]
     assert compute_slew_excess(plant.writes, 0.1) <= (convert is not float) + 0.1 * (3 + lag_seconds) + 0.01
+
+
+@pytest.mark.xfail(strict=True, reason="coarser_rounding_voids_every_ramp")
+@pytest.mark.parametrize("round_value", [round, math.floor, math.ceil])
+@use_virtual_time
+async def test_rounding_coarser_than_the_declared_step_is_no_other_writer(round_value):
+    plant = Equipment(round_value)
+    harness = await start_harness(
+        create_ramping_loop(), plant=plant, read_parameters=plant.read_parameters, steps={"setpoint": 0.1}
+    )
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(HOLD_END + 100)
+    assert harness.service.list_void_reasons() == [None]

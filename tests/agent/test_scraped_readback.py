@@ -4,10 +4,11 @@ import asyncio
 
 import pytest
 
-from tests.agent.equipment import Equipment, create_ramping_loop
+from tests.agent.equipment import TRIAL_SECONDS, Equipment, compute_slew_excess, create_ramping_loop
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
+    HOLD_START,
     LOOP,
     NEUTRAL,
     PULSE_END,
@@ -22,7 +23,7 @@ from tests.agent.test_restores import start_tuned_harness
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from vantra import DatedReading
 from vantra.fleet.model import Parameter
-from vantra.protocol.messages import ReleaseLease
+from vantra.protocol.messages import ReleaseLease, StopConfirmed, StopState
 from vantra.protocol.records import VoidReason
 from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
@@ -146,3 +147,91 @@ async def test_sample_from_before_the_push_is_no_proof_of_neutral(ending):
     assert plant.value == HIGH and not harness.service.list_messages(ReleaseLease)
     await sleep_until(PULSE_END + 200)
     assert plant.value <= NEUTRAL and harness.service.list_messages(ReleaseLease)
+
+
+@pytest.mark.xfail(strict=True, reason="watchdog_ramps_from_stale_sample")
+@pytest.mark.parametrize("ending", ["watchdog", "restart"])
+@pytest.mark.parametrize("kill_time", [PULSE_START + 25, PULSE_END + 25])
+@use_virtual_time
+async def test_ramp_of_a_dead_agent_continues_from_a_later_sample(kill_time, ending):
+    plant = ScrapedEquipment(60, phase=kill_time - 30)
+    harness = await start_round(plant, create_ramping_loop())
+    await sleep_until(kill_time)
+    harness.agent.terminate()
+    last_value = plant.value
+    if ending == "watchdog":
+        harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
+    else:
+        await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
+    await sleep_until(kill_time + 200)
+    assert NEUTRAL < last_value < HIGH and max(plant.list_values(since=kill_time)) <= last_value
+    assert compute_slew_excess(plant.list_writes(), 0.1) <= 0.61
+    assert plant.value <= NEUTRAL and harness.service.list_messages(ReleaseLease)
+
+
+@use_virtual_time
+async def test_watchdog_ends_a_push_although_no_later_sample_comes():
+    plant = ScrapedEquipment(60)
+    harness = await start_round(plant, create_ramping_loop())
+    await sleep_until(PULSE_END - 10)
+    plant.scrape_seconds, plant.phase = 10_000, get_time() - 1
+    harness.agent.terminate()
+    harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
+    await sleep_until(PULSE_END + 20 * TRIAL_SECONDS)
+    assert plant.value <= NEUTRAL
+
+
+@pytest.mark.xfail(strict=True, reason="close_with_scraped_readback_keeps_lease")
+@pytest.mark.parametrize("scrape_seconds", [60, 120])
+@use_virtual_time
+async def test_close_waits_for_the_sample_that_proves_neutral(scrape_seconds):
+    plant = ScrapedEquipment(scrape_seconds, phase=PULSE_START + 4)
+    harness = await start_round(plant)
+    await sleep_until(PULSE_START + 5)
+    await harness.agent.close()
+    assert plant.value == TUNED and harness.service.list_messages(ReleaseLease)
+    assert get_time() <= PULSE_START + 5 + scrape_seconds + 2 * TRIAL_SECONDS
+
+
+async def run_recorded_trials(harness, plant, start_times):
+    while True:
+        async with harness.agent.trial():
+            start_times.append(get_time())
+            plant.set_value(TUNED + len(start_times) % 7 / 4)
+            harness.agent.record_parameters({"setpoint": plant.value})
+            await asyncio.sleep(TRIAL_SECONDS)
+
+
+@pytest.mark.xfail(strict=True, reason="scraped_readback_delays_resume_after_stop")
+@pytest.mark.parametrize("is_stuck", [False, True])
+@pytest.mark.parametrize(("loop", "ramp_seconds"), [(LOOP, 0), (create_ramping_loop(), 50)])
+@pytest.mark.parametrize("scrape_seconds", [60, 120])
+@use_virtual_time
+async def test_tuner_resumes_after_a_stop_and_a_later_sample_confirms_it(
+    scrape_seconds, loop, ramp_seconds, is_stuck
+):
+    stop_time, start_times = PULSE_START + 100, []
+    plant = ScrapedEquipment(scrape_seconds, phase=stop_time - 1)
+    harness = await start_round(plant, loop)
+    await sleep_until(HOLD_START + 1)
+    harness.tuner_task = asyncio.create_task(run_recorded_trials(harness, plant, start_times))
+    await sleep_until(stop_time)
+    if is_stuck:
+        plant.convert = lambda _: HIGH
+    harness.service.send_message(StopState(("stop-1",)))
+    await sleep_until(stop_time + ramp_seconds + scrape_seconds + 2 * TRIAL_SECONDS)
+    assert start_times[0] <= stop_time + ramp_seconds + 2 * TRIAL_SECONDS
+    assert bool(harness.service.list_messages(ReleaseLease)) != is_stuck
+    assert any(x.stop_ids for x in harness.service.list_messages(StopConfirmed)) != is_stuck
+
+
+@pytest.mark.xfail(strict=True, reason="settling_sample_becomes_expected_reading")
+@use_virtual_time
+async def test_sample_of_a_settling_actuator_is_not_its_rounding():
+    plant = ScrapedEquipment(60, phase=PULSE_START + 3)
+    get_settled_value = plant.get_value_at
+    plant.get_value_at = lambda time: sum(get_settled_value(time - delay) for delay in (0, 1, 2, 4)) / 4
+    harness = await start_round(plant)
+    await sleep_until(HOLD_END)
+    [release] = harness.service.list_messages(ReleaseLease)
+    assert (release.void_reason, release.applied_fraction) == (None, 1)
