@@ -9,7 +9,7 @@ A lagging reading lies on the path, and rounding passes none of those values. An
 
 **Tried.** Continuing from any reading at the target. An actuator that rounds down shows neutral almost a step early, and the restore that followed exceeded the slew limit by that step.
 
-**Limits.** A write after the last read before a step is [K5](bug-K5.md). Without `steps`, a value within about 6% of the range from the path, plus the actuator's own step, passes for rounding.
+**Limits.** A write after the last read before a step is [K5](bug-K5.md). A value within about 6% of the range from the path, plus the actuator's own step, passes for rounding.
 
 **Cost.** Up to five reads a trial during a ramp.
 

@@ -65,7 +65,6 @@ async def test_lagging_or_rounded_readback_is_no_other_writer(convert, lag_secon
     assert compute_slew_excess(plant.writes, 0.1) <= (convert is not float) + 0.1 * (3 + lag_seconds) + 0.01
 
 
-@pytest.mark.xfail(strict=True, reason="coarser_rounding_voids_every_ramp")
 @pytest.mark.parametrize("round_value", [round, math.floor, math.ceil])
 @use_virtual_time
 async def test_rounding_coarser_than_the_declared_step_is_no_other_writer(round_value):

@@ -23,7 +23,7 @@ from tests.agent.test_restores import start_tuned_harness
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from vantra import DatedReading
 from vantra.fleet.model import Parameter
-from vantra.protocol.messages import ReleaseLease, StopConfirmed, StopState
+from vantra.protocol.messages import CancelRound, ReleaseLease, StopConfirmed, StopState
 from vantra.protocol.records import VoidReason
 from vantra.simulation.virtual import loop_host
 from vantra.simulation.virtual.agent import VirtualAgent
@@ -149,7 +149,6 @@ async def test_sample_from_before_the_push_is_no_proof_of_neutral(ending):
     assert plant.value <= NEUTRAL and harness.service.list_messages(ReleaseLease)
 
 
-@pytest.mark.xfail(strict=True, reason="watchdog_ramps_from_stale_sample")
 @pytest.mark.parametrize("ending", ["watchdog", "restart"])
 @pytest.mark.parametrize("kill_time", [PULSE_START + 25, PULSE_END + 25])
 @use_virtual_time
@@ -181,7 +180,6 @@ async def test_watchdog_ends_a_push_although_no_later_sample_comes():
     assert plant.value <= NEUTRAL
 
 
-@pytest.mark.xfail(strict=True, reason="close_with_scraped_readback_keeps_lease")
 @pytest.mark.parametrize("scrape_seconds", [60, 120])
 @use_virtual_time
 async def test_close_waits_for_the_sample_that_proves_neutral(scrape_seconds):
@@ -197,18 +195,18 @@ async def run_recorded_trials(harness, plant, start_times):
     while True:
         async with harness.agent.trial():
             start_times.append(get_time())
-            plant.set_value(TUNED + len(start_times) % 7 / 4)
-            harness.agent.record_parameters({"setpoint": plant.value})
+            plant.set_value(value := TUNED + len(start_times) % 7 / 4)
+            harness.agent.record_parameters({"setpoint": value})
             await asyncio.sleep(TRIAL_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, reason="scraped_readback_delays_resume_after_stop")
+@pytest.mark.parametrize("message", [StopState(("stop-1",)), CancelRound(1)])
 @pytest.mark.parametrize("is_stuck", [False, True])
 @pytest.mark.parametrize(("loop", "ramp_seconds"), [(LOOP, 0), (create_ramping_loop(), 50)])
 @pytest.mark.parametrize("scrape_seconds", [60, 120])
 @use_virtual_time
 async def test_tuner_resumes_after_a_stop_and_a_later_sample_confirms_it(
-    scrape_seconds, loop, ramp_seconds, is_stuck
+    scrape_seconds, loop, ramp_seconds, is_stuck, message
 ):
     stop_time, start_times = PULSE_START + 100, []
     plant = ScrapedEquipment(scrape_seconds, phase=stop_time - 1)
@@ -218,14 +216,27 @@ async def test_tuner_resumes_after_a_stop_and_a_later_sample_confirms_it(
     await sleep_until(stop_time)
     if is_stuck:
         plant.convert = lambda _: HIGH
-    harness.service.send_message(StopState(("stop-1",)))
+    harness.service.send_message(message)
     await sleep_until(stop_time + ramp_seconds + scrape_seconds + 2 * TRIAL_SECONDS)
     assert start_times[0] <= stop_time + ramp_seconds + 2 * TRIAL_SECONDS
     assert bool(harness.service.list_messages(ReleaseLease)) != is_stuck
-    assert any(x.stop_ids for x in harness.service.list_messages(StopConfirmed)) != is_stuck
+    is_confirmed = any(x.stop_ids for x in harness.service.list_messages(StopConfirmed))
+    assert is_confirmed == (isinstance(message, StopState) and not is_stuck)
+    writes = [write for write in plant.list_writes() if write.time < start_times[0]]
+    assert not ramp_seconds or is_stuck or compute_slew_excess(writes, 0.1) <= 0.61
 
 
-@pytest.mark.xfail(strict=True, reason="settling_sample_becomes_expected_reading")
+@pytest.mark.xfail(strict=True, reason="scraped_readback_delays_resume_after_stop")
+@use_virtual_time
+async def test_tuner_without_records_resumes_within_two_trials_of_a_stop():
+    plant = ScrapedEquipment(60, phase=PULSE_START + 99)
+    harness = await start_round(plant, is_recorded=False)
+    await sleep_until(PULSE_START + 100)
+    harness.service.send_message(StopState(("stop-1",)))
+    await asyncio.sleep(2 * TRIAL_SECONDS)
+    assert not harness.agent.is_held
+
+
 @use_virtual_time
 async def test_sample_of_a_settling_actuator_is_not_its_rounding():
     plant = ScrapedEquipment(60, phase=PULSE_START + 3)

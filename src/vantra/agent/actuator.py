@@ -13,11 +13,12 @@ Invariants:
 """
 
 import math
-from dataclasses import dataclass
+from collections import deque
+from dataclasses import dataclass, field
 from enum import Enum, auto
 
 from vantra.agent.actuation import Actuation, WriteRejectedError
-from vantra.agent.context import Call, CallKind, Context
+from vantra.agent.context import MAX_SAMPLE_WAIT_TRIALS, Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.marker import Marker
 from vantra.agent.ramp import RampSchedule, StepReader, WriterDetector
@@ -27,6 +28,8 @@ from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_ro
 # A restore without a position is direct after this many failed calls. The end of a push does not wait.
 MAX_POSITION_FAILURE_COUNT = 3
 MAX_BACKOFF_EXPONENT = 4
+# The tuner may run several trials in each one for which a sample is awaited.
+MAX_EARLIER_TARGET_COUNT = 4 * MAX_SAMPLE_WAIT_TRIALS
 FLOAT32_TOLERANCE = 2**-23
 # So that rounding errors leave no remainder after a ramp's last step.
 _STEP_MARGIN_SECONDS = 1e-5
@@ -62,6 +65,15 @@ class Move:
     verified_until: float = -math.inf  # When that read-back is too old to end a phase.
     earliest_start: float = -math.inf  # Until then, only the reads that its first write needs are made.
     planned_end: float = math.inf  # When the next move is due.
+    earlier_targets: deque[Values] = field(default_factory=lambda: deque(maxlen=MAX_EARLIER_TARGET_COUNT))
+    earlier_written_at: float = math.inf  # When one of those was first written, unless a push may follow it.
+
+    def replace_target(self, target: Values) -> None:
+        """Follow the tuner to `target`. A sample of its earlier values still shows that a push has ended."""
+        if target != self.target:
+            self.earlier_targets.append(self.target)
+            self.earlier_written_at = min(self.earlier_written_at, self.written_at)
+            self.target, self.written_at = target, math.inf
 
 
 class _ReadPurpose(Enum):
@@ -136,6 +148,7 @@ class Actuator:
         self._is_mid_ramp = False  # The last write was short of its target, so no dwell time applies.
         self._is_displaced = False  # From a write under a token until the next confirmed move without one.
         self._has_missed_deadline = False
+        self._adopted_at = -math.inf  # Until then, another process may have been writing.
         self._position_read_at = -math.inf
         self._next_call_time = -math.inf
         self._skipped_at = -math.inf  # When another process was last seen, or first looked for.
@@ -275,6 +288,8 @@ class Actuator:
     def adopt_levels(self, marker: Marker) -> None:
         """Judge read-backs as the incarnation that saved `marker` did."""
         self.push_levels = marker.push.levels if marker.push else ()
+        if marker.hold or marker.tuner_values:
+            self._adopted_at = self._context.now
         if marker.hold:
             for name, reading in (marker.hold.neutral_readings or {}).items():
                 self.rounded_readings[name, marker.hold.neutral_values[name]] = reading
@@ -283,7 +298,7 @@ class Actuator:
         """Take responsibility for a push of an earlier incarnation."""
         context = self._context
         self._assume_push(token)
-        self.changed_at, self.position = context.now, None
+        self.changed_at, self._adopted_at, self.position = context.now, context.now, None
         self.revoke_token(token)
         if is_write_pending:
             self._add_unresolved_write(None, token)
@@ -303,6 +318,7 @@ class Actuator:
         max_delay = max(configuration.trial_seconds, self._schedule.step_seconds)
         self.changed_at, self._skipped_at = min(self.changed_at, now), min(self._skipped_at, now)
         self._next_call_time = min(self._next_call_time, now + max_delay)
+        self._adopted_at = min(self._adopted_at, now)
         self._has_missed_deadline |= self._is_displaced and now >= self.push_deadline
         call, move = self._call, self._call_move
         if call and move and (call.finished_at is not None or self._poll_timeout(call, move)):
@@ -401,6 +417,8 @@ class Actuator:
             return
         values = context.resolution.round_ramp_step(configuration.loop, position, move.target)
         self._call_token = token
+        if token is not None:
+            move.earlier_written_at = math.inf
         for write in self._unresolved_writes:
             if (write.token is None) != (token is None) and not write.is_counted:
                 write.is_counted = True
@@ -498,7 +516,7 @@ class Actuator:
         read_at = min(self._context.now, self._compute_call_deadline(call, move))
         is_complete = call.result is not None and move.target.keys() <= call.result.keys()
         changed_at = self.changed_at if self.position is not None else min(self.succeeded_at, move.written_at)
-        is_stale = call.measured_at < min(changed_at, call.started_at)
+        is_stale = call.measured_at < min(max(changed_at, self._adopted_at), call.started_at)
         reading = call.result if is_complete and not is_stale else None
         if move is not self.move:
             pass  # The next move starts its own read.
@@ -519,16 +537,31 @@ class Actuator:
             self._adopt_baseline(move, reading)
         else:
             self._position_read_at, self._schedule.read_seconds = read_at, read_at - call.started_at
-            if reading is None:
+            if is_complete and is_stale and self._awaits_first_sample():
+                self._position_read_at = -math.inf
+                self._delay_retry(move)
+            elif reading is None:
                 self._handle_missing_position(move)
             else:
                 self._adopt_position(move, reading)
+
+    def _awaits_first_sample(self) -> bool:
+        """Return whether a ramp must wait to learn where another process has left the actuator."""
+        configuration = self._context.configuration
+        timeout_time = self._adopted_at + MAX_SAMPLE_WAIT_TRIALS * configuration.trial_seconds
+        is_first_write = self.position is None and self.succeeded_at <= self._adopted_at
+        return is_first_write and configuration.ramp_seconds > 0 and self._context.now < timeout_time
 
     def _handle_early_sample(self, move: Move, call: Call) -> None:
         """The sample predates the write. It may even predate a push, and so proves nothing."""
         is_planned = move.token is not None or move.is_planned or self.push_token is None
         if self._context.has_slow_readback and self.is_exclusive and self.hold_moves and is_planned:
             move.is_deferred, self.unchecked_call = True, call
+            self._confirm_move(move)
+        elif call.measured_at >= move.earlier_written_at and any(
+            target not in self.push_levels[1:] and not self.list_mismatches(call.result or {}, target)
+            for target in move.earlier_targets
+        ):
             self._confirm_move(move)
         else:
             move.mismatch_count += 1
@@ -792,7 +825,11 @@ class Actuator:
 
     def _repeat_move(self) -> None:
         if self.move:
-            self.move.finished_at = self.position = self._attempted_values = None
-            self._position_read_at, self.move.written_at = -math.inf, math.inf
+            # No sample of a slow read-back would be as recent as the ramp's last step.
+            if not (self._context.has_slow_readback and self._is_mid_ramp and self._is_continuing(self.move)):
+                self.position = None
+            self.move.finished_at = self._attempted_values = None
+            self.move.written_at = self.move.earlier_written_at = math.inf
+            self._position_read_at = -math.inf
             if self._call:  # It started earlier, so its success must not confirm `move`.
                 self._call_move = Move(self.move.target)

@@ -13,6 +13,8 @@ _TIME_RESOLUTION_SECONDS = 1e-6
 # The last read-back that can confirm an edge comes 3/8 of a trial after it. A source whose samples are
 # younger than this always has one by then.
 MAX_PROMPT_SAMPLE_AGE_TRIALS = 1 / 3
+# The longest wait for the next sample. With the default trial, Prometheus drops a series after this long.
+MAX_SAMPLE_WAIT_TRIALS = 20
 
 
 class CallKind(StrEnum):
@@ -97,6 +99,13 @@ class Context:
         """Whether `read_parameters` returns samples that are too rare for an edge to wait for one."""
         max_seconds = MAX_PROMPT_SAMPLE_AGE_TRIALS * self.configuration.settings.trial_seconds
         return self.max_sample_age_seconds > max_seconds
+
+    @property
+    def sample_wait_seconds(self) -> float:
+        """How long after a write a read may first see a sample of it. It grows with the sample's age."""
+        trial_seconds = self.configuration.trial_seconds
+        seconds = min(self.max_sample_age_seconds + 2 * trial_seconds, MAX_SAMPLE_WAIT_TRIALS * trial_seconds)
+        return seconds if self.has_slow_readback else 0.0
 
     @property
     def call_timeout_seconds(self) -> float:

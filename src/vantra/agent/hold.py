@@ -89,6 +89,7 @@ class LocalHold:
         self._valid_until = math.inf  # Another writer may have moved the actuator since.
         self._exit_started_at = math.inf
         self._has_emergency_stop = False
+        self._is_cancelled = False
 
     @property
     def blocks_trials(self) -> bool:
@@ -121,6 +122,7 @@ class LocalHold:
     def end_hold(self, reason: VoidReason | None) -> None:
         """Refuse or end the hold. `reason` is None at the planned end."""
         self._has_emergency_stop |= reason is VoidReason.EMERGENCY_STOP
+        self._is_cancelled |= reason is VoidReason.CANCELLED
         if self.phase is HoldPhase.EXITING and reason:  # A push may still be waiting for its dwell time.
             self._sender.abort_experiments(reason)
         if self.phase >= HoldPhase.EXITING:
@@ -380,15 +382,30 @@ class LocalHold:
         if actuator.move and actuator.move.written_values != actuator.move.target:
             # Each repetition that fails would postpone the timeout.
             timeout_origin = min(timeout_origin, self._exit_started_at + configuration.assumed_apply_seconds)
+        if (
+            actuator.move
+            and not actuator.move.failure_count
+            and actuator.succeeded_at >= self._exit_started_at
+        ):
+            timeout = max(timeout, context.sample_wait_seconds + 3 * transition_seconds)
         deadline = min(self.deadline, timeout_origin + timeout)
         # A process that resumes after its cap still needs time for its last move.
         deadline = max(
             deadline, self._exit_started_at + configuration.trial_seconds / 2 + configuration.ramp_seconds
         )
-        if self.marker and actuator.move and not context.poll_deadline(deadline):
+        skips_sample = resolution_time == -math.inf and self._poll_sample_skip()
+        if (
+            self.marker
+            and actuator.move
+            and not (context.poll_deadline(deadline) or (skips_sample and self._restore))
+        ):
             is_at_cap = context.poll_deadline(self.marker.compute_restore_time(configuration.trial_seconds))
-            if is_at_cap and self._restore is None and self.marker.restore_values is not None:
-                # A watchdog may have restored the loop already, so it must not return to neutral.
+            if (
+                (is_at_cap or skips_sample)
+                and self._restore is None
+                and self.marker.restore_values is not None
+            ):
+                # At the cap, a watchdog may have restored the loop already, so it must not return to neutral.
                 self._restore = actuator.start_move(self.marker.restore_values, ignores_dwell=True)
             if actuator.move.finished_at is None and (self._restore or actuator.push_token is not None):
                 if self._has_emergency_stop or context.poll_deadline(
@@ -411,6 +428,21 @@ class LocalHold:
             actuator.release_control()
         self._tuner.start_rest(context)
         self.phase = HoldPhase.FINISHED
+
+    def _poll_sample_skip(self) -> bool:
+        """Return whether the exit goes on without a sample of its last write. `Recovery` then awaits one.
+
+        That requires the tuner's records, since a later sample shows the tuner's values.
+        """
+        context, actuator, move = self._context, self._actuator, self._actuator.move
+        if not (context.has_slow_readback and self._tuner.has_recorded_values(context)):
+            return False
+        if move is None or move.finished_at is not None or move.written_values != move.target:
+            return False
+        if self._has_emergency_stop and self._restore is None:
+            return True
+        dwell_end = actuator.changed_at + context.configuration.loop.min_dwell_seconds
+        return (self._has_emergency_stop or self._is_cancelled) and context.poll_deadline(dwell_end)
 
     def _record_restore_progress(self) -> None:
         """Let a watchdog finish the ramp by the cap, but only if the agent dies or hangs."""

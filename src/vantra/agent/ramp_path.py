@@ -91,7 +91,7 @@ class RampPath:
         if abs(value - written) <= 2 * tolerance:
             return True
         sign = math.copysign(1, value - written)
-        return not self._context.resolution.get_step(name) and not any(
+        return not any(
             sign * (x - written) > tolerance and sign * (value - x) > 2 * tolerance
             for x in self._attained_values.get(name, ())
         )

@@ -133,8 +133,11 @@ class Recovery:
     def _poll_final_move(self) -> bool:
         """Return whether a closing agent has to wait for a move, which it does while its writes succeed."""
         context, configuration, move = self._context, self._context.configuration, self._actuator.move
-        if move is None or move.finished_at is not None or move.written_values == move.target:
+        if move is None or move.finished_at is not None:
             return False
+        if move.written_values == move.target:  # Only a sample can still release the lease.
+            sample_time = min(self.closed_at, move.written_at) + context.sample_wait_seconds
+            return self._actuator.push_token is not None and not context.poll_deadline(sample_time)
         # Time alone is no sign of an outage, since the process may have been paused.
         timeout_time = max(self.closed_at, self._actuator.succeeded_at) + context.call_timeout_seconds
         is_offline = self._actuator.failed_write_started_at >= timeout_time and move.failure_count > 1
@@ -161,8 +164,7 @@ class Recovery:
             if actuator.move and not has_push and self._is_superseded(actuator.move):
                 actuator.release_control()
             elif actuator.move:
-                if (target := tuner.compute_values(context)) != actuator.move.target:
-                    actuator.move.target, actuator.move.written_at = target, math.inf
+                actuator.move.replace_target(tuner.compute_values(context))
                 actuator.move.follows_tuner = tuner.values_changed_at >= self._started_at
         elif actuator.move and actuator.move.has_other_writer:
             if context.has_controller and not (has_push or self.blocks_trials):

@@ -36,13 +36,16 @@ class SampleChecker:
                     continue
                 if following and latest > (following.started_at or -math.inf):
                     continue
-                if self._accept_sample(name, value, move, previous):
+                is_settled = earliest >= move.written_at + SETTLING_TRIALS * trial_seconds
+                if self._accept_sample(name, value, move, previous, is_settled):
                     self._matched_at[name] = earliest
-                elif earliest >= move.written_at + SETTLING_TRIALS * trial_seconds:
+                elif is_settled:
                     return move
         return None
 
-    def _accept_sample(self, name: str, value: float, move: Move, previous: Move | None) -> bool:
+    def _accept_sample(
+        self, name: str, value: float, move: Move, previous: Move | None, is_settled: bool
+    ) -> bool:
         actuator, target = self._actuator, move.target[name]
         parameter = self._context.configuration.loop.parameters[name]
         expected = actuator.get_expected_reading(name, target)
@@ -53,9 +56,11 @@ class SampleChecker:
             and not move.may_round_to_neutral
         ):
             return False
+        is_confirmed = actuator.has_confirming_reading(name, target)
         if abs(value - expected) > self._tolerance_factor * compute_tolerance(parameter, target):
-            if actuator.has_confirming_reading(name, target) or not actuator.is_rounding(name, value, move):
+            if is_confirmed or not is_settled or not actuator.is_rounding(name, value, move):
                 return False
             actuator.rounded_readings[name, target] = value
-        actuator.record_confirming_value(name, target, value)
+        if is_settled or not is_confirmed:
+            actuator.record_confirming_value(name, target, value)
         return True

@@ -16,7 +16,7 @@ import msgspec
 from vantra.agent.reading import DatedReading
 from vantra.agent.sidecar.configuration import PrometheusSource
 from vantra.agent.sidecar.http_client import PlantError, fetch_body
-from vantra.agent.sidecar.promql import Selector, list_selectors
+from vantra.agent.sidecar.promql import Selector, has_aggregation, list_selectors
 
 # Without `max_age_seconds`, a sample is stale once it is older than both of these.
 DEFAULT_MAX_AGE_SECONDS = 30.0
@@ -88,10 +88,10 @@ class PrometheusReader:
     async def read_value(self) -> float:
         """Raises `PlantError` unless the query returns one value, and each of its series is fresh."""
         selectors, series = await self._query_parts()
-        values = [entry.value for entry in series if entry.metric.get(_PART_LABEL, "value") == "value"]
+        values = [entry for entry in series if entry.metric.get(_PART_LABEL, "value") == "value"]
         if len(values) != 1:
             raise PlantError(f"query={self._source.query!r} must return one series, got {len(values)}")
-        [(now, value)] = values
+        now, value = values[0].value
         parts = {entry.metric.get(_PART_LABEL): float(entry.value[1]) for entry in series}
         # In `x - x offset 1h`, the sample of an hour ago is a reference, not the time of the reading.
         least_offset = min((selector.offset_seconds for selector in self._selectors), default=0.0)
@@ -103,7 +103,8 @@ class PrometheusReader:
                 await self._check_age(selector, oldest, now)
                 if selector.offset_seconds == least_offset:
                     sample_times += oldest, parts[f"newest{index}"]
-        if parts.get("down"):
+        is_of_one_target = "instance" in values[0].metric and not has_aggregation(self._source.query)
+        if parts.get("down") and not is_of_one_target:
             await self._check_targets(selectors, now)
         large_indexes = [index for index, names in self._names.items() if len(names) > MAX_SPLIT_NAME_COUNT]
         for index in large_indexes:

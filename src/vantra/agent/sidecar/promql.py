@@ -26,6 +26,11 @@ _TOKEN_PATTERN = re.compile(
 _ONE_NAME_PATTERN = re.compile(
     rf"^[^{{] | [{{,] \s* (?:__name__\s*=\s*)? (?:{_STRING}) \s* [,}}]", re.VERBOSE
 )
+_AGGREGATION_PATTERN = re.compile(
+    r"\b(?:unless|(?:sum|avg|min|max|group|count|count_values|stddev|stdvar|quantile|topk|bottomk|limitk"
+    r"|limit_ratio|scalar|absent)(?=\s*\(|\s+(?:by|without)\b))\b",
+    re.IGNORECASE,
+)
 _DURATION_PATTERN = re.compile(r"(\d*\.?\d+)(ms|[smhdwy]|)")
 _UNIT_SECONDS = {"ms": 0.001, "": 1, "s": 1, "m": 60, "h": 3600, "d": 86_400, "w": 604_800, "y": 31_536_000}
 
@@ -62,6 +67,11 @@ def list_selectors(query: str) -> list[Selector]:
             selector.offset_seconds += _parse_duration(token["offset"] or "0")
             selector.has_fixed_time |= bool(token["fixed_time"])
     return selectors
+
+
+def has_aggregation(query: str) -> bool:
+    """Return whether a series of the result may depend on series with other labels, or on their absence."""
+    return _AGGREGATION_PATTERN.search(_COMMENT_PATTERN.sub(r"\1", query)) is not None
 
 
 def _parse_duration(text: str) -> float:
