@@ -13,7 +13,7 @@ from vantra.experiment.demand import decode_payload, encode_payload
 from vantra.fleet.model import Settings
 from vantra.planning.rounds.planner import LoopConstraint
 from vantra.protocol.verdicts import UndecidedReason
-from vantra.simulation.scenario import ChannelModel
+from vantra.simulation.scenario import ChannelModel, Disturbance
 
 LINEAR = {"knee": 0.0, "saturation": 1.0}
 WITHIN_TRIALS = {"knee": 0.3, "saturation": 0.3}
@@ -111,6 +111,12 @@ def test_pairs_are_cleared_if_an_agent_allows_only_shorter_holds(seconds):
     sweep = ResponseSweep("abc", [], 0)
     sweep.constraints["a"] = LoopConstraint(remaining_hold_seconds=seconds)
     assert [x.coupled for x in sweep.run_rounds(20).values()] == [False] * 6
+
+
+def test_frequent_level_shifts_keep_no_pair_in_washouts():
+    scenario = build_scenario("abc", [], disturbances=(Disturbance("shared", "step", 120, 5, 60),))
+    for seed in (2, 3):
+        assert [x.coupled for x in StrictSweep(scenario, seed).run_rounds(20).values()] == [False] * 6
 
 
 def test_pairs_are_cleared_if_the_planner_leaves_no_room_for_a_washout():

@@ -36,10 +36,10 @@ class HoldResiduals:
     def __init__(self, channel: ChannelState, fit: SegmentFit) -> None:
         design, segment, min_event = fit.design, fit.segment, compute_min_event(channel)
         self._channel, self.fit = channel, fit
-        self._shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
+        self.shift_times = design.times[fit.extras[kalman.SHIFTS] * design.scale**2 > min_event**2]
         ramp = design.columns[:, design.ramp_index] * fit.coefficients[design.ramp_index]
         level_range = np.ptp(_compute_medians(fit.residuals + ramp)) * design.scale
-        self._has_level_changed = bool(len(self._shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
+        self._has_level_changed = bool(len(self.shift_times) or level_range > MAX_LEVEL_RANGE * min_event)
         times = np.append(design.times, np.frombuffer(segment.code_times, "<f4"))
         values = np.append(
             fit.residuals * design.scale, np.frombuffer(segment.code_values) - segment.baseline
@@ -75,7 +75,7 @@ class HoldResiduals:
 
     def has_shift(self, start: float) -> bool:
         """Return whether the level shifts with the pulse at `start`."""
-        return bool(self.mark_rises(self._shift_times, np.array([start])).any())
+        return bool(self.mark_rises(self.shift_times, np.array([start])).any())
 
     def has_noise_returned(self, start: float) -> bool:
         """Return whether noise far above that of the last readings begins at `start`."""

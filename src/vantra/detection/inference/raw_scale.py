@@ -155,7 +155,8 @@ def has_gain_changed(channel: ChannelState) -> bool:
         (*_mark_undisturbed_changes(x), x.baseline + x.get_readings()[1][1:]) for x in channel.model.segments
     ]
     changes, marks, levels = map(np.hstack, zip(*parts, strict=True))
-    table = np.abs([changes, levels])[:, marks[0] & (changes != 0)]
+    changes, levels = np.array([changes, levels])[:, marks[0] & (changes != 0)]
+    table = np.abs([changes, levels])
     if table.shape[1] < 2 * MIN_GAIN_CHANGE_COUNT or not _has_noise(channel):
         return False
     index = _find_scale_change(table[0])
@@ -165,6 +166,10 @@ def has_gain_changed(channel: ChannelState) -> bool:
         abs(noise_change) < math.log(MIN_GAIN_RATIO)
         or abs(level_change - noise_change) > abs(noise_change) / 3
     ):
+        return False
+    # A transient that decays to a level near 0 shrinks both too, but it does not reverse its direction.
+    signs = np.sign(changes[:index] if noise_change < 0 else changes[index:])
+    if np.mean(signs[1:] != signs[:-1]) < 2 * MIN_REVERSAL_FRACTION:
         return False
     return bool(noise_change < 0 or table.shape[1] - index >= parts[-1][1][0].sum())
 

@@ -42,6 +42,7 @@ MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take pa
 START_TOLERANCE_TRIALS = 2  # A hold begins at a trial boundary, and its first reading is up to a trial later.
 UNREPORTED_WEIGHT = 0.5  # A hold that was only planned may have failed, so it takes two.
 RETURN_PROBABILITY = 0.8  # That a spread of `VARIANCE_FACTOR` times `min_effect` causes them, at least.
+MAX_CHANCE = 0.25  # Of a disturbance at a pulse. Above it, chance can keep a majority for many holds.
 MIN_CALM_COUNT = 2  # Washouts whose calm a pulse has ended. A single one may be an idle interval.
 
 
@@ -90,8 +91,9 @@ def _record_looks(
 ) -> None:
     """Add the looks at `sender`, whose hold began at `start` and whose washout takes `seconds`."""
     fit, keys = residuals.fit, residuals.fit.design.looks
-    is_caused = residuals.mark_rises(residuals.onset_times, list_edges(fit.segment, sender)[:, 0])
-    washout.onset_count += int((~is_caused).sum())
+    starts = list_edges(fit.segment, sender)[:, 0]
+    washout.onset_count += int((~residuals.mark_rises(residuals.onset_times, starts)).sum())
+    washout.shift_count += int((~residuals.mark_rises(residuals.shift_times, starts)).sum())
     washout.reading_count += len(fit.design.times)
     for probe in sorted(set(keys["probe"][(keys["sender"] == sender) & keys["is_valid"]].tolist())):
         if channel.get_probe_factor(sender, probe) > 1:
@@ -145,9 +147,10 @@ def record_washouts(
     return _update_calm_scale(ledger, index)
 
 
-def _has_response(looks: WashoutLooks) -> bool:
-    """Return whether at least half of the probe's pulses after a washout have shown a response."""
-    return 2 * looks.response_count >= max(looks.count, 1)
+def _has_response(washout: Washout, looks: WashoutLooks) -> bool:
+    """Return whether half of the pulses after a washout show a response; all, if chance often does."""
+    is_common = RISE_COUNT * (washout.onset_count + washout.shift_count) > MAX_CHANCE * washout.reading_count
+    return (1 if is_common else 2) * looks.response_count >= max(looks.count, 1)
 
 
 def _is_steady(washout: Washout) -> bool:
@@ -166,14 +169,14 @@ def _mark_masked_tests(ledger: Ledger, index: int, sender: int) -> NDArray[np.bo
         looks = washout.looks.get(probe, WashoutLooks())
         is_full = channel.get_probe_factor(sender, probe) == 1
         is_due = not looks.count and looks.lead_seconds < min_lead and washout.missed_count < MAX_MISSED_COUNT
-        is_masked[row] = is_full and (is_due or _has_response(looks))
+        is_masked[row] = is_full and (is_due or _has_response(washout, looks))
     return is_masked
 
 
 def _is_unit_in_doubt(ledger: Ledger, index: int) -> bool:
     """Return whether an open pair's next washout may show that a spread has inflated the noise unit."""
     return not ledger.channels[index].model.noise.calm_scale and any(
-        x.calm_scales and _has_response(x)
+        x.calm_scales and _has_response(pair.washouts[index], x)
         for pair, is_open in zip(ledger.pairs, ledger.is_open.tolist(), strict=True)
         if is_open and not pair.is_confirmed and index in pair.washouts
         for x in pair.washouts[index].looks.values()
@@ -221,7 +224,7 @@ def compute_screening_washout(ledger: Ledger, index: int, sender: int) -> float:
     # Without it, a spread that is released late would fill the readings of every sender's look.
     is_needed = bool(channel.model.noise.calm_scale)
     is_needed |= _is_settling_due(channel)
-    is_needed |= any(map(_has_response, washout.looks.values()))
+    is_needed |= any(_has_response(washout, x) for x in washout.looks.values())
     if washout.is_requested:
         look_count = max((x.count for x in washout.looks.values()), default=0)
         is_needed |= not _is_steady(washout) and look_count < MAX_LOOK_COUNT
