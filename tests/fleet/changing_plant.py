@@ -43,6 +43,7 @@ class ChangingPlant:
         }
         self.fleet = {"resources": [{"id": "r"}], "settings": {}}
         self.effects = {"first": lambda load: GAIN * load, "second": lambda load: 0.0}
+        self.channel_effects = {}  # Further effects, by channel id.
         self.scales = {"first": 1.0, "second": 1.0}  # The channels' unit per noise unit.
         self.load = 0.0  # The value of the sender's first parameter.
         self.offline_loops = set()
@@ -164,6 +165,8 @@ class ChangingPlant:
 
     def _read_channels(self, loop_id):
         readings = {x["id"]: self._rng.gauss(100, 1) for x in self.loops[loop_id].get("channels", ())}
+        for name in readings.keys() & self.channel_effects.keys():
+            readings[name] += self.channel_effects[name](self.load)
         for name in list(readings)[:1]:
             readings[name] = self.scales[loop_id] * (readings[name] + self.effects[loop_id](self.load))
         return readings
