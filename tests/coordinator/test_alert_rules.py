@@ -61,6 +61,15 @@ def test_small_steps_add_up_to_a_growth_and_each_growth_is_a_new_alert():
     assert list_firing(apply_verdicts(create_verdict(1.0, 5), alerts=alerts)) == [("coupling", 1.0)]
 
 
+def test_growth_counts_from_the_last_verdict_of_the_same_amplitude():
+    for amplitudes in ((1.0, 0.5), (0.5, 1.0)):
+        verdicts = [create_verdict(4 * x, version, amplitude=x) for version, x in enumerate(amplitudes, 1)]
+        alerts, size = apply_verdicts(*verdicts), 4 * amplitudes[1]
+        assert list_firing(alerts) == [("coupling", size)]
+        alerts = apply_verdicts(create_verdict(2 * size, 3, amplitude=amplitudes[1]), alerts=alerts)
+        assert list_firing(alerts) == [("coupling", 2 * size), ("growth", 2 * size)]
+
+
 def test_only_a_bound_below_the_effect_resolves():
     weak_bound = create_verdict(0.0, 2, bounds=(ChannelBound("temperature", 5.0, 30.0),))
     alerts = apply_verdicts(create_verdict(2.0), weak_bound, create_verdict(0.0, 3, amplitude=0.5))

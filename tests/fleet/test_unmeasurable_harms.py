@@ -30,7 +30,6 @@ async def list_alerts_after_sweep(plant, gain, knee=0.0):
     return await plant.list_alerts()
 
 
-@pytest.mark.xfail(strict=True, reason="second_diagnosis_drops_retained_harm")
 def test_other_harmed_channel_is_no_successor_of_a_removed_one(plant):
     plant.loops["first"]["channels"].append(build_channel("latency"))
     plant.channel_effects = {
@@ -56,18 +55,8 @@ def test_other_harmed_channel_is_no_successor_of_a_removed_one(plant):
 @pytest.mark.parametrize(
     ("versions", "is_resolved"),
     [
-        pytest.param(
-            [("heat", "other"), ("other",)],
-            False,
-            id="added_before",
-            marks=pytest.mark.xfail(strict=True, reason="removed_channel_resolved_by_unrelated"),
-        ),
-        pytest.param(
-            [("idle",), ("idle", "other")],
-            False,
-            id="added_later",
-            marks=pytest.mark.xfail(strict=True, reason="removed_channel_resolved_by_unrelated"),
-        ),
+        pytest.param([("heat", "other"), ("other",)], False, id="added_before"),
+        pytest.param([("idle",), ("idle", "other")], False, id="added_later"),
         pytest.param([("power", "idle"), ("watts", "idle")], True, id="renamed_twice"),
         pytest.param([("idle",), ("heat", "idle"), ("power", "idle")], True, id="restored_and_renamed"),
     ],
@@ -90,7 +79,6 @@ def test_only_a_replacement_of_the_harmed_channel_ends_its_range(plant, versions
         assert await plant.count_changes() == {"resolved" if is_resolved else "unconfirmed": 1}
 
 
-@pytest.mark.xfail(strict=True, reason="removed_probe_drops_diagnosed_harm")
 @pytest.mark.parametrize("goal_sign", [1, -1], ids=["minimize", "maximize"])
 def test_limit_of_a_harm_that_the_verdict_lacks_stays_until_its_side_is_pushed_again(plant, goal_sign):
     def compute_high_harm(load):
@@ -119,7 +107,6 @@ def test_limit_of_a_harm_that_the_verdict_lacks_stays_until_its_side_is_pushed_a
         assert plant.get_range()[0] == -1
 
 
-@pytest.mark.xfail(strict=True, reason="narrower_push_hides_growth")
 @pytest.mark.parametrize("knee", [0.0, 0.3], ids=["smaller_harm", "no_harm"])
 def test_growth_counts_from_the_harm_of_a_narrower_push(plant, knee):
     @plant.run_script
@@ -134,7 +121,6 @@ def test_growth_counts_from_the_harm_of_a_narrower_push(plant, knee):
         assert await list_alerts_after_sweep(plant, 60, knee) == [COUPLING_ALERT]
 
 
-@pytest.mark.xfail(strict=True, reason="narrower_push_hides_growth")
 def test_alert_needs_the_wider_push_after_a_growth_under_a_narrower_one(plant):
     @plant.run_script
     async def run_test():

@@ -15,6 +15,8 @@ class UnitChange(msgspec.Struct, frozen=True, array_like=True):
     channel: str
     old_unit: str
     time: float
+    # Its own id if it stayed. Otherwise the channels that the same change added, which may be its new name.
+    successors: tuple[str, ...] = ()
 
 
 class ProbeChange(msgspec.Struct, frozen=True, array_like=True):
@@ -61,6 +63,15 @@ class Topology:
         units = {x.channel: x.old_unit for x in reversed(changes) if time <= x.time}
         current = {channel.id: channel.unit for channel in self.loops[loop_id].channels}
         return {channel: unit for channel, unit in units.items() if current.get(channel) != unit}
+
+    def find_successor_channels(self, loop_id: str, channel_id: str, time: float) -> set[str]:
+        """Return the ids that the channel, which had `channel_id` at `time`, may have in this fleet."""
+        successors = {channel_id}
+        for change in self.unit_changes.get(loop_id, ()):
+            if time <= change.time and change.channel in (channel_id, *successors):
+                others = set() if change.channel == channel_id else successors - {change.channel}
+                successors = others.union(change.successors)
+        return successors
 
     def find_sender(self, loop_id: str, time: float) -> Loop:
         """Return the loop with the parameters and probes that it had at `time`, if that is recorded."""

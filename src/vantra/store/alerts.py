@@ -54,6 +54,8 @@ class Alert(msgspec.Struct, frozen=True, array_like=True, gc=False):
     cleared_sweep_id: int = 0
     # If it is not firing: the sweep of the last final verdict, if that had a harm of at least `min_effect`.
     harmful_sweep_id: int = 0
+    # Like `reference`, among the later verdicts that do not cover its push. It may have no effects.
+    partial_reference: Verdict | None = None
 
     def is_announced(self, destination: int) -> bool:
         return self.announced_destinations is None or destination in self.announced_destinations

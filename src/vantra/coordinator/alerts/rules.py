@@ -8,7 +8,8 @@
   A verdict that has not made the harmful push does not end it.
   It restarts if the clearance that has ended it is withdrawn.
 - A growth alert fires from a significant growth until the next significant change. Changes count from the
-  last significant one, so small steps add up.
+  last significant one, so small steps add up. Verdicts that have not made the harmful push are compared with
+  each other.
 - Sizes in different units are not compared: the first verdict in a new unit is the new reference.
 - A drift alert fires while the diagnosis reports the drift.
 """
@@ -25,6 +26,7 @@ from vantra.coordinator.maps.effects import (
     is_above_min_effect,
     is_effect_harmful,
 )
+from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import ChannelHarm
 from vantra.protocol.verdicts import Effect, Verdict
@@ -134,13 +136,14 @@ def _iterate_coupling_alerts(
         channel, harm, reference = find_channel(receiver, key[0]), largest_harms.get(key), references.get(key)
         change, alert = None, firing.get((AlertKind.COUPLING, *key))
         is_converted = alert is not None and alert.unit != channel.unit
-        if reference:
-            if (
-                harm
-                and not _is_covered(topology, reference, verdict)
-                and not is_above_min_effect(receiver, harm)
-            ):
-                harm = None  # It is the effect of another or a smaller push.
+        is_partial = reference is not None and not _is_covered(topology, reference, verdict)
+        partial_reference = alert.partial_reference if alert and is_partial else None
+        baseline = partial_reference or reference
+        if baseline and is_partial and not is_converted:
+            change = _find_partial_change(topology, baseline, verdict, harm)
+        if harm and is_partial and not is_above_min_effect(receiver, harm):
+            harm = None  # It is the effect of another or a smaller push.
+        if reference and (is_converted or not is_partial):
             change = _find_change(topology, reference, verdict, harm, is_converted)
         if change == "resolved" or key in removed_harms or channel.id not in channel_ids:
             continue
@@ -156,27 +159,58 @@ def _iterate_coupling_alerts(
         unit = channel.unit if harm else firing[AlertKind.COUPLING, *key].unit
         if change == "grown":
             growth_identity = replace(identity, kind=AlertKind.GROWTH, verdict_version=verdict.version)
-            yield Alert(
-                growth_identity, channel.unit, size, now, previous_size=references[key].effects[0].effect
-            )
-        elif change is None and (growth := firing.get((AlertKind.GROWTH, *key))):
+            previous_size = baseline.effects[0].effect if baseline and baseline.effects else 0.0
+            yield Alert(growth_identity, channel.unit, size, now, previous_size=previous_size)
+        elif change in (None, "rebased") and (growth := firing.get((AlertKind.GROWTH, *key))):
             version = growth.identity.verdict_version
-            yield replace(growth, identity=replace(identity, kind=AlertKind.GROWTH, verdict_version=version))
-        if harm and (change or not reference):
-            reference = replace(
-                verdict,
-                effects=tuple(
-                    x
-                    for x in reversed(effects)
-                    if (x.channel, x.moment) == key and is_effect_harmful(receiver, x)
-                ),
-                bounds=(),
-                earlier_bounds=(),
-                tokens=(verdict.token,),
-                unheld_loops=(),
-                evidence_spans=(),
-            )
-        yield Alert(identity, unit, size, now, reference=reference)
+            # A growth that only a partial push has shown ends if the full push shows none.
+            if is_partial or verdict.is_provisional or (reference and version <= reference.version):
+                yield replace(
+                    growth, identity=replace(identity, kind=AlertKind.GROWTH, verdict_version=version)
+                )
+        if change and is_partial and not is_converted:
+            partial_reference = _build_reference(receiver, verdict, key)
+        elif harm and (change or not reference):
+            reference, partial_reference = _build_reference(receiver, verdict, key), None
+        yield Alert(identity, unit, size, now, reference=reference, partial_reference=partial_reference)
+
+
+def _build_reference(receiver: Loop, verdict: Verdict, key: EffectKey) -> Verdict:
+    """Return `verdict` with only the harms of `key`, the largest first."""
+    effects = sorted(verdict.list_effects(), key=lambda effect: abs(effect.effect))
+    return replace(
+        verdict,
+        effects=tuple(
+            x for x in reversed(effects) if (x.channel, x.moment) == key and is_effect_harmful(receiver, x)
+        ),
+        bounds=(),
+        earlier_bounds=(),
+        tokens=(verdict.token,),
+        unheld_loops=(),
+        evidence_spans=(),
+    )
+
+
+def _find_partial_change(
+    topology: Topology, baseline: Verdict, verdict: Verdict, harm: Effect | None
+) -> str | None:
+    """Like `_find_change`, for a `verdict` that cannot end the alert. `baseline` may have no effect.
+
+    "rebased" means that the two have different pushes, and later verdicts are compared with `verdict`.
+    """
+    if verdict.is_provisional or verdict.version == baseline.version:
+        return None
+    is_clear_harm = harm is not None and is_above_min_effect(find_receiver(topology, verdict), harm)
+    if not baseline.effects:
+        if verdict.amplitude > baseline.amplitude:
+            return "rebased"
+        return "grown" if is_clear_harm else None
+    change = _find_change(topology, baseline, verdict, harm, is_converted=False)
+    if change == "resolved":
+        return "shrunk"
+    if change is None and not _is_covered(topology, baseline, verdict):
+        return "rebased"
+    return None if change == "grown" and not is_clear_harm else change
 
 
 def _find_change(
@@ -197,7 +231,9 @@ def _find_change(
         return "resolved"  # `effects` has every effect of at least `min_effect`.
     if is_converted:  # A clearance rules out every effect of at least `min_effect`.
         return "resolved" if is_covered else None
-    return next((x.kind for x in list_effect_changes(topology, reference, verdict) if x.before), None)
+    # A larger amplitude explains any growth, so later verdicts need a reference of that amplitude.
+    default = "rebased" if harm and verdict.amplitude > reference.amplitude else None
+    return next((x.kind for x in list_effect_changes(topology, reference, verdict) if x.before), default)
 
 
 def _is_covered(topology: Topology, reference: Verdict, verdict: Verdict) -> bool:

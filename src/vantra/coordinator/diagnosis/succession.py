@@ -4,6 +4,7 @@ from collections.abc import Iterable, Mapping, Sequence
 
 from msgspec.structs import replace
 
+from vantra.coordinator.diagnosis.side_harms import add_side_harms
 from vantra.coordinator.diagnosis.validity import (
     list_measurable_effects,
     list_unmeasurable_harms,
@@ -69,7 +70,8 @@ def retain_protection(
     limits = {x.parameter: x for x in list_valid_limits(fleet, previous) if x.is_narrowed}
     causes = {cause[0] for x in limits.values() for cause in (x.low_cause, x.high_cause) if cause}
     measured = set(diagnosis.receivers) - diagnosis.incomplete_receivers.keys()
-    diagnosis = _retain_unmeasurable_harms(fleet, limits, protected, diagnosis)
+    diagnosed = [add_side_harms(fleet, previous, old) for old in protected]
+    diagnosis = _retain_unmeasurable_harms(fleet, limits, diagnosed, diagnosis)
     unmeasured = [
         old
         for old in protected

@@ -106,14 +106,14 @@ def list_unmeasurable_harms(fleet: FleetVersion, old: Verdict) -> tuple[Effect, 
     return tuple(
         effect
         for effect in _list_reached_effects(fleet, old)
-        if not _is_measurable(fleet, old, effect)
+        if not is_measurable(fleet, old, effect)
         and is_effect_harmful(receiver, effect) is not False
         and is_above_min_effect(find_receiver(fleet.topology, old), effect, 0.0)
     )
 
 
 def list_measurable_effects(fleet: FleetVersion, old: Verdict) -> tuple[Effect, ...]:
-    return tuple(x for x in _list_reached_effects(fleet, old) if _is_measurable(fleet, old, x))
+    return tuple(x for x in _list_reached_effects(fleet, old) if is_measurable(fleet, old, x))
 
 
 def _list_reached_effects(fleet: FleetVersion, old: Verdict) -> list[Effect]:
@@ -122,11 +122,13 @@ def _list_reached_effects(fleet: FleetVersion, old: Verdict) -> list[Effect]:
     return [x for x in old.list_effects() if list_shared_resources(sender, receiver, x.channel)]
 
 
-def _is_measurable(fleet: FleetVersion, old: Verdict, effect: Effect) -> bool:
+def is_measurable(fleet: FleetVersion, old: Verdict, effect: Effect) -> bool:
     topology = fleet.topology
     old_sender, sender = topology.find_sender(old.sender, old.decided_at), topology.loops[old.sender]
     return bool(
-        list_successor_channels(effect.channel, old, [x.id for x in topology.loops[old.receiver].channels])
+        list_successor_channels(
+            topology, effect.channel, old, [x.id for x in topology.loops[old.receiver].channels]
+        )
         and list_covering_probes(old_sender, effect.probe_index, old.amplitude, sender, 1.0)
     )
 

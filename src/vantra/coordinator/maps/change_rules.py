@@ -46,10 +46,12 @@ def is_push_covered(topology: Topology, effect: Effect, source: Verdict, other: 
     )
 
 
-def list_successor_channels(channel_id: str, source: Verdict, channel_ids: Collection[str]) -> list[str]:
+def list_successor_channels(
+    topology: Topology, channel_id: str, source: Verdict, channel_ids: Collection[str]
+) -> list[str]:
     """Return `channel_id` if `channel_ids` has it, or else those that may be its new name since `source`."""
-    known = {*(x.channel for x in source.list_effects()), *(x.channel for x in source.bounds)}
-    return [channel_id] if channel_id in channel_ids else [x for x in channel_ids if x not in known]
+    successors = topology.find_successor_channels(source.receiver, channel_id, source.decided_at)
+    return [channel_id] if channel_id in channel_ids else [x for x in channel_ids if x in successors]
 
 
 def is_effect_ruled_out(
@@ -64,10 +66,11 @@ def is_effect_ruled_out(
     trial_seconds = topology.loops[other.receiver].get_trial_seconds(topology.settings)
     bounds, channel_ids, size = list_bounds(other), [effect.channel], abs(effect.effect)
     if is_converted := effect.channel in converted:
-        channel_ids = list_successor_channels(effect.channel, source, [x.channel for x in bounds])
+        channel_ids = list_successor_channels(topology, effect.channel, source, [x.channel for x in bounds])
         # An effect of an earlier release has no noise unit, and counts as one of `min_effect`.
         noise_unit = dict(source.noise_units).get(effect.channel)
         size = size / noise_unit if noise_unit else topology.settings.min_effect
+    bounded_ids = set()
     for bound in bounds:
         if bound.channel in channel_ids:
             excess_seconds = max(0.0, (effect.lag_seconds or 0.0) - (bound.lag_seconds or 0.0))
@@ -75,13 +78,13 @@ def is_effect_ruled_out(
             if effect.moment == "variance":
                 multiple *= VARIANCE_BOUND_MULTIPLE
             if (
-                is_converted
-                and multiple * _compute_relative_min_effect(topology, other, bound.channel) <= size
+                multiple * _compute_relative_min_effect(topology, other, bound.channel) <= size
+                if is_converted
+                else multiple * bound.ruled_out_effect < size
             ):
-                return True
-            if not is_converted and multiple * bound.ruled_out_effect < size:
-                return True
-    return False
+                bounded_ids.add(bound.channel)
+    # Any of several successors can be the harmed channel.
+    return bool(channel_ids) and bounded_ids.issuperset(channel_ids)
 
 
 def _compute_relative_min_effect(topology: Topology, clearance: Verdict, channel_id: str) -> float:

@@ -63,12 +63,14 @@ class FleetChange:
         unit_changes = dict(old.unit_changes)
         for loop_id in (*difference.changed_loops, *difference.removed_loops):
             channels = {x.id: x for x in loops[loop_id].channels} if loop_id in loops else {}
-            for before in self._current.topology.loops[loop_id].channels:
+            old_channels = self._current.topology.loops[loop_id].channels
+            added_ids = tuple(sorted(channels.keys() - {x.id for x in old_channels}))
+            for before in old_channels:
                 after = channels.get(before.id)
                 if after and after.goal != before.goal:
                     goal_versions[loop_id] = self.version
                 if not after or after.unit != before.unit:
-                    change = UnitChange(before.id, before.unit, now)
+                    change = UnitChange(before.id, before.unit, now, (before.id,) if after else added_ids)
                     unit_changes[loop_id] = (*unit_changes.get(loop_id, ()), change)
         probe_changes = dict(old.probe_changes)
         for loop_id in (*difference.invalidated_senders, *difference.removed_loops):
