@@ -246,3 +246,21 @@ async def test_sample_of_a_settling_actuator_is_not_its_rounding():
     await sleep_until(HOLD_END)
     [release] = harness.service.list_messages(ReleaseLease)
     assert (release.void_reason, release.applied_fraction) == (None, 1)
+
+
+@pytest.mark.xfail(strict=True, reason="old_sample_prolongs_later_holds")
+@use_virtual_time
+async def test_outage_of_the_source_prolongs_only_the_next_hold():
+    plant = ScrapedEquipment(60)
+    harness = await start_round(plant, pulses=[(PULSE_START, PULSE_START + 100)], is_recorded=False)
+    await sleep_until(PULSE_END)
+    plant.scrape_seconds, plant.phase = 10_000, PULSE_END
+    await sleep_until(HOLD_END)
+    plant.scrape_seconds = 60
+    for round_id, start in ((2, 5000), (3, 10_000)):
+        harness.service.assign_round(round_id=round_id, hold=(start, start + 300))
+        await sleep_until(start - 60 - 3 * TRIAL_SECONDS)
+        assert round_id == 2 or not harness.agent.is_held
+        await sleep_until(start + 1)
+        assert harness.agent.is_held
+        await sleep_until(start + 400)

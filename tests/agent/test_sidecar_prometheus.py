@@ -10,14 +10,19 @@ from functools import partial
 import pytest
 from aiohttp import web
 
+from tests.agent.harness import wait_until
 from tests.agent.sidecar_harness import query_prometheus, start_prometheus
 from vantra import DatedReading
+from vantra.agent.marker import HoldMarker, Marker, MemoryMarkerStorage, PushMarker
 from vantra.agent.sampling import Sample, SampleLog
 from vantra.agent.sidecar import prometheus
-from vantra.agent.sidecar.configuration import PrometheusSource
+from vantra.agent.sidecar.configuration import PrometheusSource, Source
 from vantra.agent.sidecar.http_client import PlantError, fetch_body
 from vantra.agent.sidecar.promql import Selector, list_selectors
-from vantra.fleet.model import Channel
+from vantra.agent.sidecar.sources import SourceReader
+from vantra.agent.watchdog import Watchdog
+from vantra.clock import MonotonicClock
+from vantra.fleet.model import Channel, Loop, Parameter, Settings
 
 
 @pytest.mark.parametrize(
@@ -37,6 +42,29 @@ from vantra.fleet.model import Channel
 )
 def test_selectors_are_found_with_their_ranges_and_offsets(query, expected):
     assert list_selectors(query) == expected
+
+
+async def assert_sample_confirms_no_later_write(source, value):
+    """A watchdog stops writing once a read-back confirms neutral, which is the sample's `value` here."""
+    reader, storage, clock, writes = (
+        SourceReader({"cap": source}),
+        MemoryMarkerStorage(),
+        MonotonicClock(),
+        [],
+    )
+    assert await reader.read_values() == {"cap": value}
+    loop = Loop("a", (), parameters={"cap": Parameter(value - 2, value, value + 2)})
+    hold = HoldMarker({"cap": value}, None, clock.get_time() + 1000)
+    storage.save_marker(Marker(loop, Settings(), ("a",), hold, PushMarker("1-0", 1, "a", None, False)))
+    watchdog = Watchdog(
+        "a", apply=writes.append, read_parameters=reader.read_values, marker_storage=storage, clock=clock
+    )
+    task = asyncio.create_task(watchdog.run())
+    try:
+        await wait_until(lambda: len(writes) > 1)
+    finally:
+        task.cancel()
+    assert await reader.read_values() == {"cap": value}
 
 
 async def test_reading_is_missing_exactly_if_a_series_is_stale(live, monkeypatch):
@@ -90,6 +118,8 @@ async def test_reading_is_missing_exactly_if_a_series_is_stale(live, monkeypatch
     reading = await query_prometheus(url, "2 * max_over_time(slow[5m])")
     assert (reading, reading.measured_at) == (14, pytest.approx(now - 40, abs=0.01))
     assert await query_prometheus(url, "sum(slow)", max_age_seconds=30) is None
+    source = Source(prometheus=PrometheusSource("slow", max_age_seconds=200, url=url))
+    await assert_sample_confirms_no_later_write(source, 7)
 
     failed_paths.add("/b")
     monkeypatch.setattr(prometheus, "fetch_body", fetch_body)
