@@ -248,7 +248,6 @@ async def test_sample_of_a_settling_actuator_is_not_its_rounding():
     assert (release.void_reason, release.applied_fraction) == (None, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="old_sample_prolongs_later_holds")
 @use_virtual_time
 async def test_outage_of_the_source_prolongs_only_the_next_hold():
     plant = ScrapedEquipment(60)

@@ -182,7 +182,7 @@ class CallExecutor:
                 earliest = call.started_at - max(x.age_seconds, 0.0)
                 call.sample_times[name] = earliest, self._clock.get_time() - (x.read_at - x.measured_at)
                 call.measured_at = min(call.measured_at, earliest)
-                context.max_sample_age_seconds = max(context.max_sample_age_seconds, x.age_seconds)
+                context.record_sample_age(x.age_seconds)
 
     def _finish_call(self, call: Call, result: Any, error: BaseException | None) -> None:
         if error is None:

@@ -72,7 +72,8 @@ class Context:
         self.configuration = configuration
         self.can_apply = CallKind.APPLY in callbacks
         self.has_readback = CallKind.READ_PARAMETERS in callbacks
-        self.max_sample_age_seconds = 0.0  # Of all results of `read_parameters`.
+        self.max_sample_age_seconds = 0.0  # Of `read_parameters`, in and since the last complete hold.
+        self._recent_sample_age_seconds = 0.0  # Likewise, only since that hold.
         self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
         self.has_controller = CallKind.RESUME_CONTROLLER in callbacks
         self.resolution = Resolution(configuration.owner_limits.steps, configuration.owner_limits.ranges)
@@ -111,6 +112,14 @@ class Context:
     def call_timeout_seconds(self) -> float:
         """One trial, but at least one event-loop second."""
         return max(self.configuration.trial_seconds, self.speed)
+
+    def record_sample_age(self, seconds: float) -> None:
+        self.max_sample_age_seconds = max(self.max_sample_age_seconds, seconds)
+        self._recent_sample_age_seconds = max(self._recent_sample_age_seconds, seconds)
+
+    def expire_sample_ages(self) -> None:
+        """Call after a complete hold, whose reads show the source's interval. Earlier outages then lapse."""
+        self.max_sample_age_seconds, self._recent_sample_age_seconds = self._recent_sample_age_seconds, 0.0
 
     def poll_deadline(self, time: float) -> bool:
         """Return whether `time` is reached. If not, request a wake-up for it."""

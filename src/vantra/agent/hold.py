@@ -133,6 +133,8 @@ class LocalHold:
                 self._valid_until, reason = self._monitor.verified_at, reason or VoidReason.ACTUATOR_ERROR
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
             self._outbox.add_observation(self._build_observation(reason))
+            if reason is None:
+                self._context.expire_sample_ages()
         else:
             for experiment in self.experiments:
                 self._sender.skip_experiment(experiment, skip_reason)
