@@ -26,5 +26,6 @@ def test_stall_rule_excuses_planned_waits(idle_reason, is_excused):
     counts = dict.fromkeys(("loop_count", "online_loop_count", "held_loop_count"), 0)
     sweep = Sweep(1, "full", SweepState.RUNNING, 0.0, "operator", 1)
     status = SimpleNamespace(time=1.0, sweep=sweep, blackout_until=None, idle_reason=idle_reason, **counts)
+    status.is_restore_unconfirmed = False
     values = {x.name: x.samples[0].value for x in _collect_status_metrics(status) if x.name in excuses}
     assert values.keys() == set(excuses) and any(values.values()) == is_excused
