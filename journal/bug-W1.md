@@ -1,4 +1,6 @@
-# A delayed channel that never settles kept too large a noise unit
+# A delayed channel that never settles can keep too large a noise unit
+
+Status: open
 
 **Found by** [simulations](raw-scale.md) with a delay of 20 s, a `min_effect` of 10 to 200, and every neighbour coupled. 4 of 100
 fleets cleared 9 large couplings.
@@ -9,9 +11,11 @@ fleets cleared 9 large couplings.
 the last move of any loop bound the scale and the noise unit. The washout also serves the clearances, so it adds no hold. It needs a hold cap of 107 trials;
 under a shorter one, only the test at 2 noise units protects the channel.
 
-**Result.** Sixteen such fleets cleared none of 220 couplings, and 1 of 64 channels kept over twice its true unit.
+**Result.** Sixteen such fleets cleared none of 220 couplings. But 2 of 64 channels kept 7 and 24 times their true unit, where 53 of 336 had kept over twice
+theirs. Those two were not traced, and that remainder is open.
 
 **What failed.** [The check of coincidences](irregular-responses.md), a scale with the decays removed, and a bound from the calmest
 readings. None had calm readings to work with: in four fleets, most channels kept a unit of 4 to 290 times the true one.
 
 **Test.** `test_delayed_channel_that_never_settles_has_its_true_noise_unit` in `tests/detection/test_washouts.py`.
+`test_every_slow_channel_among_strong_neighbors_has_its_true_noise_unit` in `tests/detection/test_open_noise_unit.py` shows the remainder.
