@@ -1,5 +1,6 @@
 """A host that the configuration no longer has does not stay in etcd's membership."""
 
+import asyncio
 import json
 import shutil
 
@@ -16,20 +17,43 @@ async def list_peer_urls(cluster):
     return {url for member in await wait_until(cluster.clients[0].list_members) for url in member.peer_urls}
 
 
-async def test_replaced_host_changes_no_member(cluster):
-    expected, config = await list_peer_urls(cluster), cluster.configs[2]
+def start_copy(cluster, address, worker_count=0, **changes):
+    """Start node-2's directory with an empty disk, at `address` and with `changes` to its settings."""
+    config = cluster.configs[2]
     directory = shutil.copytree(
         config.directory, config.directory.with_name("old"), ignore=shutil.ignore_patterns("data", "*.log")
     )
     settings = json.loads((directory / "node.json").read_text())
-    (address,) = allocate_addresses(1, cluster.resources)
     settings["cluster"]["nodes"][2] = msgspec.to_builtins(replace(address, name=config.name))
-    (directory / "node.json").write_text(json.dumps(settings))
+    (directory / "node.json").write_text(json.dumps(settings | changes))
     cluster.configs = [*cluster.configs, load_node_config(directory)]
-    cluster.start_nodes(3)
+    cluster.start_nodes(3, worker_count=worker_count)
+
+
+async def test_replaced_host_changes_no_member(cluster):
+    expected = await list_peer_urls(cluster)
+    start_copy(cluster, *allocate_addresses(1, cluster.resources))
     await wait_until(lambda: any(x in cluster.read_log(3) for x in ("as a learner", "other hosts")))
     assert "other hosts" in cluster.read_log(3)
     assert await list_peer_urls(cluster) == expected
+
+
+@pytest.mark.xfail(strict=True, reason="removed_host_keeps_serving")
+async def test_replaced_host_runs_no_worker(cluster):
+    start_copy(cluster, *allocate_addresses(1, cluster.resources), worker_count=1)
+    await cluster.wait_for_message(3, "other hosts")
+    await wait_until(lambda: any(x in cluster.read_log(3) for x in ("starting 1 workers", "runs no worker")))
+    await asyncio.sleep(2)
+    assert not cluster.has_member_process(3)
+
+
+@pytest.mark.xfail(strict=True, reason="wrong_node_directory_removes_member")
+async def test_second_machine_with_the_directory_of_a_running_node_changes_no_member(cluster):
+    expected = await wait_until(cluster.clients[0].list_members)
+    start_copy(cluster, cluster.configs[2].address, listen_host="127.0.0.2")
+    await wait_until(lambda: any(x in cluster.read_log(3) for x in ("as a learner", "another machine")))
+    assert "another machine" in cluster.read_log(3)
+    assert await wait_until(cluster.clients[0].list_members) == expected
 
 
 @pytest.mark.parametrize("is_learner", [False, True])

@@ -45,6 +45,15 @@ async def test_only_a_lossy_leader_that_can_be_replaced_is_paused(monkeypatch, l
     assert await count_pauses(monkeypatch, links, 1) == expected_count
 
 
+@pytest.mark.xfail(strict=True, reason="silent_peer_delays_slow_leader_check")
+@use_virtual_time
+async def test_silent_peer_does_not_delay_the_check(monkeypatch):
+    monkeypatch.setattr(slow_leader, "measure_round_trip", lambda x: asyncio.sleep(x or 5.0, x))
+    monkeypatch.setattr(slow_leader, "measure_loss", lambda *_: asyncio.sleep(0, 1.0))
+    async with asyncio.timeout(1.0):
+        assert "0.90 s" in await slow_leader._find_link_defect([None, 0.9, 0.9, 0.9], 3)
+
+
 async def count_pauses(monkeypatch, links, leader_id):
     """`links` has each peer's round trip, and the fraction of its handshakes that is lost."""
     monkeypatch.setattr(slow_leader, "measure_round_trip", lambda peer: asyncio.sleep(0, peer[0]))
