@@ -9,11 +9,12 @@ from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.test_amplitudes import read_amplitudes
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons
 from tests.coordinator.test_violation_attribution import complete_first_experiment, set_store_full
+from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
 from vantra.protocol.records import VoidReason
 from vantra.store.interface import Delete
 from vantra.store.leases import LEASE_PREFIX
-from vantra.store.rounds import get_header_key
+from vantra.store.rounds import RoundRepository, get_header_key
 
 VIOLATION = GuardrailViolation("temperature", 51, 0)
 
@@ -106,6 +107,41 @@ async def test_repeated_report_adds_no_suspect_whose_push_was_only_planned(clust
     monitor.send_message(GuardrailViolation("temperature", 51, 0, age_seconds))
     await asyncio.sleep(1)
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
+
+
+async def report_violation_after_deletion(cluster, time):
+    """Return the amplitudes after a violation at `time`, when the round's leases have been deleted."""
+    await cluster.store.commit([], [Delete(get_header_key(1)), Delete(LEASE_PREFIX, is_prefix=True)])
+    await cluster.sleep_until(time)
+    monitor = await cluster.connect_agent(2, "monitor")
+    monitor.send_message(VIOLATION)
+    await asyncio.sleep(1)
+    return await read_amplitudes(cluster.nodes[2])
+
+
+@pytest.mark.xfail(strict=True, reason="cancelled_push_is_blamed")
+@pytest.mark.parametrize("next_sender", "ab")
+@run_on_cluster
+async def test_push_that_was_planned_after_a_cancellation_is_no_suspect(cluster, next_sender):
+    _, _, second = await complete_first_experiment(cluster, next_sender)
+    await RoundRepository(cluster.store).cancel_round(1, cluster.get_clock().get_time())
+    await asyncio.sleep(1)
+    assert await report_violation_after_deletion(cluster, second.end) == {}
+
+
+@pytest.mark.parametrize(
+    ("pulse_count", "expected"),
+    [
+        pytest.param(0, {}, marks=pytest.mark.xfail(strict=True, reason="cancelled_push_is_blamed")),
+        (1, {"b": 0.5}),
+    ],
+)
+@run_on_cluster
+async def test_planned_sender_is_a_suspect_only_if_the_ledger_has_its_pulses(cluster, pulse_count, expected):
+    _, _, second = await complete_first_experiment(cluster, "b")
+    usage = RoundUsage(1, 1, second.end, 2, {"b": LoopUsage(second.end, 100.0, pulse_count)})
+    await RoundRepository(cluster.store).finish_round(usage, [])
+    assert await report_violation_after_deletion(cluster, second.end) == expected
 
 
 @run_on_cluster
