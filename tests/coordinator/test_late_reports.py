@@ -119,7 +119,6 @@ async def report_violation_after_deletion(cluster, time):
     return await read_amplitudes(cluster.nodes[2])
 
 
-@pytest.mark.xfail(strict=True, reason="cancelled_push_is_blamed")
 @pytest.mark.parametrize("next_sender", "ab")
 @run_on_cluster
 async def test_push_that_was_planned_after_a_cancellation_is_no_suspect(cluster, next_sender):
@@ -129,13 +128,7 @@ async def test_push_that_was_planned_after_a_cancellation_is_no_suspect(cluster,
     assert await report_violation_after_deletion(cluster, second.end) == {}
 
 
-@pytest.mark.parametrize(
-    ("pulse_count", "expected"),
-    [
-        pytest.param(0, {}, marks=pytest.mark.xfail(strict=True, reason="cancelled_push_is_blamed")),
-        (1, {"b": 0.5}),
-    ],
-)
+@pytest.mark.parametrize(("pulse_count", "expected"), [(0, {}), (1, {"b": 0.5})])
 @run_on_cluster
 async def test_planned_sender_is_a_suspect_only_if_the_ledger_has_its_pulses(cluster, pulse_count, expected):
     _, _, second = await complete_first_experiment(cluster, "b")

@@ -13,10 +13,10 @@ from vantra.coordinator.safety.amplitudes import Amplitudes, ViolationOnset, com
 from vantra.coordinator.safety.stop_storage import StopStorage
 from vantra.coordinator.tasks import RequestTasks
 from vantra.protocol.records import Lease, LeaseState, VoidReason
-from vantra.store.codec import Codec, StoredFormatError
+from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
 from vantra.store.interface import Store, StoreError
 from vantra.store.leases import LEASE_PREFIX, LeaseRepository, parse_round_id
-from vantra.store.rounds import get_header_key
+from vantra.store.rounds import RoundRepository, get_header_key
 
 logger = logging.getLogger(__name__)
 
@@ -90,7 +90,8 @@ class SuspectPushes:
     ) -> list[SuspectPush]:
         """Return one push of each sender that may be the cause: that with the largest amplitude.
 
-        Unless `requires_lease`, every planned push of a round whose leases are deleted counts.
+        Unless `requires_lease`, a planned push of a round whose leases are deleted counts if its sender
+        had a lease in that round.
         """
         records = await LeaseRepository(self._store).read_records([x.experiment_id for x in report.suspects])
         leases, causes = {record.lease.experiment_id: record.lease for record in records}, {}
@@ -102,6 +103,7 @@ class SuspectPushes:
                 else not requires_lease
                 and suspect.end >= report.since
                 and await self._is_round_deleted(suspect.experiment_id)
+                and await self._may_have_pushed(suspect)
             ):
                 causes[suspect.sender] = suspect
         return list(causes.values())
@@ -133,6 +135,15 @@ class SuspectPushes:
         return (
             is_finished and not (await self._store.get_range(f"{LEASE_PREFIX}{round_id}-", limit=1)).entries
         )
+
+    async def _may_have_pushed(self, suspect: SuspectPush) -> bool:
+        """Return False if the ledger shows that the sender had no lease in the finished round."""
+        round_id = parse_round_id(suspect.experiment_id)
+        with SkipCorruptRecord(f"the ledger entry of round {round_id}"):
+            usage = await RoundRepository(self._store).load_usage(round_id)
+            if usage and suspect.sender in usage.loops:
+                return usage.loops[suspect.sender].pulse_count > 0
+        return True
 
     async def _accept_report(self, report: ViolationReport) -> bool:
         async def reduce_amplitudes() -> None:

@@ -4,6 +4,7 @@ A reading cannot tell the push in force from an earlier one with a delayed effec
 """
 
 import asyncio
+import math
 from collections.abc import Iterator
 from functools import partial
 
@@ -93,6 +94,15 @@ def _can_act_together(topology: Topology, earlier: Experiment, later: Experiment
     return False
 
 
+def _compute_push_end(active_round: ActiveRound, experiment: Experiment) -> float:
+    """Return the planned end. After a cancellation, no lease is granted or renewed."""
+    if (cancelled_at := active_round.cancelled_at) is None:
+        return experiment.end
+    if cancelled_at < experiment.lease_start:
+        return -math.inf
+    return min(experiment.end, cancelled_at + active_round.index.topology.settings.lease_seconds)
+
+
 class ViolationRecorder:
     """Also covers a violation that starts after the lease has closed, or after its round has finished."""
 
@@ -119,7 +129,7 @@ class ViolationRecorder:
         # The last round in which the channel's violations were attributed to senders, and those senders.
         self._attributions: dict[ChannelKey, tuple[int, list[str]]] = {}
         # Those whose violations an agent can still report, and until when their pushes can cause one.
-        self._finished_rounds: dict[int, tuple[RoundIndex, float]] = {}
+        self._finished_rounds: dict[int, tuple[ActiveRound, float]] = {}
         self._retention: tuple[Topology | None, float] = (None, 0.0)  # The seconds for which they can.
         plans.feed.add_listener(self._retain_finished_round)
         presence.add_listener(self._record_alarms)
@@ -133,7 +143,7 @@ class ViolationRecorder:
             delays = (compute_effect_delay(x, topology.settings, RECOVERY_TRIALS) for x in loops)
             self._retention = (topology, max(delays, default=0.0))
         if delay := self._retention[1]:
-            self._finished_rounds[index.plan.id] = index, self._clock.get_time() + delay
+            self._finished_rounds[index.plan.id] = active_round, self._clock.get_time() + delay
             # A new session repeats the reports of this long.
             seconds = (delay + topology.settings.max_hold_seconds) / self._clock.speed
             asyncio.get_running_loop().call_later(seconds, self._finished_rounds.pop, index.plan.id, None)
@@ -185,11 +195,14 @@ class ViolationRecorder:
         self, loop_id: str, resources: set[str], since: float
     ) -> Iterator[tuple[str, Loop, float, float, float]]:
         """Yield the id, sender, amplitude, start and end of each push that may last until `since`."""
-        for index in (*(x for x, _ in self._finished_rounds.values()), *self._plans.list_rounds()):
-            loops = index.topology.loops
+        rounds = (*(x for x, _ in self._finished_rounds.values()), *self._plans.feed.rounds.values())
+        for active_round in rounds:
+            index, loops = active_round.index, active_round.index.topology.loops
             overrun_seconds = QUARANTINE_DELAY_LEASES * index.topology.settings.lease_seconds
             for x in index.list_reaching_experiments(loop_id) if loop_id in loops else ():
-                if since <= (end := x.end + loops[x.sender].compute_ramp_seconds()) + overrun_seconds:
+                ramp_seconds = loops[x.sender].compute_ramp_seconds()
+                if since <= x.end + ramp_seconds + overrun_seconds:
+                    end = _compute_push_end(active_round, x) + ramp_seconds
                     yield x.id, loops[x.sender], x.amplitude, x.start, end
         for lease in self._quarantines.list_incidents(sorted(resources)):
             sender = self._plans.fleets.topology.loops.get(lease.sender)
