@@ -9,6 +9,6 @@ nodes answered no read for 6 to 13 s at a time.
 changes nothing. If over 15% fail on the links that a commit needs, and the others can form a quorum, the leader is paused as for a slow link.
 The same test then had one gap, of 2.6 s.
 
-**Cost.** The leader opens 2 connections to each peer every 0.85 s, and a slow link is detected about 1 s later. If every link is lossy, elections repeat with a doubling backoff.
+**Cost.** The leader opens 2 connections to each peer every 0.85 s, and a slow link is detected about 1 s later. If every link is lossy, [the leader stays](bug-uniform_loss_repeats_elections.md).
 
 **Test.** `test_only_a_lossy_leader_that_can_be_replaced_is_paused` in `tests/cluster/test_slow_leader.py`.

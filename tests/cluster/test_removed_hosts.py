@@ -8,8 +8,10 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from tests.cluster.harness import wait_until
+from tests.cluster.harness import create_node_cluster, wait_until
 from vantra.cluster.config import load_node_config
+from vantra.cluster.etcd import host_list
+from vantra.cluster.etcd.recovery_rules import MemberState, NodeReport
 from vantra.cluster.local import allocate_addresses
 
 
@@ -38,7 +40,6 @@ async def test_replaced_host_changes_no_member(cluster):
     assert await list_peer_urls(cluster) == expected
 
 
-@pytest.mark.xfail(strict=True, reason="removed_host_keeps_serving")
 async def test_replaced_host_runs_no_worker(cluster):
     start_copy(cluster, *allocate_addresses(1, cluster.resources), worker_count=1)
     await cluster.wait_for_message(3, "other hosts")
@@ -47,7 +48,6 @@ async def test_replaced_host_runs_no_worker(cluster):
     assert not cluster.has_member_process(3)
 
 
-@pytest.mark.xfail(strict=True, reason="wrong_node_directory_removes_member")
 async def test_second_machine_with_the_directory_of_a_running_node_changes_no_member(cluster):
     expected = await wait_until(cluster.clients[0].list_members)
     start_copy(cluster, cluster.configs[2].address, listen_host="127.0.0.2")
@@ -65,3 +65,16 @@ async def test_member_that_a_removed_host_has_added_is_removed(cluster, is_learn
         return await list_peer_urls(cluster) == expected
 
     await wait_until(has_expected_members)
+
+
+async def test_removed_voter_does_not_confirm_the_hosts_of_another(tmp_path):
+    async with create_node_cluster(tmp_path) as cluster:
+        config = cluster.configs[2]
+    reports = {
+        "node-0": NodeReport(MemberState.VOTING, peer_urls=("other",)),
+        "node-1": NodeReport(MemberState.VOTING, peer_urls=host_list.list_peer_urls(config)),
+    }
+    assert host_list.has_other_hosts(config, reports, "node-0") and host_list.has_other_hosts(
+        config, reports, "silent"
+    )
+    assert not host_list.has_other_hosts(config, reports, "node-1")

@@ -4,8 +4,10 @@ import asyncio
 import logging
 import signal
 import time
-from collections.abc import Collection
+from collections.abc import Callable, Collection, Coroutine
 from contextlib import AsyncExitStack, suppress
+from functools import partial
+from typing import Any
 
 from vantra.agent.endpoints import create_ssl_context
 from vantra.cluster.backup import StoreNotEmptyError, load_backup
@@ -92,7 +94,12 @@ async def run_node(
                     )
                 )
             )
-            tasks.append(group.create_task(_run_workers(config, worker_count, exchange, key, is_initialized)))
+            run_workers = partial(_run_workers, config, worker_count, exchange, key, is_initialized)
+            tasks.append(
+                group.create_task(
+                    _run_unless_excluded(run_workers, exchange.local) if exchange else run_workers()
+                )
+            )
             await should_stop.wait()
             logger.info("stopping")
             for task in reversed(tasks):  # Workers first, so that they can finish their writes.
@@ -193,6 +200,21 @@ async def _keep_reserve(config: NodeConfig) -> None:
     while True:
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         await asyncio.to_thread(disk.update_reserve)
+
+
+async def _run_unless_excluded(
+    run_workers: Callable[[], Coroutine[Any, Any, None]], report: NodeReport
+) -> None:
+    """The workers of a removed host would overwrite the heartbeats and sessions of the node with its name."""
+    while True:
+        async with asyncio.TaskGroup() as group:
+            workers = group.create_task(run_workers())
+            while not report.is_excluded:
+                await asyncio.sleep(POLL_SECONDS)
+            workers.cancel()
+        logger.warning("this machine is no node of the running cluster, so it runs no worker")
+        while report.is_excluded:
+            await asyncio.sleep(POLL_SECONDS)
 
 
 async def _run_workers(

@@ -20,10 +20,16 @@ def list_peer_urls(config: NodeConfig) -> tuple[str, ...]:
     return tuple(sorted(node.etcd_peer_url for node in config.cluster.nodes))
 
 
-def has_other_hosts(config: NodeConfig, reports: Mapping[str, NodeReport | None]) -> bool:
-    """Return whether every voter that reports its hosts has others than `config`."""
-    lists = {x.peer_urls for x in reports.values() if x and x.peer_urls and x.state is MemberState.VOTING}
-    return bool(lists) and list_peer_urls(config) not in lists
+def has_other_hosts(config: NodeConfig, reports: Mapping[str, NodeReport | None], quorum_name: str) -> bool:
+    """Return whether the node `quorum_name`, whose member has a quorum, has other hosts than `config`.
+
+    Without its report, any voter counts. Two removed hosts must not confirm each other's list.
+    """
+    voters = {
+        x: y.peer_urls for x, y in reports.items() if y and y.peer_urls and y.state is MemberState.VOTING
+    }
+    lists = [voters[quorum_name]] if quorum_name in voters else voters.values()
+    return any(peer_urls != list_peer_urls(config) for peer_urls in lists)
 
 
 async def remove_unknown_members(config: NodeConfig, client: MemberClient, exchange: ReportExchange) -> None:

@@ -116,15 +116,22 @@ class MemberSupervisor:
             if peer := await find_quorum_member(self._peers):
                 # Each node announces before it reads, so two connected nodes never both proceed.
                 self._report.state = MemberState.REJOINING
-                reports = await self._collect_reports()
-                is_removed = has_other_hosts(self._config, reports)
+                reports, has_duplicate = await asyncio.gather(
+                    self._collect_reports(), self._exchange.has_duplicate()
+                )
+                is_removed = has_other_hosts(
+                    self._config, reports, self._config.peers[self._peers.index(peer)].name
+                )
+                self._report.is_excluded = is_removed or has_duplicate
                 rejoining_count = sum(x.state is MemberState.REJOINING for x in reports.values() if x)
-                if rejoining_count == 1 and not is_removed:
+                if rejoining_count == 1 and not self._report.is_excluded:
                     return await self._rejoin_cluster(peer)
                 self._report.state = MemberState.WAITING if is_history_read else MemberState.STOPPED
                 self._log_blocker(
                     "the running nodes have other hosts than node.json; was this host removed or replaced?"
                     if is_removed
+                    else f"another machine runs as {self._config.name}; is this the right node directory?"
+                    if has_duplicate
                     else "another node is rejoining"
                 )
             else:
@@ -242,7 +249,9 @@ class MemberSupervisor:
             maintainer = SpaceMaintainer(self._config, self._client, self._disk, self._exchange)
             tasks = [
                 group.create_task(maintainer.run()),
-                group.create_task(resign_if_slow(self._config, self._client, process)),
+                group.create_task(
+                    resign_if_slow(self._config, self._client, process, self._exchange.fetch_quorum_loss)
+                ),
                 group.create_task(self._detect_divergence()),
                 group.create_task(remove_unknown_members(self._config, self._client, self._exchange)),
             ]
@@ -336,7 +345,7 @@ class MemberSupervisor:
 
     async def _complete_recovery(self) -> None:
         await self._discard_other_copies(self._report.history)
-        self._is_disk_verified = True
+        self._is_disk_verified, self._report.is_excluded = True, False
         self._report.lost_names = ()  # The operator's assertion covers one recovery.
         self._last_blocker = ""
         logger.info("the etcd member is up to date and voting")

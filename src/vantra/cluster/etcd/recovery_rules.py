@@ -56,6 +56,8 @@ class NodeReport(msgspec.Struct, omit_defaults=True):
     has_free_space: bool = True
     quota_bytes: int = 0  # As configured.
     peer_urls: tuple[str, ...] = ()  # Of the configured nodes, sorted. Empty from 0.3.0.
+    supervisor_id: str = ""  # Random. Empty from 0.3.0.
+    is_excluded: bool = False  # The running cluster lacks this machine, so it runs no worker.
     database_bytes: int = 0
     needs_defragmentation: bool = False
 

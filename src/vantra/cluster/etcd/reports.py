@@ -1,6 +1,7 @@
 """Exchange `NodeReport`s between supervisors over mutual TLS, independently of etcd's quorum."""
 
 import asyncio
+import secrets
 import ssl
 from typing import Any, Self
 
@@ -10,9 +11,11 @@ from aiohttp import web
 
 from vantra.cluster.config import NodeAddress, NodeConfig, create_mutual_context
 from vantra.cluster.etcd.recovery_rules import MemberRole, NodeReport
+from vantra.cluster.etcd.slow_leader import measure_quorum_loss
 from vantra.store.etcd_gateway import Reply
 
 REPORT_TIMEOUT_SECONDS = 1.5
+LOSS_TIMEOUT_SECONDS = 2.5  # The measurement, and one retransmitted handshake of the request.
 HASH_TIMEOUT_SECONDS = 120.0  # The member reads its whole database.
 
 
@@ -34,9 +37,11 @@ class ReportExchange:
 
     def __init__(self, config: NodeConfig, local: NodeReport) -> None:
         self.local = local
+        local.supervisor_id = secrets.token_hex(8)
         self._config = config
         application = web.Application()
         application.router.add_get(f"/v1/reports/{config.name}", self._handle_request)
+        application.router.add_get("/v1/loss", self._handle_loss_request)
         self._runner = web.AppRunner(application, access_log=None, shutdown_timeout=0.1)
         self._session = aiohttp.ClientSession(
             connector=aiohttp.TCPConnector(ssl=create_mutual_context(config.tls)),
@@ -85,9 +90,21 @@ class ReportExchange:
             timeout=aiohttp.ClientTimeout(total=HASH_TIMEOUT_SECONDS),
         )
 
+    async def fetch_quorum_loss(self, node: NodeAddress) -> float | None:
+        timeout = aiohttp.ClientTimeout(total=LOSS_TIMEOUT_SECONDS)
+        return await self._fetch_json(
+            f"{node.format_url(node.recovery_port)}/v1/loss", float, timeout=timeout
+        )
+
+    async def has_duplicate(self) -> bool:
+        """Return whether another supervisor answers under this node's name, at its configured address."""
+        report = await self._request_report(self._config.address)
+        return report is not None and report.supervisor_id != self.local.supervisor_id
+
     async def _fetch_report(self, node: NodeAddress) -> NodeReport | None:
-        if node.name == self._config.name:
-            return self.local
+        return self.local if node.name == self._config.name else await self._request_report(node)
+
+    async def _request_report(self, node: NodeAddress) -> NodeReport | None:
         return await self._fetch_json(
             f"{node.format_url(node.recovery_port)}/v1/reports/{node.name}", NodeReport
         )
@@ -101,3 +118,6 @@ class ReportExchange:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(self.local), content_type="application/json")
+
+    async def _handle_loss_request(self, request: web.Request) -> web.Response:
+        return web.json_response(await measure_quorum_loss(self._config))

@@ -10,7 +10,7 @@ import logging
 import socket
 import struct
 import sys
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack, closing, suppress
 
 from vantra.cluster.config import NodeAddress, NodeConfig
@@ -25,26 +25,36 @@ CONNECT_TIMEOUT_SECONDS = 5.0
 MAX_ROUND_TRIP_SECONDS = 0.35
 PAUSE_SECONDS = 2.0  # An election starts within 1.4 s of the last heartbeat.
 MIN_BACKOFF_SECONDS = 5.0
+BACKOFF_RESET_SECONDS = 60.0  # A lossy link passes most single checks.
 # Fraction of handshakes, each of two packets. A lost packet stalls a stream for at least 0.2 s.
 MAX_LOSS = 0.15
+# A successor must have less loss by this factor, which equal links rarely show by chance.
+MIN_LOSS_RATIO = 3
 # Each check screens with few handshakes. A loss among them is measured with many.
 SCREENING_HANDSHAKE_COUNT, HANDSHAKE_COUNT = 2, 40
 
 _TCP_ESTABLISHED = 1
 _TCP_INFO = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `tcp_info`, in microseconds.
 
+# Returns what `measure_quorum_loss` gives on that peer, or None if it does not answer.
+FetchLoss = Callable[[NodeAddress], Awaitable[float | None]]
+
 logger = logging.getLogger(__name__)
 
 
-async def resign_if_slow(config: NodeConfig, client: MemberClient, process: ManagedProcess) -> None:
+async def resign_if_slow(
+    config: NodeConfig, client: MemberClient, process: ManagedProcess, fetch_loss: FetchLoss
+) -> None:
     """The backoff doubles while the links stay slow, because every node's link may be."""
     quorum_size, backoff_seconds = get_quorum_size(len(config.cluster.nodes)), MIN_BACKOFF_SECONDS
+    get_time, reset_time = asyncio.get_running_loop().time, 0.0
     while config.peers and sys.platform == "linux":
         await asyncio.sleep(CHECK_INTERVAL_SECONDS)
         if not await _is_leader(client):
             continue
-        if (defect := await _find_link_defect(config.peers, quorum_size)) is None:
-            backoff_seconds = MIN_BACKOFF_SECONDS
+        if (defect := await _find_link_defect(config.peers, quorum_size, fetch_loss)) is None:
+            if get_time() > reset_time:
+                backoff_seconds = MIN_BACKOFF_SECONDS
         elif await _is_leader(client):
             logger.warning("the etcd leader's %s; pausing it for an election", defect)
             process.pause()
@@ -53,26 +63,53 @@ async def resign_if_slow(config: NodeConfig, client: MemberClient, process: Mana
             finally:
                 process.resume()
             await asyncio.sleep(backoff_seconds)
-            backoff_seconds *= 2
+            backoff_seconds, reset_time = 2 * backoff_seconds, get_time() + BACKOFF_RESET_SECONDS
 
 
-async def _find_link_defect(peers: Sequence[NodeAddress], quorum_size: int) -> str | None:
+async def _find_link_defect(
+    peers: Sequence[NodeAddress], quorum_size: int, fetch_loss: FetchLoss
+) -> str | None:
     """Return None also if fewer than `quorum_size` peers answer, because they cannot elect a leader.
 
     A commit waits for the worst of the `quorum_size - 1` best peers.
     """
     losses = await asyncio.gather(*(measure_loss(peer, SCREENING_HANDSHAKE_COUNT) for peer in peers))
     if losses.count(0) < quorum_size - 1:
-        losses = sorted(await asyncio.gather(*(measure_loss(peer, HANDSHAKE_COUNT) for peer in peers)))
+        losses = await _measure_losses(peers)
         if losses[quorum_size - 1] < 1 and (loss := losses[quorum_size - 2]) > MAX_LOSS:
-            return f"link to a quorum loses {loss:.0%} of its handshakes"
+            peer_losses = [x for x in await asyncio.gather(*map(fetch_loss, peers)) if x is not None]
+            has_successor = MIN_LOSS_RATIO * min(peer_losses, default=0.0) <= loss
+            return f"link to a quorum loses {loss:.0%} of its handshakes" if has_successor else None
     if sum(loss < 1 for loss in losses) >= quorum_size - 1:
         return None  # Those handshakes were fast, and a lost one below would delay the next check.
-    results = await asyncio.gather(*map(measure_round_trip, peers))
-    round_trips = sorted(seconds for seconds in results if seconds is not None)
+    round_trips = await _measure_round_trips(peers, quorum_size)
     if len(round_trips) >= quorum_size and (seconds := round_trips[quorum_size - 2]) > MAX_ROUND_TRIP_SECONDS:
         return f"round trip to a quorum is {seconds:.2f} s"
     return None
+
+
+async def measure_quorum_loss(config: NodeConfig) -> float:
+    """Return the loss of the worst link that a commit would need if this node were the leader."""
+    return (await _measure_losses(config.peers))[get_quorum_size(len(config.cluster.nodes)) - 2]
+
+
+async def _measure_losses(peers: Sequence[NodeAddress]) -> list[float]:
+    return sorted(await asyncio.gather(*(measure_loss(peer, HANDSHAKE_COUNT) for peer in peers)))
+
+
+async def _measure_round_trips(peers: Sequence[NodeAddress], max_count: int) -> list[float]:
+    """Return the first `max_count` round trips, sorted, without waiting for a silent peer."""
+    tasks, round_trips = [asyncio.ensure_future(measure_round_trip(peer)) for peer in peers], []
+    try:
+        for result in asyncio.as_completed(tasks):
+            if (seconds := await result) is not None:
+                round_trips.append(seconds)
+            if len(round_trips) == max_count:
+                break
+    finally:
+        for task in tasks:
+            task.cancel()
+    return sorted(round_trips)
 
 
 async def measure_loss(peer: NodeAddress, handshake_count: int) -> float:
