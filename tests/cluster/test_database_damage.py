@@ -3,6 +3,7 @@
 import pytest
 
 from tests.cluster.harness import wait_until
+from vantra.store.chunks import compress_value
 from vantra.store.interface import Put
 
 KEY, VALUE = "unchecked-key", b"unchecked-value"
@@ -44,3 +45,24 @@ async def test_only_the_running_member_that_differs_from_a_quorum_copies_the_oth
     await wait_until(lambda: cluster.read_log(2).count("up to date and voting") >= 2)
     assert await read_value(cluster, 2) == [VALUE]
     assert not any("differs from" in cluster.read_log(index) for index in (0, 1))
+
+
+@pytest.mark.xfail(strict=True, reason="copied_damage_outvotes_intact_member")
+async def test_two_members_with_the_same_corrupt_value_copy_the_intact_one(cluster):
+    """A learner that has copied a damaged leader has the same flipped bit."""
+    value = compress_value(VALUE * 3)
+    await wait_until(lambda: cluster.store.commit([], [Put(KEY, value)]))
+    databases = [cluster.get_current_copy(index) / "member/snap/db" for index in range(3)]
+    await wait_until(lambda: all(value in path.read_bytes() for path in databases))
+    statuses = [await wait_until(client.get_status) for client in cluster.clients]
+    intact_index = next(index for index, x in enumerate(statuses) if x.leader != x.header.member_id)
+    damaged_indices = {0, 1, 2} - {intact_index}
+    for index in damaged_indices:
+        flip_bit(cluster, index, value)
+
+    def count_rejoins(index):
+        return cluster.read_log(index).count("up to date and voting") - 1
+
+    await wait_until(lambda: count_rejoins(intact_index) or all(map(count_rejoins, damaged_indices)))
+    assert not count_rejoins(intact_index)
+    assert [await read_value(cluster, index) for index in range(3)] == [[value]] * 3
