@@ -1,5 +1,7 @@
 """A flipped bit in one member's database is repaired from the others, also where no record has a checksum."""
 
+import asyncio
+
 import pytest
 
 from tests.cluster.harness import wait_until
@@ -47,7 +49,6 @@ async def test_only_the_running_member_that_differs_from_a_quorum_copies_the_oth
     assert not any("differs from" in cluster.read_log(index) for index in (0, 1))
 
 
-@pytest.mark.xfail(strict=True, reason="copied_damage_outvotes_intact_member")
 async def test_two_members_with_the_same_corrupt_value_copy_the_intact_one(cluster):
     """A learner that has copied a damaged leader has the same flipped bit."""
     value = compress_value(VALUE * 3)
@@ -63,6 +64,12 @@ async def test_two_members_with_the_same_corrupt_value_copy_the_intact_one(clust
     def count_rejoins(index):
         return cluster.read_log(index).count("up to date and voting") - 1
 
-    await wait_until(lambda: count_rejoins(intact_index) or all(map(count_rejoins, damaged_indices)))
+    async def has_finished():
+        # Like a worker's heartbeats. etcd has no hash for the revision at which it has compacted.
+        await cluster.store.commit([], [Put("heartbeat", b"")])
+        await asyncio.sleep(0.5)
+        return count_rejoins(intact_index) or all(map(count_rejoins, damaged_indices))
+
+    await wait_until(has_finished)
     assert not count_rejoins(intact_index)
     assert [await read_value(cluster, index) for index in range(3)] == [[value]] * 3

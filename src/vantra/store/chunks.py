@@ -9,7 +9,7 @@ import struct
 import zlib
 from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import contextmanager
-from urllib.parse import quote
+from urllib.parse import quote, unquote
 
 from vantra.store.codec import StoredFormatError
 from vantra.store.interface import CompactedError, Compare, Delete, Entry, Put, Store
@@ -166,6 +166,11 @@ def decode_inline(manifest: bytes) -> bytes:
 def list_chunked_deletes(key: str) -> list[Delete]:
     """Return the operations that delete `key` and its chunks."""
     return [Delete(key), Delete(_get_chunk_prefix(key), is_prefix=True)]
+
+
+def find_chunk_owner(key: str) -> str | None:
+    """Return the key of the manifest if `key` is that of a chunk."""
+    return unquote(key.split("/")[1]) if key.startswith(CHUNK_PREFIX) else None
 
 
 def _get_chunk_prefix(key: str) -> str:

@@ -47,6 +47,10 @@ class SkipCorruptRecord:
         return is_corrupt
 
 
+def has_valid_checksum(data: bytes | memoryview) -> bool:
+    return zlib.crc32(data[:-_CHECKSUM_BYTES]) == int.from_bytes(data[-_CHECKSUM_BYTES:])
+
+
 class Codec(Generic[Record]):
     def __init__(self, record_type: type[Record]) -> None:
         self.record_type = record_type
@@ -80,7 +84,7 @@ class Codec(Generic[Record]):
         view = memoryview(data)
         if not (self._has_checksum and data.endswith(self._marker, 0, -_CHECKSUM_BYTES)):
             return view[1:]
-        if zlib.crc32(view[:-_CHECKSUM_BYTES]) != int.from_bytes(view[-_CHECKSUM_BYTES:]):
+        if not has_valid_checksum(view):
             raise ValueError("its checksum does not match")
         return self._remove_element(view[1:])
 

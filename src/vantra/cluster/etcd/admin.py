@@ -87,6 +87,9 @@ class MemberClient:
     async def promote_member(self, member_id: int) -> None:
         await self._send_command("cluster/member/promote", {"ID": str(member_id)})
 
+    async def transfer_leadership(self, member_id: int) -> None:
+        await self._send_command("maintenance/transfer-leadership", {"targetID": str(member_id)})
+
     async def compact_history(self, revision: int) -> None:
         await self._send_command("kv/compaction", {"revision": revision})
 

@@ -269,7 +269,9 @@ class MemberSupervisor:
 
     async def _detect_divergence(self) -> None:
         await wait_for_divergence(self._config, [self._client, *self._peers], self._exchange)
-        logger.error("the etcd member's data differs from that of a quorum, and counts as damaged")
+        logger.error(
+            "the etcd member's data differs from that of a quorum or an intact leader, and counts as damaged"
+        )
         self._has_diverged = True
 
     async def _reset_stalled_streams(self, pid: int) -> None:
