@@ -1,9 +1,13 @@
 """An operator's release frees only the quarantine that it was meant for."""
 
+import asyncio
+
 import pytest
 
+from tests.agent.harness import use_virtual_time
 from tests.coordinator.scripted_cluster import run_on_cluster
 from tests.coordinator.test_leases import connect_senders, start_push
+from vantra.api.pauses import BACKLOG_SECONDS, PauseMonitor
 from vantra.protocol.sweeps import ConflictError
 
 
@@ -18,3 +22,28 @@ async def test_release_with_an_earlier_token_leaves_a_later_quarantine(cluster):
     assert [x.token for x in await quarantines.list_quarantines()] == [grant.token]
     await quarantines.release_quarantine("a", "operator", "checked", grant.token)
     assert await quarantines.list_quarantines() == []
+
+
+@run_on_cluster
+async def test_release_that_may_precede_the_lease_needs_its_token(cluster):
+    sender, _ = await connect_senders(cluster)
+    _, grant = await start_push(cluster, sender, "a")
+    await cluster.sleep_until(grant.expires_at + 300)
+    quarantines = cluster.nodes[2].quarantines
+    with pytest.raises(ConflictError, match="paused"):
+        await quarantines.release_quarantine("a", "operator", "checked", max_age_seconds=1000)
+    await quarantines.release_quarantine("a", "operator", "checked", max_age_seconds=100)
+    assert await quarantines.list_quarantines() == []
+
+
+@use_virtual_time
+async def test_request_age_reaches_back_to_a_recent_pause():
+    monitor = PauseMonitor()
+    assert monitor.measure_request_age() == 0
+    await asyncio.sleep(100)  # Without `run`, it is a pause.
+    task = asyncio.create_task(monitor.run())
+    await asyncio.sleep(5)
+    assert monitor.measure_request_age() == pytest.approx(105)
+    await asyncio.sleep(BACKLOG_SECONDS)
+    assert monitor.measure_request_age() == 0
+    task.cancel()

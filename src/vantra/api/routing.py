@@ -17,6 +17,7 @@ from vantra.api.credentials import Principal, Role
 from vantra.api.errors import ApiError
 from vantra.api.keepalives import KeepaliveSender
 from vantra.api.metrics import WorkerMetrics
+from vantra.api.pauses import PauseMonitor
 from vantra.api.peer_revocations import PeerRevocations
 from vantra.api.stop_forwarder import StopForwarder
 from vantra.coordinator.node import Coordinator
@@ -48,6 +49,7 @@ class Services:
     probe_member: MemberProbe | None
     loop_limits: dict[str, LoopLimits] = field(default_factory=lambda: defaultdict(LoopLimits), kw_only=True)
     admission: ReadAdmission = field(default_factory=ReadAdmission, kw_only=True)
+    pauses: PauseMonitor = field(default_factory=PauseMonitor, kw_only=True)
     cursor_pin: CursorPin = field(default_factory=CursorPin, kw_only=True)
 
     @property

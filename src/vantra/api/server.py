@@ -101,7 +101,11 @@ async def open_worker(
         services.coordinator.statistics.add_listener(services.admission.record_latency)
         jobs = [services.admission.run, services.metrics.run, services.keepalives.run, reclaimer.run]
         if is_serving:
-            jobs += [services.coordinator.reconciler.restore_bundles, services.peer_revocations.run]
+            jobs += [
+                services.pauses.run,
+                services.coordinator.reconciler.restore_bundles,
+                services.peer_revocations.run,
+            ]
         if settings.alertmanager:
             jobs.append(AlertPublisher(services.coordinator, settings.alertmanager, settings.cluster_id).run)
         for job in jobs:

@@ -160,7 +160,7 @@ async def release_quarantine(context: RequestContext, body: QuarantineRelease) -
     The operator asserts that the actuator is at neutral and that the sender's process is dead.
     """
     await context.coordinator.quarantines.release_quarantine(
-        body.loop, context.actor, body.reason, body.token
+        body.loop, context.actor, body.reason, body.token, context.services.pauses.measure_request_age()
     )
     return Acknowledgment()
 

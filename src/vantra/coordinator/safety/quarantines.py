@@ -179,10 +179,13 @@ class Quarantines(Observable[[str]]):
             await self.mirror.wait_for_revision(version.revision)
         return self.list_alerts()
 
-    async def release_quarantine(self, loop: str, actor: str, reason: str, token: int | None = None) -> None:
+    async def release_quarantine(
+        self, loop: str, actor: str, reason: str, token: int | None = None, max_age_seconds: float = 0.0
+    ) -> None:
         """Free a loop's resources if an operator asserts that it is neutral and its process has exited.
 
         That says nothing about a lease after `token`, which defaults to the loop's present one.
+        Without `token`, a request that may be `max_age_seconds` old frees no lease that was granted since.
         """
         validate_reason(reason)
         records = await self._read_quarantined_records(loop)
@@ -191,6 +194,14 @@ class Quarantines(Observable[[str]]):
         last_token = max(record.lease.token for record in records)
         if token is not None and token < last_token:
             raise ConflictError(f"loop={loop!r} has a later quarantine than {token=}: token={last_token}")
+        if token is None and max_age_seconds:
+            now, error = self._clock.get_time_and_error()
+            sent_at = now - error - max_age_seconds * self._clock.speed
+            if any(record.lease.granted_at > sent_at for record in records):
+                raise ConflictError(
+                    f"this node was paused, so the request may precede the lease of loop={loop!r}; "
+                    f"repeat it on another node, or with token={last_token}"
+                )
         while records:
             for record in records:
                 target = f"{loop} token={record.lease.token}"

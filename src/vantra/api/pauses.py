@@ -1,0 +1,34 @@
+"""Bounds the age of a request that may have waited in a socket while this process was paused."""
+
+import asyncio
+import math
+
+TICK_SECONDS = 1.0
+MIN_PAUSE_SECONDS = 3.0
+# The requests of a pause reach their handlers within this time, also across a failover of the store.
+BACKLOG_SECONDS = 30.0
+
+
+class PauseMonitor:
+    def __init__(self) -> None:
+        self._ticked_at = math.inf
+        self._paused_at = self._resumed_at = -math.inf
+
+    async def run(self) -> None:
+        while True:
+            self._record_tick()
+            await asyncio.sleep(TICK_SECONDS)
+
+    def measure_request_age(self) -> float:
+        """Return the seconds since the start of a recent pause, or 0 without one."""
+        now = self._record_tick()
+        return now - self._paused_at if now - self._resumed_at < BACKLOG_SECONDS else 0.0
+
+    def _record_tick(self) -> float:
+        now = asyncio.get_running_loop().time()
+        if now - self._ticked_at > MIN_PAUSE_SECONDS:
+            if self._ticked_at - self._resumed_at >= BACKLOG_SECONDS:
+                self._paused_at = self._ticked_at
+            self._resumed_at = now
+        self._ticked_at = now
+        return now
