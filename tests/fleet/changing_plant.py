@@ -48,6 +48,7 @@ class ChangingPlant:
         self.load = 0.0  # The value of the sender's first parameter.
         self.offline_loops = set()
         self.has_readback = False  # Of `load`.
+        self.is_recording = True  # Otherwise the values of the tuners' trials are unknown.
         self.agents = {}
         self.send_request = self.deployment.retry_request
         self._rng = random.Random(0)
@@ -194,5 +195,8 @@ class ChangingPlant:
                         for name in self.loops[loop_id].get("parameters", ())
                     }
                     self._apply_values(values)
-                    agent.record_parameters(values)
+                    if self.is_recording:
+                        agent.record_parameters(values)
+                    else:
+                        agent.record_unresolved_write()
                     await asyncio.sleep(15)

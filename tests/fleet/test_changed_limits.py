@@ -188,6 +188,22 @@ def test_renamed_parameter_restores_the_alert(plant):
         assert await plant.list_alerts() == FIRST_ALERT
 
 
+@pytest.mark.xfail(strict=True, reason="removed_harm_outlives_trial_reports")
+@pytest.mark.parametrize(("seconds", "is_expired"), [(HOUR / 4, False), (3 * HOUR, True)])
+def test_removal_of_a_harm_expires_without_known_trials(plant, seconds, is_expired):
+    @plant.run_script
+    async def run_test():
+        await plant.remove_harm()
+        plant.is_recording = False
+        await asyncio.sleep(seconds)
+        assert await plant.list_alerts() == (FIRST_ALERT if is_expired else [])
+        view = await plant.send_request(lambda node: node.diagnoses.get_diagnosis("sender"))
+        assert (view.operation is None) == is_expired
+        plant.is_recording = True
+        await asyncio.sleep(2 * HOUR)
+        assert await plant.list_alerts() == []
+
+
 def test_recommended_range_in_the_fleet_file_restores_no_alert(plant):
     @plant.run_script
     async def run_test():
