@@ -188,7 +188,6 @@ def test_renamed_parameter_restores_the_alert(plant):
         assert await plant.list_alerts() == FIRST_ALERT
 
 
-@pytest.mark.xfail(strict=True, reason="removed_harm_outlives_trial_reports")
 @pytest.mark.parametrize(("seconds", "is_expired"), [(HOUR / 4, False), (3 * HOUR, True)])
 def test_removal_of_a_harm_expires_without_known_trials(plant, seconds, is_expired):
     @plant.run_script

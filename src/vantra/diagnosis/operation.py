@@ -98,6 +98,12 @@ def update_operation(
     return Operation(sender.id, diagnosis.sweep_id, log.end, trial_count, histograms, tuple(harms))
 
 
+def has_known_trial(diagnosis: Diagnosis, log: TrialLog) -> bool:
+    """Return whether an entry of `log` has a value for each diagnosed parameter."""
+    rows = [log.positions.get(limit.parameter, ()) for limit in diagnosis.limits]
+    return any(all(map(math.isfinite, entry)) for entry in zip(*rows, strict=False))
+
+
 def list_removed_harms(
     diagnosis: DiagnosisRecord, operation: Operation, previous: Sequence[RemovedHarm]
 ) -> list[RemovedHarm]:

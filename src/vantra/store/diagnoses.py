@@ -203,6 +203,11 @@ class DiagnosisRepository:
             operations.append(_build_removed_write(operation.sender, removed_harms))
         return await self._store.commit(compares, operations)
 
+    async def delete_operation(self, sender: str, compares: Sequence[Compare]) -> int | None:
+        """Also delete the removed harms, which rest on it. A drift stays until known trials end it."""
+        deletes = [Delete(_OPERATION_PREFIX + sender), Delete(REMOVED_PREFIX + sender)]
+        return await self._store.commit(compares, deletes)
+
     async def load_removed_harms(self, sender: str | None = None) -> list[RemovedHarm]:
         """Return those of `sender`, or of all senders."""
         if sender is not None:

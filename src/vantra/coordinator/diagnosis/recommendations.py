@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+import math
 import zlib
 from collections.abc import Callable
 
@@ -15,7 +16,7 @@ from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.tasks import RequestTasks, retry_store_errors
-from vantra.diagnosis.operation import list_removed_harms, update_operation
+from vantra.diagnosis.operation import MEMORY_TRIALS, has_known_trial, list_removed_harms, update_operation
 from vantra.fleet.topology import Topology
 from vantra.protocol.diagnoses import DiagnosisRecord
 from vantra.protocol.messages import Recommendation
@@ -47,6 +48,8 @@ class Recommendations:
         )
         self._sessions: dict[str, list[Send]] = {}  # A loop has several during a reconnection or a conflict.
         self._deliveries: dict[str, asyncio.Task[None]] = {}
+        # By loop id, the end of the first of the consecutive logs without a known trial.
+        self._unknown_since: dict[str, float] = {}
 
     async def run(self) -> None:
         await self._summaries.run()
@@ -92,6 +95,12 @@ class Recommendations:
             await self._repository.save_operation(
                 operation, drifted, [diagnosis_guard, guard], None if removed == stored else removed
             )
+        elif previous and not has_known_trial(diagnosis, log):
+            # One such log proves nothing, because a hold can end its window before the first trial.
+            if self._unknown_since.get(loop_id, -math.inf) < previous.updated_at:
+                self._unknown_since[loop_id] = log.end
+            if log.end - self._unknown_since[loop_id] > MEMORY_TRIALS * trial_seconds:
+                await self._repository.delete_operation(loop_id, [diagnosis_guard, guard])
 
     def _restart_delivery(self, loop_id: str) -> None:
         if task := self._deliveries.pop(loop_id, None):
