@@ -50,6 +50,7 @@ class ChangingPlant:
         self.has_readback = False  # Of `load`.
         self.is_recording = True  # Otherwise the values of the tuners' trials are unknown.
         self.agents = {}
+        self.tuner_tasks = {}
         self.send_request = self.deployment.retry_request
         self._rng = random.Random(0)
 
@@ -81,9 +82,9 @@ class ChangingPlant:
 
         run_strictly(self.deployment.event_loop, run_main())
 
-    def start_tuner(self, loop_id):
+    def start_tuner(self, loop_id, **agent_options):
         process = Process(self.deployment.event_loop, loop_id)
-        process.start_service(self._run_tuner(loop_id, process))
+        process.start_service(self._run_tuner(loop_id, process, agent_options))
 
     async def apply_fleet(self, omitted_loops=()):
         fleet = self.build_fleet(omitted_loops)
@@ -172,7 +173,8 @@ class ChangingPlant:
             readings[name] = self.scales[loop_id] * (readings[name] + self.effects[loop_id](self.load))
         return readings
 
-    async def _run_tuner(self, loop_id, process):
+    async def _run_tuner(self, loop_id, process, agent_options):
+        self.tuner_tasks[loop_id] = asyncio.current_task()
         deployment, rng = self.deployment, random.Random(loop_id)
         async with AsyncAgent(
             loop_id,
@@ -186,6 +188,7 @@ class ChangingPlant:
             rng=rng,
             connector=SimulatedConnector(deployment.network, process, deployment.nodes, rng),
             marker_storage=MemoryMarkerStorage(),
+            **agent_options,
         ) as agent:
             self.agents[loop_id] = agent
             while True:

@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.fleet.changing_plant import FULL_RANGE, GAIN, HOUR, ChangingPlant, build_channel, build_parameter
+from vantra.detection.ledger import Ledger
 
 DAY = 24 * HOUR
 FIRST_ALERT = [("coupling", "first")]
@@ -172,3 +173,30 @@ def test_diagnosis_is_current_after_a_clearance_in_a_new_unit(plant, min_effect)
         status, limit = (await plant.get_pair("second")).status, await plant.get_limit()
         assert (status, limit.is_outdated, limit.incomplete_receivers) == ("uncoupled", False, {})
         assert plant.get_range()[0] == -1
+
+
+@pytest.mark.parametrize(
+    ("min_effect", "is_resolved"),
+    [
+        pytest.param(
+            GAIN / 2, True, marks=pytest.mark.xfail(strict=True, reason="upgraded_diagnosis_stays_outdated")
+        ),
+        (GAIN * 3, False),
+    ],
+)
+def test_effect_without_a_noise_unit_is_compared_with_a_clearance_in_a_new_unit(
+    plant, monkeypatch, min_effect, is_resolved
+):
+    @plant.run_script
+    async def run_test():
+        with monkeypatch.context() as patch:  # As in a verdict of 0.3.0.
+            patch.setattr(Ledger, "_add_noise_units", lambda _, verdict: verdict)
+            await plant.run_sweep()
+        await plant.run_diagnosis()
+        plant.effects["first"] = lambda load: 0.0
+        plant.get_channel("first")["min_effect_absolute"] = 1000 * min_effect
+        await plant.change_unit("first", "W", 1000.0)
+        await plant.run_sweep()
+        await asyncio.sleep(HOUR)
+        assert (plant.get_range() == FULL_RANGE) == is_resolved
+        assert await plant.count_changes() == {"resolved" if is_resolved else "unconfirmed": 1}

@@ -203,6 +203,18 @@ def test_removal_of_a_harm_expires_without_known_trials(plant, seconds, is_expir
         assert await plant.list_alerts() == []
 
 
+@pytest.mark.xfail(strict=True, reason="removed_harm_outlives_trial_reports")
+def test_removal_of_a_harm_ends_with_an_agent_that_keeps_its_trials_private(plant):
+    @plant.run_script
+    async def run_test():
+        await plant.remove_harm()
+        plant.tuner_tasks["sender"].cancel()
+        await asyncio.sleep(60)
+        plant.start_tuner("sender", reports_trials=False)
+        await asyncio.sleep(300)
+        assert await plant.list_alerts() == FIRST_ALERT
+
+
 def test_recommended_range_in_the_fleet_file_restores_no_alert(plant):
     @plant.run_script
     async def run_test():
