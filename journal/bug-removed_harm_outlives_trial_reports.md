@@ -5,8 +5,8 @@
   of 5 to 7 tolerances, no alert fired, and `vantra harms` showed 0% as current.
 - **Cause:** A report without known parameters was ignored, and nothing else reassessed the removal.
 - **Fix:** Once such reports span 100 trials, which is the memory of the shares, the shares and the removed harms are deleted.
-  The alert fires again, and the pair is listed as `no_trials`.
+  The alert fires again, and the pair is listed as `no_trials`. An agent with `reports_trials=False` has that effect when it connects.
 - **Rejected:** An expiry by age alone, which would restart the alerts of a sender that is held or stopped, and so runs no trials.
 - **Cost:** The count is in the memory of the agent's node, so a move to another node delays the expiry by up to 100 trials and one report.
   A sender without a connected agent keeps its last state.
-- **Test:** `test_removal_of_a_harm_expires_without_known_trials` in `tests/fleet/test_changed_limits.py`.
+- **Test:** `test_removal_of_a_harm_expires_without_known_trials` and the next one in `tests/fleet/test_changed_limits.py`.

@@ -175,15 +175,7 @@ def test_diagnosis_is_current_after_a_clearance_in_a_new_unit(plant, min_effect)
         assert plant.get_range()[0] == -1
 
 
-@pytest.mark.parametrize(
-    ("min_effect", "is_resolved"),
-    [
-        pytest.param(
-            GAIN / 2, True, marks=pytest.mark.xfail(strict=True, reason="upgraded_diagnosis_stays_outdated")
-        ),
-        (GAIN * 3, False),
-    ],
-)
+@pytest.mark.parametrize(("min_effect", "is_resolved"), [(GAIN / 2, True), (GAIN * 3, False)])
 def test_effect_without_a_noise_unit_is_compared_with_a_clearance_in_a_new_unit(
     plant, monkeypatch, min_effect, is_resolved
 ):

@@ -203,7 +203,6 @@ def test_removal_of_a_harm_expires_without_known_trials(plant, seconds, is_expir
         assert await plant.list_alerts() == []
 
 
-@pytest.mark.xfail(strict=True, reason="removed_harm_outlives_trial_reports")
 def test_removal_of_a_harm_ends_with_an_agent_that_keeps_its_trials_private(plant):
     @plant.run_script
     async def run_test():

@@ -17,6 +17,7 @@ class UnitChange(msgspec.Struct, frozen=True, array_like=True):
     time: float
     # Its own id if it stayed. Otherwise the channels that the same change added, which may be its new name.
     successors: tuple[str, ...] = ()
+    noise_unit: float | None = None  # In `old_unit`. None if it was not measured.
 
 
 class ProbeChange(msgspec.Struct, frozen=True, array_like=True):
@@ -63,6 +64,11 @@ class Topology:
         units = {x.channel: x.old_unit for x in reversed(changes) if time <= x.time}
         current = {channel.id: channel.unit for channel in self.loops[loop_id].channels}
         return {channel: unit for channel, unit in units.items() if current.get(channel) != unit}
+
+    def find_old_noise_unit(self, loop_id: str, channel_id: str, time: float) -> float | None:
+        """Return the channel's last noise unit in the unit that it had at `time`, if that has changed."""
+        changes = self.unit_changes.get(loop_id, ())
+        return next((x.noise_unit for x in changes if x.channel == channel_id and time <= x.time), None)
 
     def find_successor_channels(self, loop_id: str, channel_id: str, time: float) -> set[str]:
         """Return the ids that the channel, which had `channel_id` at `time`, may have in this fleet."""

@@ -46,7 +46,8 @@ class Recommendations:
         self._summaries = Mirror(
             store, SUMMARY_PREFIX, verify_summary, lambda x, *_: self._restart_delivery(x)
         )
-        self._sessions: dict[str, list[Send]] = {}  # A loop has several during a reconnection or a conflict.
+        # With each agent's `reports_trials`. A loop has several during a reconnection or a conflict.
+        self._sessions: dict[str, dict[Send, bool]] = {}
         self._deliveries: dict[str, asyncio.Task[None]] = {}
         # By loop id, the end of the first of the consecutive logs without a known trial.
         self._unknown_since: dict[str, float] = {}
@@ -57,13 +58,13 @@ class Recommendations:
     def has_diagnosis(self, loop_id: str) -> bool:
         return loop_id in self._summaries.values
 
-    def add_session(self, loop_id: str, send: Send) -> None:
-        self._sessions.setdefault(loop_id, []).append(send)
+    def add_session(self, loop_id: str, send: Send, reports_trials: bool) -> None:
+        self._sessions.setdefault(loop_id, {})[send] = reports_trials
         self._restart_delivery(loop_id)
 
     def remove_session(self, loop_id: str, send: Send) -> None:
         if send in self._sessions.get(loop_id, ()):
-            self._sessions[loop_id].remove(send)
+            del self._sessions[loop_id][send]
             if not self._sessions[loop_id]:
                 del self._sessions[loop_id]
             self._restart_delivery(loop_id)
@@ -111,7 +112,7 @@ class Recommendations:
                 self._deliver_ranges(summary, self._sessions[loop_id])
             )
 
-    async def _deliver_ranges(self, summary: DiagnosisRecord, sessions: list[Send]) -> None:
+    async def _deliver_ranges(self, summary: DiagnosisRecord, sessions: dict[Send, bool]) -> None:
         # Sessions start together after a failover, and their reports should not.
         spread = 1 + zlib.crc32(summary.sender.encode()) / 2**33
         for count in itertools.count(1):
@@ -132,7 +133,15 @@ class Recommendations:
             )
             for send in tuple(sessions):
                 send(Recommendation(summary.sweep_id, ranges, (now, now + seconds)))
+            if not any(sessions.values()):
+                await retry_store_errors(lambda: self._discard_operation(summary.sender), RETRY_SECONDS)
             await sleep_for(self._clock, seconds + trial_seconds)
+
+    async def _discard_operation(self, sender: str) -> None:
+        """The trials that an earlier agent has reported say nothing about one that reports none."""
+        operation, guard = await self._repository.load_operation(sender)
+        if operation:
+            await self._repository.delete_operation(sender, [guard])
 
     async def _load_protected_verdicts(
         self, diagnosis: DiagnosisRecord

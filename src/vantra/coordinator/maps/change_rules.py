@@ -67,8 +67,10 @@ def is_effect_ruled_out(
     bounds, channel_ids, size = list_bounds(other), [effect.channel], abs(effect.effect)
     if is_converted := effect.channel in converted:
         channel_ids = list_successor_channels(topology, effect.channel, source, [x.channel for x in bounds])
-        # An effect of an earlier release has no noise unit, and counts as one of `min_effect`.
-        noise_unit = dict(source.noise_units).get(effect.channel)
+        # A verdict of an earlier release has no noise units. Without any, it counts as one of `min_effect`.
+        noise_unit = dict(source.noise_units).get(effect.channel) or topology.find_old_noise_unit(
+            source.receiver, effect.channel, source.decided_at
+        )
         size = size / noise_unit if noise_unit else topology.settings.min_effect
     bounded_ids = set()
     for bound in bounds:

@@ -145,7 +145,7 @@ class Session:
             if any(index.list_own_experiments(loop.id) for index in services.plans.list_rounds()):
                 self._start_recovery(lambda: services.leases.adopt_lease(loop.id))
             if self.hello.supports_diagnosis:
-                services.recommendations.add_session(loop.id, self._send)
+                services.recommendations.add_session(loop.id, self._send, self.hello.reports_trials)
             if self._carried_stop_ids:
                 self._start_recovery(self._follow_carried_stops)
             if self.hello.round_ids:

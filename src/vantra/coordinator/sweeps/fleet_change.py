@@ -1,15 +1,20 @@
 """The leader's activation of a pending fleet version."""
 
 import asyncio
+from contextlib import suppress
+
+import msgspec
 
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.round_feed import ActiveRound
 from vantra.coordinator.sweeps.context import ClusterState, SweepContext
+from vantra.detection.receiver import summarize_channels
 from vantra.fleet.difference import compute_difference
 from vantra.fleet.model import Fleet
 from vantra.fleet.topology import ProbeChange, Topology, UnitChange
 from vantra.planning.sweeps.scope import list_neighborhood, list_reconfigured_loops
 from vantra.protocol.records import Lease, LeaseState
+from vantra.store.codec import SkipCorruptRecord
 from vantra.store.fleets import FleetRecord
 from vantra.store.sweeps import require_commit
 
@@ -35,13 +40,14 @@ class FleetChange:
 
     async def activate_version(self, cluster: ClusterState, context: SweepContext) -> None:
         """Wait until the affected rounds are finished and the affected leases closed, and then save."""
+        noise_units = await self._load_noise_units(cluster)
         while any(map(self.affects_round, cluster.rounds.rounds.values())):
             await cluster.rounds.wait_for_update()
         interval_seconds = MIN_CHECK_SECONDS
         while any(map(self._affects_lease, await cluster.leases.list_open_leases())):
             await asyncio.sleep(interval_seconds)
             interval_seconds = min(2 * interval_seconds, MAX_CHECK_SECONDS)
-        record = await cluster.run_blocking(self._build_record, cluster.service_clock.get_time())
+        record = await cluster.run_blocking(self._build_record, cluster.service_clock.get_time(), noise_units)
         repository = cluster.fleets.repository
         require_commit(
             await repository.activate_version(context.head, self.version, record, context.compares)
@@ -56,7 +62,24 @@ class FleetChange:
         # Only the settings change. A quarantine, which can last for days, then matters only for its locks.
         return old.list_locks(sender) != new.list_locks(sender)
 
-    def _build_record(self, now: float) -> FleetRecord:
+    async def _load_noise_units(self, cluster: ClusterState) -> dict[tuple[str, str], float]:
+        """Return them by loop and channel id, for the remaining loops that lose a channel or its unit."""
+        old, noise_units = self._current.topology, {}
+        for loop_id in self._difference.changed_loops:
+            before, after = (
+                {(x.id, x.unit) for x in topology.loops[loop_id].channels}
+                for topology in (old, self._topology)
+            )
+            if before <= after:
+                continue
+            # Unreadable evidence must not block the activation.
+            with SkipCorruptRecord(loop_id), suppress(msgspec.DecodeError):
+                if state := (await cluster.receivers.load_receiver(loop_id)).state:
+                    summaries = summarize_channels(state, old.loops[loop_id], old.settings)
+                    noise_units |= {(loop_id, name): float(x.noise_unit) for name, x in summaries.items()}
+        return noise_units
+
+    def _build_record(self, now: float, noise_units: dict[tuple[str, str], float]) -> FleetRecord:
         """A loop that returns to the fleet may have changed meanwhile, and its diagnosis is retained."""
         old, difference, loops = self._current.record, self._difference, self._topology.loops
         goal_versions = {x: version for x, version in old.goal_change_versions.items() if x in loops}
@@ -70,7 +93,10 @@ class FleetChange:
                 if after and after.goal != before.goal:
                     goal_versions[loop_id] = self.version
                 if not after or after.unit != before.unit:
-                    change = UnitChange(before.id, before.unit, now, (before.id,) if after else added_ids)
+                    successors = (before.id,) if after else added_ids
+                    change = UnitChange(
+                        before.id, before.unit, now, successors, noise_units.get((loop_id, before.id))
+                    )
                     unit_changes[loop_id] = (*unit_changes.get(loop_id, ()), change)
         probe_changes = dict(old.probe_changes)
         for loop_id in (*difference.invalidated_senders, *difference.removed_loops):
