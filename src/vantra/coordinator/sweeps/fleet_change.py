@@ -64,7 +64,7 @@ class FleetChange:
 
     async def _load_noise_units(self, cluster: ClusterState) -> dict[tuple[str, str], float]:
         """Return them by loop and channel id, for the remaining loops that lose a channel or its unit."""
-        old, noise_units = self._current.topology, {}
+        old, noise_units = self._current.topology, dict[tuple[str, str], float]()
         for loop_id in self._difference.changed_loops:
             before, after = (
                 {(x.id, x.unit) for x in topology.loops[loop_id].channels}
