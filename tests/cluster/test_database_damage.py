@@ -49,9 +49,17 @@ async def test_only_the_running_member_that_differs_from_a_quorum_copies_the_oth
     assert not any("differs from" in cluster.read_log(index) for index in (0, 1))
 
 
-async def test_two_members_with_the_same_corrupt_value_copy_the_intact_one(cluster):
+@pytest.mark.parametrize(
+    "value",
+    [
+        pytest.param(compress_value(VALUE * 3), id="checksum"),
+        pytest.param(
+            VALUE, id="none", marks=pytest.mark.xfail(strict=True, reason="unchecked_damage_is_copied")
+        ),
+    ],
+)
+async def test_two_members_with_the_same_corrupt_value_copy_the_intact_one(cluster, value):
     """A learner that has copied a damaged leader has the same flipped bit."""
-    value = compress_value(VALUE * 3)
     await wait_until(lambda: cluster.store.commit([], [Put(KEY, value)]))
     databases = [cluster.get_current_copy(index) / "member/snap/db" for index in range(3)]
     await wait_until(lambda: all(value in path.read_bytes() for path in databases))

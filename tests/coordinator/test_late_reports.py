@@ -137,6 +137,15 @@ async def test_planned_sender_is_a_suspect_only_if_the_ledger_has_its_pulses(clu
     assert await report_violation_after_deletion(cluster, second.end) == expected
 
 
+@pytest.mark.xfail(strict=True, reason="ungranted_push_of_a_sender_is_blamed")
+@run_on_cluster
+async def test_push_without_a_lease_is_no_suspect_although_its_sender_had_another(cluster):
+    _, _, second = await complete_first_experiment(cluster, "a")
+    usage = RoundUsage(1, 1, second.end, 2, {"a": LoopUsage(second.end, 100.0, pulse_count=1)})
+    await RoundRepository(cluster.store).finish_round(usage, [])
+    assert await report_violation_after_deletion(cluster, second.end) == {}
+
+
 @run_on_cluster
 async def test_guardrail_on_the_worker_of_the_sender_still_acts_on_a_full_store(cluster):
     await cluster.start_fleet(build_fleet(MONITOR))
