@@ -2,13 +2,13 @@
 
 from tests.api.harness import wait_until
 from tests.api.test_access import is_refused, issue_through_api
-from vantra.coordinator.audit import AUDIT_PREFIX
 from vantra.store.interface import Put
+from vantra.store.sweeps import CONTROL_KEY
 
 
 async def test_corrupt_record_gives_an_internal_error(store, http):
-    await store.commit([], [Put(AUDIT_PREFIX + "0", b"\x01\xc1")])
-    assert (await http.get("/v1/audit")).status == 500
+    await store.commit([], [Put(CONTROL_KEY, b"\x01\xc1")])
+    assert (await http.get("/v1/status")).status == 500
 
 
 async def test_corrupt_revocation_refuses_only_its_subject(server, http, store):
