@@ -25,7 +25,7 @@
 - **Fix:** These sides are sustained together at their limits, and their steady-state harm is estimated from those holds alone, with a prior of 0.5
   for a slow part on the scale of the tolerance. The holds repeat until a harm of 1.25 tolerances is ruled out or confirmed, up to 12. The last hold
   of a diagnosis checks the final limits. On new seeds, 1 of 240 limits is unsafe, which bounds the rate of the two responses together by 2.0% at 95% confidence; see
-  [the table](../docs/diagnosis.md#slow-parts). A side that short pulses help is still sustained only once a slow part has shown elsewhere.
+  [the table](../docs/diagnosis.md#slow-parts). For a side that short pulses help, see [its entry](bug-slow_harm_on_helpful_side.md).
 - **Cost:** A response of 1.5 without a slow part takes 6.9 sustained holds instead of 1.3, and keeps 0.96 of its range instead of 0.99 (21 seeds).
   The cost for a fleet is not measured: the simulation of 60 loops did not finish within 800 s on a loaded machine.
 - **Rejected:** Adding these holds to the main fit, and bounding the slow part on the assumption that there is one. A time constant of half the push

@@ -224,7 +224,6 @@ def test_slow_part_on_a_side_with_a_small_fast_harm_leaves_a_safe_limit(compute_
         assert not diagnosis.incomplete_receivers
 
 
-@pytest.mark.xfail(strict=True, reason="slow_harm_on_helpful_side")
 def test_slow_harm_on_a_side_that_short_pulses_help_leaves_a_safe_limit():
     slow_part = lambda a: 16 * max(a, 0), Lag(300)
     for seed in SEEDS[:3]:

@@ -223,7 +223,10 @@ class SustainedTest:
                 )
 
     def _list_weak_pushes(self, is_slow: bool) -> list[Direction]:
-        """Return pushes to the short pulses' limits on the sides that neither help nor have a bound yet."""
+        """Return pushes to the short pulses' limits on the sides that have no bound yet.
+
+        A side that helps is pushed alone, because it could offset the harm of another.
+        """
         if self._target.moment == "variance":  # Its estimates have no slow part.
             return []
         helpful_sides = find_masking_sides({self._target: self._short_curves}, self._short_levels)
@@ -231,11 +234,13 @@ class SustainedTest:
             side
             for side, curve in self._short_curves.items()
             if self.levels[side] and self.curves[side] is curve
-            if side not in self.steady_levels and side not in helpful_sides
+            if side not in self.steady_levels
         ]
+        weak_sides = [x for x in sides if x not in helpful_sides]
+        groups = weak_sides if is_slow else group_sides(self._case, weak_sides)
         return [
             build_corner(x, self._short_levels)
-            for x in (sides if is_slow else group_sides(self._case, sides))
+            for x in (*groups, *(side for side in sides if side in helpful_sides))
         ]
 
     def _bound_weak_sides(self, push: Direction, is_slow: bool) -> bool:
