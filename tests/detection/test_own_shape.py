@@ -70,8 +70,22 @@ def test_approximation_of_a_first_order_response_is_its_lag():
     assert (lag.time_constant, lag.delay) == pytest.approx((60, 20), abs=0.5)
 
 
-@pytest.mark.parametrize("name", ["rejected", "inverse"])
+@pytest.mark.parametrize(
+    "name",
+    [
+        pytest.param("rejected", marks=pytest.mark.xfail(strict=True, reason="imprecise_own_shape_missizes")),
+        "inverse",
+    ],
+)
 def test_effect_is_the_steady_state_change(name):
+    sweep, gains = create_sweep([STEP_RESPONSES[name]] * 2, 0, loop_ids="abcd")
+    verdicts = sweep.run_rounds()
+    effects = {pair: abs(verdict.effect) * verdict.coupled for pair, verdict in verdicts.items()}
+    assert effects == pytest.approx(gains, rel=0.25)
+
+
+@pytest.mark.parametrize("name", ["rejected", "inverse"])
+def test_steady_state_change_is_sized_without_bias(name):
     deviations = []
     for seed in range(4):
         sweep, gains = create_sweep([STEP_RESPONSES[name]] * 2, seed, loop_ids="abcd")

@@ -1,5 +1,6 @@
 """A response that its sender's own trials keep on is found, and no calm interval passes for one."""
 
+import dataclasses
 import itertools
 import random
 
@@ -10,8 +11,9 @@ from tests.detection.response_plant import Response, ResponsePlant, ResponseSwee
 from tests.detection.sweeps import StrictSweep, build_coupling, build_scenario
 from vantra.detection.receiver import summarize_channels
 from vantra.experiment.demand import decode_payload, encode_payload
-from vantra.fleet.model import Settings
+from vantra.fleet.model import Parameter, Settings
 from vantra.planning.rounds.planner import LoopConstraint
+from vantra.protocol.records import VoidReason
 from vantra.protocol.verdicts import UndecidedReason
 from vantra.simulation.scenario import ChannelModel, Disturbance
 
@@ -111,6 +113,43 @@ def test_pairs_are_cleared_if_an_agent_allows_only_shorter_holds(seconds):
     sweep = ResponseSweep("abc", [], 0)
     sweep.constraints["a"] = LoopConstraint(remaining_hold_seconds=seconds)
     assert [x.coupled for x in sweep.run_rounds(20).values()] == [False] * 6
+
+
+@pytest.mark.parametrize(
+    "fields", [{"min_dwell_seconds": 120}, {"parameters": {"x": Parameter(-1, 0, 1, max_slew_rate=1 / 60)}}]
+)
+def test_dwell_time_or_ramp_wastes_no_washout(fields):
+    scenario = build_scenario("ab", [])
+    fleet = replace(scenario.fleet, loops=tuple(replace(x, **fields) for x in scenario.fleet.loops))
+    sweep = StrictSweep(dataclasses.replace(scenario, fleet=fleet), 0)
+    assert [x.coupled for x in sweep.run_rounds().values()] == [False] * 2
+    assert sweep.held_seconds < 2 * 2 * 3600
+
+
+def end_long_holds(sweep, reason):
+    """Run a round in which "b" leaves its hold after 60 trials. Return whether there was one."""
+    if not (plan := sweep.plan_round()):
+        return False
+    results = sweep.execute_round(plan)
+    for index, (observation, context) in enumerate(results):
+        if observation.loop == "b" and len(observation.times) > 60:
+            fields = {"times": observation.times[:60], "time_errors": observation.time_errors[:60]}
+            fields |= {"readings": {"load": observation.readings["load"][:60]}, "end": observation.times[60]}
+            results[index] = replace(observation, abort_reason=reason, **fields), context
+    sweep.analyze_holds(results)
+    return True
+
+
+def test_owner_who_vetoes_every_long_hold_gets_a_shorter_washout():
+    sweep = ResponseSweep("ab", [], 0)
+    assert not all(end_long_holds(sweep, VoidReason.OWNER_VETO) for _ in range(10))
+    assert [x.coupled for x in sweep.states["b"].verdicts] == [False]
+
+
+def test_holds_that_a_fault_ends_supply_no_washout():
+    sweep = ResponseSweep("ab", [], 0)
+    assert all(end_long_holds(sweep, VoidReason.LEASE_EXPIRED) for _ in range(7))
+    assert sweep.states["b"].open_senders == ("a",) and not sweep.states["b"].verdicts
 
 
 def test_frequent_level_shifts_keep_no_pair_in_washouts():

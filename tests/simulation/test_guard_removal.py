@@ -63,6 +63,8 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return [(get_final_map(result)["chiller", "rack"], list_failed_checks(result)) for result in results]
 
     assert collect_outcomes() == [(True, [])] * len(seeds)
+    monkeypatch.setattr(washout, "MAX_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
+    assert collect_outcomes() == [(True, [])] * len(seeds)
 
     def assume_planned_pulses(observation, context, list_pushes=phases.list_pushes):
         leases, hold = [], (-math.inf, math.inf)
@@ -73,7 +75,6 @@ def test_without_token_check_a_paused_sender_yields_a_plausible_wrong_verdict(mo
         return list_pushes(observation, replace(context, leases=leases))
 
     monkeypatch.setattr(phases, "list_pushes", assume_planned_pulses)
-    monkeypatch.setattr(washout, "MAX_CAP_FRACTION", 0.0)  # A washout would outlast the faults.
     checks_of_wrong_verdicts = [checks for is_coupled, checks in collect_outcomes() if not is_coupled]
     assert checks_of_wrong_verdicts
     assert all("token_without_push" in checks for checks in checks_of_wrong_verdicts)

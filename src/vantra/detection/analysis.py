@@ -16,7 +16,7 @@ from vantra.detection.inference.exact_values import restore_caused_values
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.raw_scale import has_gain_changed
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
-from vantra.detection.inference.washout import record_washouts
+from vantra.detection.inference.washout import TRANSIENT_WEIGHT, count_missed_washout, record_washouts
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.receiver import open_pairs, summarize_demand
@@ -100,8 +100,22 @@ class _HoldAnalyzer:
             pair.empty_count = pair.empty_count + 1 if sender in self.empty_senders else 0
         for sender in self.empty_senders & waiting:
             ledger.pairs[sender].empty_count = max(ledger.pairs[sender].empty_count, 1)
+        self._count_interrupted_washouts()
         self.decisions.update_pairs()
         self.decisions.abandon_exhausted_pairs(self.empty_reason)
+
+    def _count_interrupted_washouts(self) -> None:
+        """An owner who vetoes more often than a washout lasts must not keep a pair open."""
+        ledger, weights = self.ledger, dict[int, float]()
+        for experiment in self.context.round_index.list_reaching_experiments(ledger.loop.id):
+            sender = ledger.sender_indexes.get(experiment.sender)
+            reasons = {self.observation.abort_reason, self.voids.get(experiment.id)} - {None}
+            is_planned = self.hold.start < experiment.start < self.hold.end and not experiment.train
+            if sender is not None and sender not in self.measured_senders and is_planned and reasons:
+                weight = 1.0 if VoidReason.OWNER_VETO in reasons else TRANSIENT_WEIGHT
+                weights[sender] = max(weights.get(sender, 0.0), weight)
+        for sender, weight in weights.items():
+            count_missed_washout(ledger.pairs[sender], weight)
 
     def _charge_aborted_trains(self) -> None:
         """Spend the level of each train that was granted, and then voided for a selective reason."""

@@ -19,6 +19,8 @@ from vantra.fleet.topology import Topology
 
 LAYOUT_VERSION = 2
 MIN_REFERENCE_COUNT = 3  # Readings before and after a pulse.
+# A hold has room for these after a washout: the phases of one pulse, and trials for its rounding to cells.
+MIN_PHASE_COUNT, SPARE_TRIAL_COUNT = 3, 3
 # The widths of pulses and train cells.
 PULSE_CELLS = np.array([1, 2, 3, 4, 5, 6, 8, 10, 13, 17, 22, 30, 42, 60, 90, 150, 300, 600])
 # `sender` indexes `Topology.list_senders(receiver)`, and `channel` the receiver's channels.

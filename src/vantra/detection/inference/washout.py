@@ -31,12 +31,15 @@ from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.signal.events import SIGNIFICANT_SCORE, list_edges
 from vantra.detection.signal.regression import SegmentFit
 from vantra.detection.signal.responses import MAX_EXCESS_DELAY_TRIALS
+from vantra.experiment.demand import MIN_PHASE_COUNT, SPARE_TRIAL_COUNT
 
 MAX_CAP_FRACTION = 0.6  # The rest of a hold is needed for the pulses.
-# After this many holds without the requested washout, the planner's limits evidently leave no room for it.
-MAX_MISSED_COUNT = 6
-# A hold with room to spare counts this much, because its pulses probably served other receivers.
-LONG_HOLD_WEIGHT, LONG_HOLD_RATIO = 0.25, 1.25
+PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds to cells.
+# From the second hold that misses a requested washout, each halves it. After this many, none is required.
+MAX_MISSED_COUNT = 4
+# A miss counts this much if it is probably no limit of the two loops: a fault, or pulses for other receivers.
+TRANSIENT_WEIGHT = 0.25
+LONG_HOLD_RATIO = 1.25  # Of a hold that had room for its washout.
 MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
 MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
 START_TOLERANCE_TRIALS = 2  # A hold begins at a trial boundary, and its first reading is up to a trial later.
@@ -46,11 +49,31 @@ MAX_CHANCE = 0.25  # Of a disturbance at a pulse. Above it, chance can keep a ma
 MIN_CALM_COUNT = 2  # Washouts whose calm a pulse has ended. A single one may be an idle interval.
 
 
-def compute_washout_seconds(ledger: Ledger, channel: ChannelState, sender: int) -> float:
-    loop = ledger.topology.loops[ledger.pairs[sender].sender]
-    cap_seconds = min(channel.max_hold_seconds, loop.get_max_hold_seconds(ledger.settings))
-    seconds = MAX_RELEASE_TRIALS * channel.trial_seconds + SETTLED_COUNT * channel.period_seconds
-    return min(seconds, MAX_CAP_FRACTION * cap_seconds)
+def compute_washout_seconds(ledger: Ledger, index: int, sender: int) -> float:
+    """Return the longest washout that the two loops' limits allow on the channel at `index`."""
+    channel, pair = ledger.channels[index], ledger.pairs[sender]
+    loop, settings = ledger.topology.loops[pair.sender], ledger.settings
+    cap_seconds = min(channel.max_hold_seconds, loop.get_max_hold_seconds(settings))
+    trial_seconds = max(channel.period_seconds, loop.get_trial_seconds(settings))
+    # Taking over from the tuner and handing back take a phase each, at the slower loop's pace.
+    own_phase, phase = (
+        trial_seconds + x.compute_ramp_seconds() + x.min_dwell_seconds for x in (ledger.loop, loop)
+    )
+    reserved_seconds = MIN_PHASE_COUNT * phase + 2 * max(own_phase, phase) + SPARE_TRIAL_COUNT * trial_seconds
+    seconds = min(
+        MAX_RELEASE_TRIALS * channel.trial_seconds + SETTLED_COUNT * channel.period_seconds,
+        MAX_CAP_FRACTION * cap_seconds,
+        max(PLANNED_CAP_FRACTION * cap_seconds - reserved_seconds, 0.0),
+    )
+    missed_count = pair.washouts[index].missed_count if index in pair.washouts else 0.0
+    return seconds / 2 ** max(int(missed_count) - 1, 0)
+
+
+def count_missed_washout(pair: PairEvidence, weight: float) -> None:
+    """Count a hold that was planned for the pair, and that ended before its look."""
+    for washout in pair.washouts.values():
+        has_response = any(_has_response(washout, x) for x in washout.looks.values())
+        washout.missed_count += weight * (washout.is_requested and not has_response)
 
 
 def _score_returns(washout: Washout, looks: WashoutLooks) -> float:
@@ -129,11 +152,15 @@ def record_washouts(
             continue
         washout = pair.washouts.setdefault(index, Washout())
         start, end = (x - segment.start for x in holds[sender])
-        seconds = compute_washout_seconds(ledger, channel, sender) - tolerance
+        seconds = compute_washout_seconds(ledger, index, sender) - tolerance
         if sender in measured:
-            is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
-            washout.missed_count += washout.is_requested * (LONG_HOLD_WEIGHT if is_long else 1.0)
+            is_due = washout.is_requested and _mark_masked_tests(ledger, index, sender).any()
+            count = sum(x.count for x in washout.looks.values())
             _record_looks(channel, residuals, washout, sender, start, seconds)
+            is_missed = count == sum(x.count for x in washout.looks.values())
+            if is_due and is_missed and not any(_has_response(washout, x) for x in washout.looks.values()):
+                is_long = min(end - start, times[-1]) > LONG_HOLD_RATIO * seconds
+                washout.missed_count += TRANSIENT_WEIGHT if is_long else 1.0
         edges = list_edges(segment, sender).ravel().tolist() if sender in pushed else []
         bounds = [start, *edges, min(end, float(times[-1]))]
         ends = [y for x, y in zip(bounds[::2], bounds[1::2], strict=True) if y - x >= seconds]
@@ -229,7 +256,7 @@ def compute_screening_washout(ledger: Ledger, index: int, sender: int) -> float:
         look_count = max((x.count for x in washout.looks.values()), default=0)
         is_needed |= not _is_steady(washout) and look_count < MAX_LOOK_COUNT
         is_needed |= bool(_mark_masked_tests(ledger, index, sender).any())
-    return compute_washout_seconds(ledger, channel, sender) if is_needed else 0.0
+    return compute_washout_seconds(ledger, index, sender) if is_needed else 0.0
 
 
 def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:
@@ -245,4 +272,4 @@ def compute_train_washout(ledger: Ledger, suspect: Suspect) -> float:
     is_repeated = washout.looks.get(probe, WashoutLooks()).response_count > 1
     if 2 * seconds > channel.max_hold_seconds and not is_repeated:
         return 0.0
-    return min(seconds, compute_washout_seconds(ledger, channel, sender))
+    return min(seconds, compute_washout_seconds(ledger, suspect.channel, sender))

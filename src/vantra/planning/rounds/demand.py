@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from vantra.experiment import demand
 from vantra.experiment.compilation import compile_kernel
 from vantra.experiment.lag import FloatArray
+from vantra.experiment.trains import MIN_CELL_COUNT
 from vantra.fleet.probes import MAX_DEFAULT_PROBE_COUNT
 from vantra.fleet.validation import MAX_PROBES_PER_LOOP
 from vantra.planning.rounds.arrays import (
@@ -46,7 +47,6 @@ PROBE_KEY_COUNT = max(MAX_PROBES_PER_LOOP, MAX_DEFAULT_PROBE_COUNT)
 # A response is within 5% of its end after this many lags, and a wider pulse then mainly averages noise.
 SATURATING_LAG_COUNT = 3
 AVERAGING_CELLS = 8  # About as long as that pays under drift.
-WASHOUT_PHASE_COUNT = 8  # Follow a washout: those of the shortest train, and one at each end of a hold.
 
 
 class Requests(NamedTuple):
@@ -322,7 +322,9 @@ class RoundDemand:
         pairs = fleet.senders.offsets[receivers] + rows["sender"]
         washouts = self._washout_cells[pairs, np.sign(counts)]
         selected = np.flatnonzero(washouts)
-        limits = self._compute_washout_limits(receivers[selected], senders[selected], channels[selected])
+        limits = self._compute_washout_limits(
+            receivers[selected], senders[selected], channels[selected], counts[selected] > 0
+        )
         washouts[selected] = np.minimum(washouts[selected], limits)
         return Requests(
             receivers,
@@ -343,14 +345,17 @@ class RoundDemand:
             washouts,
         )
 
-    def _compute_washout_limits(self, receivers: IntArray, senders: IntArray, channels: IntArray) -> IntArray:
-        """Return the longest washouts beside which a short experiment fits the caps of this round."""
+    def _compute_washout_limits(
+        self, receivers: IntArray, senders: IntArray, channels: IntArray, is_train: NDArray[np.bool_]
+    ) -> IntArray:
+        """Return the longest washouts beside which the shortest experiment fits the caps of this round."""
         fleet = self._fleet
         trials = np.maximum(fleet.trial_cells[senders], fleet.trial_cells[receivers])
-        phases = np.maximum(trials, round_up(self.period_cells[channels]))
-        phases += fleet.ramp_cells[senders] + fleet.dwell_cells[senders]
+        trials = np.maximum(trials, round_up(self.period_cells[channels]))
+        phases = np.maximum(trials + fleet.ramp_cells[senders], fleet.dwell_cells[senders] + 1)
+        counts = demand.MIN_PHASE_COUNT + MIN_CELL_COUNT * is_train
         caps = np.minimum(self.cap_cells[receivers], self.cap_cells[senders])
-        return np.asarray((caps - WASHOUT_PHASE_COUNT * phases).clip(min=0))
+        return np.asarray((caps - counts * phases - demand.SPARE_TRIAL_COUNT * trials).clip(min=0))
 
     def _describe_channels(self) -> None:
         channels, loops = self.channels, self._fleet.channel_loops

@@ -128,7 +128,8 @@ def _compute_limits(
     trials = reduce_groups(np.maximum, blocks, periods[requests.channels], fleet.trial_cells[senders])
     phases = compute_phase_cells(fleet, senders, trials)
     totals = demand.cap_cells[senders] - 2 - 2 * fleet.dwell_cells[senders]
-    totals -= requests.compute_sender_washouts(len(fleet.loop_ids))[senders]
+    washouts = requests.compute_sender_washouts(len(fleet.loop_ids))
+    totals -= (washouts - fleet.dwell_cells).clip(min=0)[senders]  # The first dwell time passes during it.
     for batch, batch_blocks in requests.iterate_batches(blocks):
         cells, is_feasible = _compute_available_cells(demand, batch, phases[batch_blocks])
         totals = reduce_groups(np.minimum, batch_blocks[is_feasible], cells[is_feasible], totals)

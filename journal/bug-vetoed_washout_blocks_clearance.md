@@ -1,0 +1,10 @@
+# An owner's periodic veto kept uncoupled pairs open
+
+**Found by** an independent test of [washouts](washouts.md). With a veto for 2 trials of every 70, none of 8 pairs was decided after 1,500 trials; 7e6012e took 350.
+
+**Cause.** A hold that ended before its pulse did not count as a missed washout, so the same washout was requested for ever.
+
+**Fix.** It counts: fully after a veto, and a quarter after a fault. From the second miss, each halves the washout, and after four none is required.
+Such a pair is checked for [shorter releases only](bug-short_washout_clears_late_release.md).
+
+**Test.** `test_owner_who_vetoes_every_long_hold_gets_a_shorter_washout` in `tests/detection/test_washouts.py`.
