@@ -4,7 +4,11 @@
 
 **Cause.** A hold that ended before its pulse did not count as a missed washout, so the same washout was requested for ever.
 
-**Fix.** It counts: fully after a veto, and a quarter after a fault. From the second miss, each halves the washout, and after four none is required.
+**Fix.** It counts: twice after a veto or a cancellation, which is all that a receiver sees of its sender's veto, and a quarter after another fault. From the second miss, each halves the washout, and after four none is required.
 Such a pair is checked for [shorter releases only](bug-short_washout_clears_late_release.md).
+
+With that veto, 7 of 8 pairs were cleared within 1,500 trials, which is still slower than 7e6012e.
+
+**What failed.** Counting a veto once and a cancellation as a fault left 5 of 8 pairs open, because the backoff grows fourfold with each veto.
 
 **Test.** `test_owner_who_vetoes_every_long_hold_gets_a_shorter_washout` in `tests/detection/test_washouts.py`.

@@ -140,9 +140,10 @@ def end_long_holds(sweep, reason):
     return True
 
 
-def test_owner_who_vetoes_every_long_hold_gets_a_shorter_washout():
+@pytest.mark.parametrize("reason", [VoidReason.OWNER_VETO, VoidReason.CANCELLED])
+def test_owner_who_vetoes_every_long_hold_gets_a_shorter_washout(reason):
     sweep = ResponseSweep("ab", [], 0)
-    assert not all(end_long_holds(sweep, VoidReason.OWNER_VETO) for _ in range(10))
+    assert not all(end_long_holds(sweep, reason) for _ in range(10))
     assert [x.coupled for x in sweep.states["b"].verdicts] == [False]
 
 

@@ -16,7 +16,12 @@ from vantra.detection.inference.exact_values import restore_caused_values
 from vantra.detection.inference.phases import CompletedPush, HoldContext, Push
 from vantra.detection.inference.raw_scale import has_gain_changed
 from vantra.detection.inference.segments import SegmentBuilder, ValidatedSegment
-from vantra.detection.inference.washout import TRANSIENT_WEIGHT, count_missed_washout, record_washouts
+from vantra.detection.inference.washout import (
+    TRANSIENT_WEIGHT,
+    VETO_WEIGHT,
+    count_missed_washout,
+    record_washouts,
+)
 from vantra.detection.kernels import compile_detector
 from vantra.detection.ledger import Ledger, Suspect
 from vantra.detection.receiver import open_pairs, summarize_demand
@@ -112,7 +117,9 @@ class _HoldAnalyzer:
             reasons = {self.observation.abort_reason, self.voids.get(experiment.id)} - {None}
             is_planned = self.hold.start < experiment.start < self.hold.end and not experiment.train
             if sender is not None and sender not in self.measured_senders and is_planned and reasons:
-                weight = 1.0 if VoidReason.OWNER_VETO in reasons else TRANSIENT_WEIGHT
+                # A receiver's hold is cancelled once its sender has left, and it is not told why.
+                has_left = not reasons.isdisjoint({VoidReason.OWNER_VETO, VoidReason.CANCELLED})
+                weight = VETO_WEIGHT if has_left else TRANSIENT_WEIGHT
                 weights[sender] = max(weights.get(sender, 0.0), weight)
         for sender, weight in weights.items():
             count_missed_washout(ledger.pairs[sender], weight)

@@ -39,6 +39,7 @@ PLANNED_CAP_FRACTION = 0.96  # The planner keeps slack below a cap, and rounds t
 MAX_MISSED_COUNT = 4
 # A miss counts this much if it is probably no limit of the two loops: a fault, or pulses for other receivers.
 TRANSIENT_WEIGHT = 0.25
+VETO_WEIGHT = 2.0  # The backoff grows fourfold with each veto, so a third attempt would wait for hours.
 LONG_HOLD_RATIO = 1.25  # Of a hold that had room for its washout.
 MAX_LOOK_COUNT = 3  # After washouts and without a response. Later looks need none, even if the level changes.
 MAX_SETTLING_HOLD_COUNT = 2  # A sweep's first holds, in which all loops take part, and one more for a fault.
