@@ -38,3 +38,12 @@ def test_late_release_of_timeouts_is_sized_within_two_errors():
         effect = find_effect(ResponseSweep("ab", [response], seed).run_to_deadline()["ab"], 0)
         deviations.append((effect.effect - 0.6 * (TIMEOUT_VALUE - 100)) / effect.effect_error)
     assert sum(abs(x) > 2 for x in deviations) <= 1, deviations
+
+
+@pytest.mark.xfail(strict=True, reason="vetoed_washout_blocks_clearance")
+def test_clearance_provokes_no_veto_of_an_owner_who_allows_short_holds():
+    """The owner vetoes every 70 trials, and each veto starts a backoff."""
+    sweep = ResponseSweep("ab", [], 3)
+    while plan := sweep.plan_round():
+        assert max(x.end - x.start for x in plan.holds) < 68 * Settings().trial_seconds
+        sweep.analyze_holds(sweep.execute_round(plan))

@@ -67,7 +67,7 @@ def compute_washout_seconds(ledger: Ledger, index: int, sender: int) -> float:
         max(PLANNED_CAP_FRACTION * cap_seconds - reserved_seconds, 0.0),
     )
     missed_count = pair.washouts[index].missed_count if index in pair.washouts else 0.0
-    return seconds / 2 ** max(int(missed_count) - 1, 0)
+    return seconds / (1 << max(int(missed_count) - 1, 0))
 
 
 def count_missed_washout(pair: PairEvidence, weight: float) -> None:
