@@ -27,22 +27,29 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | name | bug |
 | --- | --- |
 | [costly_carried_pairs_finish_last](bug-costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
+| [imprecise_own_shape_missizes](bug-imprecise_own_shape_missizes.md) | Effects on a channel with a rejected step can be 30% too large |
 | [K1](bug-K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
 | [K2](bug-K2.md) | Many agents on one paused node need over 5 s for new sessions |
 | [K5](bug-K5.md) | A second writer at an edge went unnoticed |
 | [K7](bug-K7.md) | Without `limits`, the agent applies whatever extremes an operator configures |
 | [K10](bug-K10.md) | A second failure while a restarted node is a learner loses the quorum |
 | [K15](bug-K15.md) | A revoked credential can make emergency stops on an isolated node that lost its disk |
+| [lasting_timeouts_misreported](bug-lasting_timeouts_misreported.md) | Timeouts that outlast their cause are sized too low |
+| [late_release_lists_false_probe](bug-late_release_lists_false_probe.md) | A response that is released late can be listed for the other probe too |
 | [N2](bug-N2.md) | No sweep of 20,000 or more loops was seen to end |
 | [N3](bug-N3.md) | Under constant faults, a pair that needs a time of day loses all of its attempts |
 | [N4](bug-N4.md) | Many cleared pairs can reopen late in a sweep |
 | [N5](bug-N5.md) | Slow, noisy channels and crowded fleets leave pairs open after a week |
 | [N6](bug-N6.md) | Pairs end as `held_fraction` or `unknown_lag` |
 | [N7](bug-N7.md) | Some kinds of sensor leave pairs without a verdict |
+| [release_beyond_washout_cleared](bug-release_beyond_washout_cleared.md) | A response that outlasts a washout, and that the sender's trials keep on, is cleared |
 | [replaced_key_is_accepted_again](bug-replaced_key_is_accepted_again.md) | A replaced signing key is accepted again on a node with current data |
 | [scraped_readback_delays_resume_after_stop](bug-scraped_readback_delays_resume_after_stop.md) | With a scraped read-back, trials resumed late after a stop |
-| [slow_harm_on_helpful_side](bug-slow_harm_on_helpful_side.md) | A slow harm is missed on a side whose short pulses help |
+| [short_washout_clears_late_release](bug-short_washout_clears_late_release.md) | A late release is cleared if the loops' limits shorten its washout |
+| [unchecked_damage_is_copied](bug-unchecked_damage_is_copied.md) | A flipped bit without a checksum can spread from etcd's leader |
 | [unconnected_duplicate_clears_coupling](bug-unconnected_duplicate_clears_coupling.md) | An unconnected duplicate process made a strong coupling uncoupled |
+| [ungranted_push_of_a_sender_is_blamed](bug-ungranted_push_of_a_sender_is_blamed.md) | A late report can blame a push without a lease, if its sender had another in that round |
+| [vetoed_washout_blocks_clearance](bug-vetoed_washout_blocks_clearance.md) | An owner's periodic veto delays the clearance of uncoupled pairs |
 | [W1](bug-W1.md) | A delayed channel that never settles can keep too large a noise unit |
 | [W4](bug-W4.md) | A response with a slow part is sized beyond its errors |
 | [W5](bug-W5.md) | A large coupling that is active in only some experiments can be cleared |
@@ -281,9 +288,11 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [sigterm_abandons_async_ramp](bug-sigterm_abandons_async_ramp.md) | One SIGTERM abandoned a push in a process with two `AsyncAgent`s |
 | [silent_peer_delays_slow_leader_check](bug-silent_peer_delays_slow_leader_check.md) | With five nodes, a silent peer delayed the replacement of a slow leader by 5 s |
 | [slew_failed_read_before_rise](bug-slew_failed_read_before_rise.md) | One failed read before a push made the agent jump to the extreme |
+| [slew_limit_washouts_exhaust_budget](bug-slew_limit_washouts_exhaust_budget.md) | A dwell time or a ramp wasted a loop's hold budget on washouts |
 | [slow_apply_voids_dwelling_push](bug-slow_apply_voids_dwelling_push.md) | With a dwell time, a slow `apply` voided pushes |
 | [slow_apply_voids_every_ramp](bug-slow_apply_voids_every_ramp.md) | With a slew limit, a slow `apply` voided every push |
 | [slow_decay_cleared](bug-slow_decay_cleared.md) | A coupling of 30 noise units with a slow decay was cleared |
+| [slow_harm_on_helpful_side](bug-slow_harm_on_helpful_side.md) | A slow harm was missed on a side whose short pulses help |
 | [slow_leader_stalls_cluster](bug-slow_leader_stalls_cluster.md) | One node with a slow link stopped the whole cluster |
 | [slow_neighbor_inflates_noise_unit](bug-slow_neighbor_inflates_noise_unit.md) | A neighbour with a slow and a fast response raised `min_effect` 12 to 36 times |
 | [slow_read_lapses_standing_violation](bug-slow_read_lapses_standing_violation.md) | One slow read let a sender push into a standing violation |
