@@ -63,6 +63,19 @@ with vantra.Agent("cooling-7", **OPTIONS):
         print("forked", flush=True)
     time.sleep(1000)
 """
+# The kernel may deliver a process's signal to any thread. This selects one that is not the main thread.
+WORKER_INTERRUPT_TUNER = """
+import threading
+
+def interrupt_worker():
+    time.sleep(0.5)
+    signal.raise_signal(signal.SIGINT)
+
+with vantra.Agent("cooling-7", **OPTIONS):
+    threading.Thread(target=interrupt_worker).start()
+    print("started", flush=True)
+    time.sleep(1000)
+"""
 
 
 async def check_shutdown(live, script, *signal_numbers):
@@ -90,6 +103,13 @@ async def test_second_interrupt_does_not_abandon_the_ramp_back(live, script):
 
 async def test_close_ends_the_push_if_apply_records_its_writes(live):
     await check_shutdown(live, RECORDING_TUNER, signal.SIGINT)
+
+
+async def test_interrupt_that_another_thread_receives_wakes_the_main_thread(live):
+    tuner = await live.start_process(sys.executable, "-c", PRELUDE + WORKER_INTERRUPT_TUNER)
+    assert await tuner.stdout.readline() == b"started\n"
+    await wait_until(lambda: tuner.returncode is not None)
+    assert tuner.returncode == -signal.SIGINT
 
 
 async def test_agent_that_is_not_running_accepts_the_reports_of_apply(live):

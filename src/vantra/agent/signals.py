@@ -69,7 +69,9 @@ class _SignalListener:
 
     def _read_signals(self, descriptor: int, main_thread_id: int) -> None:
         while data := os.read(descriptor, select.PIPE_BUF):
-            self._needs_wakeup = any(signal.getsignal(number) is _handle_signal for number in data)
+            # `default_int_handler` closes an agent too, by the `KeyboardInterrupt` that it raises.
+            handlers = (_handle_signal, signal.default_int_handler)
+            self._needs_wakeup = any(signal.getsignal(number) in handlers for number in data)
             while self._needs_wakeup and signal.getsignal(WAKEUP_SIGNAL) == self._record_wakeup:
                 signal.pthread_kill(main_thread_id, WAKEUP_SIGNAL)
                 time.sleep(WAKEUP_RETRY_SECONDS)
