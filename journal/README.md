@@ -148,9 +148,11 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [hold_parameters_misstate_coupling](bug-hold_parameters_misstate_coupling.md) | With hold parameters, the map called a harmful coupling helpful |
 | [hold_parameters_restore_exceeds_cap](bug-hold_parameters_restore_exceeds_cap.md) | With hold parameters and a slew limit, the cap cut off the restore |
 | [hold_parameters_void_every_ramp](bug-hold_parameters_void_every_ramp.md) | Hold parameters with a slew limit voided every push to the farther extreme |
+| [huge_code_inflates_min_scale](bug-huge_code_inflates_min_scale.md) | One hold of a huge error code cleared real couplings |
 | [hung_write_repeats_late](bug-hung_write_repeats_late.md) | A hung write was repeated with exponential backoff |
 | [hung_writes_disable_apply](bug-hung_writes_disable_apply.md) | After 8 hung calls, the agent never called `apply` again |
 | [instant_sum_omits_down_target](bug-instant_sum_omits_down_target.md) | An instant `sum()` omitted a target that was down |
+| [interrupt_in_worker_thread](bug-interrupt_in_worker_thread.md) | Ctrl-C did not end a push if another thread received the signal |
 | [interrupted_restore_never_ends](bug-interrupted_restore_never_ends.md) | An interrupted restore of a well-filled store never ended |
 | [invalid_stop_crashes_workers](bug-invalid_stop_crashes_workers.md) | A refused stop put a node's workers into a crash loop |
 | [ipv6_host_name_is_unreachable](bug-ipv6_host_name_is_unreachable.md) | Host names with only IPv6 addresses formed no cluster |
@@ -365,6 +367,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | [W10](bug-W10.md) | An alert did not restart after a withdrawn clearance, and an outage could hide one |
 | [W11](bug-W11.md) | A cleared pair that reopened read as uncoupled until its sweep gave up |
 | [W14](bug-W14.md) | A confirmed coupling that is active four hours a day could be cleared under faults |
+| [washout_collapses_noiseless_unit](bug-washout_collapses_noiseless_unit.md) | After washouts, a sweep of a plant without noise never ended |
 | [watchdog_fails_recording_apply](bug-watchdog_fails_recording_apply.md) | The watchdog never released a lease if `apply` calls `record_parameters` |
 | [watchdog_joins_slow_restore](bug-watchdog_joins_slow_restore.md) | The watchdog joined the restore of a running agent with a slow `apply` |
 | [watchdog_ramp_exceeds_slew_with_steps](bug-watchdog_ramp_exceeds_slew_with_steps.md) | With `steps`, the watchdog exceeded the slew limit tenfold |

@@ -17,7 +17,7 @@ from vantra.detection.inference.coincidence import mark_abrupt_changes
 from vantra.detection.inference.exact_values import mark_isolated_readings
 from vantra.detection.inference.imitation import is_replicated
 from vantra.detection.inference.neighbors import list_curves
-from vantra.detection.inference.raw_scale import MAX_CALM_RATIO, RawScale
+from vantra.detection.inference.raw_scale import MAX_CALM_RATIO, RawScale, compute_noiseless_scale
 from vantra.detection.signal import sensor, survey
 from vantra.detection.signal.design import EXPLORATION_VARIANCE, MIN_CURVE_ERROR, compute_median
 from vantra.detection.signal.kalman import MEDIAN_DEVIATION
@@ -350,6 +350,7 @@ def update_unit(channel: ChannelState, fits: Sequence[SegmentFit], raw_scale: Ra
         noise.difference_count = max(noise.difference_count, MIN_DIFFERENCE_COUNT)
     if is_calibrated:
         _limit_unit(channel, fits)
+    noise.unit = max(noise.unit, compute_noiseless_scale(channel))
     if quantum := sensor_model.quantum:
         sensor_model.dither = sensor.estimate_dither(quantum, series, noise.unit)
         if sensor_model.is_coarse:

@@ -27,6 +27,7 @@ MEDIAN_ERROR = 1.3
 MIN_REVERSAL_FRACTION = 1 / 6
 MIN_PAIR_COUNT = 8  # Of consecutive changes while all neighbors held.
 MAX_ROUNDING_FRACTION = 1e-9  # Of the readings' range. Smaller reversals are rounding errors.
+MIN_MISFIT_FRACTION = 2e-6  # Of that range. Readings and their times are stored with 32 bits.
 MAX_CALM_RATIO = 1.5  # Two standard errors of `RawScale.calm_scale`, which rests on 20 changes or more.
 SETTLING_TRIALS = 40  # The remainder of a washout then has `PRECISE_COUNT` changes.
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
@@ -46,8 +47,23 @@ class RawScale(NamedTuple):
 
 def compute_min_scale(channel: ChannelState) -> float:
     """A change of one quantum must not pass for a spike, nor a rounding error for a response."""
-    segment = channel.model.segments[-1]
-    return max(channel.model.sensor.quantum / 3, MIN_RELATIVE_SCALE * abs(segment.baseline), 1e-15)
+    level = min(abs(x.baseline) for x in channel.model.segments)  # One hold may consist of huge error codes.
+    scale = max(channel.model.sensor.quantum / 3, MIN_RELATIVE_SCALE * level, 1e-15)
+    return max(scale, compute_noiseless_scale(channel))
+
+
+def compute_noiseless_scale(channel: ChannelState) -> float:
+    """Return the precision of a fit if the channel has no noise, and else 0.
+
+    At the end of a washout, such a channel's changes are far smaller than the misfit of any response.
+    """
+    scale = MIN_MISFIT_FRACTION * _compute_range(channel)
+    is_relevant = channel.model.noise.unit < MAX_SCALE_RATIO * scale
+    return scale if is_relevant and not _has_noise(channel) else 0.0
+
+
+def _compute_range(channel: ChannelState) -> float:
+    return max(float(np.ptp(x.get_readings()[1])) for x in channel.model.segments)
 
 
 def estimate_scale(channel: ChannelState, changes: FloatArray) -> float:
@@ -85,7 +101,7 @@ def _has_noise(channel: ChannelState) -> bool:
     """Return whether the readings often reverse their direction while nothing moves. No decay does."""
     pairs = _list_pairs(channel)
     held = pairs[1] if pairs[1].shape[1] >= MIN_PAIR_COUNT else pairs[0]
-    limit = MAX_ROUNDING_FRACTION * max(float(np.ptp(x.get_readings()[1])) for x in channel.model.segments)
+    limit = MAX_ROUNDING_FRACTION * _compute_range(channel)
     return bool((held[0] * held[1] < -(limit**2)).sum() >= max(held.shape[1] * MIN_REVERSAL_FRACTION, 1))
 
 
