@@ -27,6 +27,7 @@ One file for each: who found it, its cause, the fix or the attempts, and its tes
 | name | bug |
 | --- | --- |
 | [costly_carried_pairs_finish_last](bug-costly_carried_pairs_finish_last.md) | A sweep decides cheap pairs before the costly ones that it continues |
+| [garbage_readings_clear_pairs](bug-garbage_readings_clear_pairs.md) | Holds that consist of garbage values can clear a coupling |
 | [imprecise_own_shape_missizes](bug-imprecise_own_shape_missizes.md) | Effects on a channel with a rejected step can be 30% too large |
 | [K1](bug-K1.md) | On overloaded cores, failover, guardrails and stops exceed their time limits |
 | [K2](bug-K2.md) | Many agents on one paused node need over 5 s for new sessions |

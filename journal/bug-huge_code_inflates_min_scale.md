@@ -7,4 +7,4 @@ and two couplings were cleared. The clearances were withdrawn four rounds later.
 
 **Fix.** It is the smallest baseline of all holds.
 
-**Test.** `test_corrupt_readings_cause_no_error_and_no_invalid_number[5]` in `tests/detection/test_error_rates.py`.
+**Test.** None of its own. The seed that showed it [still fails for another reason](bug-garbage_readings_clear_pairs.md).

@@ -28,6 +28,7 @@ MIN_REVERSAL_FRACTION = 1 / 6
 MIN_PAIR_COUNT = 8  # Of consecutive changes while all neighbors held.
 MAX_ROUNDING_FRACTION = 1e-9  # Of the readings' range. Smaller reversals are rounding errors.
 MIN_MISFIT_FRACTION = 2e-6  # Of that range. Readings and their times are stored with 32 bits.
+MAX_RANGE_RATIO = 10.0  # Of the level. A wider range may be that of an error code, which hides the noise.
 MAX_CALM_RATIO = 1.5  # Two standard errors of `RawScale.calm_scale`, which rests on 20 changes or more.
 SETTLING_TRIALS = 40  # The remainder of a washout then has `PRECISE_COUNT` changes.
 # The medians of two sets of this many normal changes differ by this factor less than once in a million.
@@ -47,8 +48,7 @@ class RawScale(NamedTuple):
 
 def compute_min_scale(channel: ChannelState) -> float:
     """A change of one quantum must not pass for a spike, nor a rounding error for a response."""
-    level = min(abs(x.baseline) for x in channel.model.segments)  # One hold may consist of huge error codes.
-    scale = max(channel.model.sensor.quantum / 3, MIN_RELATIVE_SCALE * level, 1e-15)
+    scale = max(channel.model.sensor.quantum / 3, MIN_RELATIVE_SCALE * _compute_level(channel), 1e-15)
     return max(scale, compute_noiseless_scale(channel))
 
 
@@ -57,9 +57,14 @@ def compute_noiseless_scale(channel: ChannelState) -> float:
 
     At the end of a washout, such a channel's changes are far smaller than the misfit of any response.
     """
-    scale = MIN_MISFIT_FRACTION * _compute_range(channel)
+    scale = MIN_MISFIT_FRACTION * min(_compute_range(channel), MAX_RANGE_RATIO * _compute_level(channel))
     is_relevant = channel.model.noise.unit < MAX_SCALE_RATIO * scale
     return scale if is_relevant and not _has_noise(channel) else 0.0
+
+
+def _compute_level(channel: ChannelState) -> float:
+    """One hold may consist of huge error codes."""
+    return min(abs(x.baseline) for x in channel.model.segments)
 
 
 def _compute_range(channel: ChannelState) -> float:
