@@ -15,3 +15,7 @@ leave at no more than 500 a second, which two workers accept. With 1,200, the la
 delayed the senders' releases. More workers or nodes avoid it.
 
 **Tests.** `tests/api/test_keepalives.py`; the case of 1,500 connections is expected to fail.
+
+**Seen again** in a campaign of 400 loops with all 42 faults (seed 8801, `--speed 100`, 8ca5887, 8 cores of a busy machine). After 3 of 30 faults of one node,
+its 228 to 325 agents needed 5.1 to 5.8 s for new sessions. That is not traced. Every check of P1 to P7, guardrails and stops passed. The sweep was cancelled
+after 64 plant hours, with one of 8,312 pairs open.
