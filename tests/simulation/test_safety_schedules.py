@@ -93,7 +93,6 @@ def test_check_fails_only_without_its_guard(monkeypatch, name):
     assert any(name.partition("/")[0] in collect_failed_checks(faults, seed) for seed in range(5))
 
 
-@pytest.mark.xfail(strict=True, reason="safety_schedule_without_unfenced_loop")
 def test_schedule_has_an_unguarded_sender_although_every_actuator_is_fenced():
     schedule = generate_safety_schedule(3400020)
     [unguarded] = [x for x in schedule.scenario.fleet.loops if x.channels[0].max != GUARDRAIL_LIMIT]

@@ -162,9 +162,10 @@ def generate_safety_schedule(seed: int) -> FaultSchedule:
     )
     scenario = generate_scenario(options)
     # An offline guardrail prevents every grant, so the sender that joins after a backup has none.
-    unguarded = rng.choice([x for x in scenario.fleet.loops if x.parameters and not x.fenced_actuator])
+    senders = [x for x in scenario.fleet.loops if x.parameters]
+    unguarded = rng.choice([x for x in senders if not x.fenced_actuator] or senders)
     loops = tuple(
-        loop
+        replace(loop, fenced_actuator=False)
         if loop is unguarded
         else replace(loop, channels=tuple(replace(x, max=GUARDRAIL_LIMIT) for x in loop.channels))
         for loop in scenario.fleet.loops
