@@ -43,6 +43,10 @@ async def test_violation_that_outlasts_the_push_binds_only_its_sweep(cluster, re
 async def record_violation(node, amplitude, reporter, /, effect, **fields):
     await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude)
     await node.amplitudes.record_violation(node.fleets.topology.loops["b"], amplitude, reporter)
+    await save_verdict(node, reporter, effect, **fields)
+
+
+async def save_verdict(node, reporter, /, effect, **fields):
     stored = await node.receivers.load_receiver(reporter)
     verdict = build_verdict("b", reporter, effect, version=stored.revision + 1, **fields)
     state = build_state(reporter, [replace(verdict, decided_at=node.service_clock.get_time())])
@@ -125,3 +129,47 @@ async def test_violation_that_a_coupling_is_too_weak_to_explain_is_forgotten_unl
     assert await read_next_sweep_amplitudes(node) == ({} if is_forgotten else {"b": 0.5})
     await record_violation(node, 1.0, "monitor", effect=1.0, **fields)
     assert await read_next_sweep_amplitudes(node) == {"b": 0.5}
+
+
+async def list_weekly_amplitudes(node, compute_effect, sweep_count):
+    """Measure `b` at its present amplitude in each sweep. The monitor's margin is 20."""
+    amplitudes = []
+    for _ in range(sweep_count):
+        amplitude = (await read_amplitudes(node)).get("b", 1.0)
+        effects = (Effect("temperature", 0, compute_effect(amplitude), 0.1, 30.0),)
+        await save_verdict(node, "monitor", 1.0, effects=effects, amplitude=amplitude)
+        await read_next_sweep_amplitudes(node)  # A new leader repeats the opening of a sweep.
+        amplitudes.append((await read_next_sweep_amplitudes(node)).get("b", 1.0))
+    return amplitudes
+
+
+@pytest.mark.xfail(strict=True, reason="outside_violation_halves_strong_sender")
+@run_on_cluster
+async def test_sender_whose_strong_coupling_stays_below_the_limit_regains_its_amplitude(cluster):
+    await cluster.start_fleet(build_fleet(MONITOR))
+    node, sender = cluster.nodes[0], cluster.nodes[0].fleets.topology.loops["b"]
+    await node.amplitudes.record_violation(sender, 1.0, "monitor")
+    assert await list_weekly_amplitudes(node, lambda x: 8 * x, 3) == [0.6875, 0.875, 1.0]
+    await node.amplitudes.record_violation(sender, 1.0, "monitor")
+    assert await list_weekly_amplitudes(node, lambda x: 8 * x, 2) == [0.5, 0.5]
+
+
+@pytest.mark.parametrize("exponent", [1, 2, 3, 4])
+@run_on_cluster
+async def test_cause_of_a_violation_never_regains_an_amplitude_that_reaches_the_limit(cluster, exponent):
+    await cluster.start_fleet(build_fleet(MONITOR))
+    node = cluster.nodes[0]
+    await node.amplitudes.record_violation(node.fleets.topology.loops["b"], 1.0, "monitor")
+    amplitudes = await list_weekly_amplitudes(node, lambda x: 21 * x**exponent, 4)
+    assert 21 * max(amplitudes) ** exponent <= 16
+
+
+@pytest.mark.xfail(strict=True, reason="outside_violation_halves_strong_sender")
+@run_on_cluster
+async def test_violation_at_a_raised_amplitude_halves_it_and_delays_the_next_increase(cluster):
+    await cluster.start_fleet(build_fleet(MONITOR))
+    node, sender = cluster.nodes[0], cluster.nodes[0].fleets.topology.loops["b"]
+    await node.amplitudes.record_violation(sender, 1.0, "monitor")
+    assert await list_weekly_amplitudes(node, lambda x: 8 * x, 1) == [0.6875]
+    await node.amplitudes.record_violation(sender, 0.6875, "monitor")
+    assert await list_weekly_amplitudes(node, lambda x: 8 * x, 2) == [0.6875 / 2] * 2

@@ -9,10 +9,11 @@ from tests.coordinator.scripted_cluster import build_fleet, run_on_cluster
 from tests.coordinator.test_amplitudes import read_amplitudes
 from tests.coordinator.test_guardrails import MONITOR, TRIAL_SECONDS, get_reasons
 from tests.coordinator.test_violation_attribution import complete_first_experiment, set_store_full
+from vantra.coordinator.sweeps.rounds import SweepRounds
 from vantra.planning.sweeps.ledger import LoopUsage, RoundUsage
 from vantra.protocol.messages import GuardrailHeartbeat, GuardrailViolation, LeaseDenied, LeaseGranted
 from vantra.protocol.records import VoidReason
-from vantra.store.interface import Delete
+from vantra.store.interface import Compare, Delete
 from vantra.store.leases import LEASE_PREFIX
 from vantra.store.rounds import RoundRepository, get_header_key
 
@@ -137,13 +138,41 @@ async def test_planned_sender_is_a_suspect_only_if_the_ledger_has_its_pulses(clu
     assert await report_violation_after_deletion(cluster, second.end) == expected
 
 
+async def finish_round(cluster):
+    """Enter round 1 in the ledger as a leader does, without waiting for its reports."""
+    node = cluster.nodes[0]
+    rounds = SweepRounds(node, Compare("absent-key", 0))
+    rounds._wait_for_outcome = lambda active_round: node.outcomes.read_outcome(active_round.index)
+    await rounds.finish_round(node.rounds.rounds[1])
+
+
 @pytest.mark.xfail(strict=True, reason="ungranted_push_of_a_sender_is_blamed")
 @run_on_cluster
 async def test_push_without_a_lease_is_no_suspect_although_its_sender_had_another(cluster):
     _, _, second = await complete_first_experiment(cluster, "a")
-    usage = RoundUsage(1, 1, second.end, 2, {"a": LoopUsage(second.end, 100.0, pulse_count=1)})
-    await RoundRepository(cluster.store).finish_round(usage, [])
+    await finish_round(cluster)
     assert await report_violation_after_deletion(cluster, second.end) == {}
+
+
+@pytest.mark.parametrize(
+    ("delay_seconds", "expected"),
+    [
+        (10, {"a": 0.5}),
+        pytest.param(
+            70, {}, marks=pytest.mark.xfail(strict=True, reason="ungranted_push_of_a_sender_is_blamed")
+        ),
+    ],
+)
+@run_on_cluster
+async def test_aborted_push_is_a_suspect_only_until_its_release_can_act(cluster, delay_seconds, expected):
+    agents, _, second = await complete_first_experiment(cluster, "a")
+    await cluster.sleep_until(second.start - 1)
+    agents["monitor"].send_message(GuardrailHeartbeat())
+    grant = await agents["a"].acquire_lease(second)
+    await cluster.sleep_until(second.start + 1)
+    await agents["a"].release_lease(second, grant.token, pulses=(), void_reason=VoidReason.OWNER_VETO)
+    await finish_round(cluster)
+    assert await report_violation_after_deletion(cluster, second.start + 25 + delay_seconds) == expected
 
 
 @run_on_cluster
