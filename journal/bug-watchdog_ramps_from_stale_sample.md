@@ -8,6 +8,6 @@
 
 **Rejected.** Ramping at once from a sample at the extreme: the marker does not show whether an aborted push had begun to fall.
 
-**Cost.** With `max_slew_rate` and a scraped read-back, a dead agent's push or restore ends up to one scrape interval later. After a death that close to the cap, the restore misses it.
+**Cost.** The wait could miss the cap. [A journal of writes](bug-scraped_ramp_exceeds_cap.md) replaced it, except where that has no record.
 
 **Test.** `test_ramp_of_a_dead_agent_continues_from_a_later_sample` in `tests/agent/test_scraped_readback.py`.

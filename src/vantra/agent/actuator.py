@@ -24,6 +24,7 @@ from vantra.agent.marker import Marker
 from vantra.agent.ramp import RampSchedule, StepReader, WriterDetector
 from vantra.agent.ramp_path import RampPath
 from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
+from vantra.agent.write_journal import WriteJournal
 
 # A restore without a position is direct after this many failed calls. The end of a push does not wait.
 MAX_POSITION_FAILURE_COUNT = 3
@@ -132,6 +133,7 @@ class Actuator:
         self.noisy_names: set[str] = set()  # Parameters whose read-back varies between two writes.
         self._settled_readings: dict[str, set[float]] = {}  # By parameter, since the agent took control.
         self.revoked_token: int | None = None  # Sent with writes until one is confirmed.
+        self.journal = WriteJournal(context)
         self._call: Call | None = None
         self._call_move: Move | None = None
         self._call_token: int | None = None  # Set if the write's values may be part of a push.
@@ -291,6 +293,7 @@ class Actuator:
         if marker.hold or marker.tuner_values:
             self._adopted_at = self._context.now
         if marker.hold:
+            self.journal.adopt_hold(marker.hold)
             for name, reading in (marker.hold.neutral_readings or {}).items():
                 self.rounded_readings[name, marker.hold.neutral_values[name]] = reading
 
@@ -327,6 +330,7 @@ class Actuator:
                 self._finish_write(call, move, self._call_position)
             else:
                 self._finish_readback(call, move)
+        self.journal.save_record()
         if self._unresolved_writes:
             self._unresolved_writes = [w for w in self._unresolved_writes if not self._resolve_write(w)]
 
@@ -441,6 +445,7 @@ class Actuator:
         if values != self._attempted_values:
             self._attempted_values, self._attempted_since = values, context.now
         self._position_read_at, self._call_position = -math.inf, position
+        self.journal.record_write(actuation)
         self._call, self._call_move = context.start_call(CallKind.APPLY, actuation), move
 
     def _assume_push(self, token: int) -> None:
@@ -484,6 +489,7 @@ class Actuator:
             if not _is_resolved(call):
                 self._add_unresolved_write(call, self._call_token)
             self.failed_write_started_at = call.started_at
+            self.journal.record_write(None)
             self.position = None  # Even after a rejection, since a fence may have moved the actuator.
             move.failure_count += 1
             self._delay_retry(move)
@@ -518,6 +524,12 @@ class Actuator:
         changed_at = self.changed_at if self.position is not None else min(self.succeeded_at, move.written_at)
         is_stale = call.measured_at < min(max(changed_at, self._adopted_at), call.started_at)
         reading = call.result if is_complete and not is_stale else None
+        if is_complete and call.sample_times:
+            is_return = move.token is None and not move.is_entry
+            needs_position = is_stale and (self.position is None or not self._is_continuing(move))
+            reading = (
+                self.journal.infer_reading(call, includes_own_write=is_return and needs_position) or reading
+            )
         if move is not self.move:
             pass  # The next move starts its own read.
         elif self._read_purpose is _ReadPurpose.VERIFICATION and (
@@ -537,7 +549,7 @@ class Actuator:
             self._adopt_baseline(move, reading)
         else:
             self._position_read_at, self._schedule.read_seconds = read_at, read_at - call.started_at
-            if is_complete and is_stale and self._awaits_first_sample():
+            if is_complete and reading is None and self._awaits_first_sample():
                 self._position_read_at = -math.inf
                 self._delay_retry(move)
             elif reading is None:

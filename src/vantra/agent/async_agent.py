@@ -130,6 +130,8 @@ class AsyncAgent:
             resume_controller=resume_controller,
             save_marker=self._storage.save_marker,
             flag_marker=self._storage.flag_marker,
+            save_last_write=self._storage.save_last_write,
+            load_last_write=self._storage.load_last_write,
         )
         self.owner_limits = OwnerLimits(
             None if limits is None else dict(limits), max_hold_seconds, max_apply_seconds, dict(steps or {})

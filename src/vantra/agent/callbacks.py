@@ -183,6 +183,8 @@ class CallExecutor:
                 call.sample_times[name] = earliest, self._clock.get_time() - (x.read_at - x.measured_at)
                 call.measured_at = min(call.measured_at, earliest)
                 context.record_sample_age(x.age_seconds)
+        if call.sample_times and context.configuration.ramp_seconds:
+            call.last_write = self._callbacks[CallKind.LOAD_LAST_WRITE]()
 
     def _finish_call(self, call: Call, result: Any, error: BaseException | None) -> None:
         if error is None:

@@ -6,6 +6,7 @@ from typing import Any
 
 from vantra.agent.clock_offset import ClockOffset
 from vantra.agent.limits import LoopConfiguration
+from vantra.agent.marker import WriteRecord
 from vantra.agent.resolution import Resolution
 from vantra.protocol.messages import AgentMessage
 
@@ -26,6 +27,8 @@ class CallKind(StrEnum):
     RESUME_CONTROLLER = "resume_controller"
     SAVE_MARKER = "save_marker"
     FLAG_MARKER = "flag_marker"
+    SAVE_LAST_WRITE = "save_last_write"
+    LOAD_LAST_WRITE = "load_last_write"
 
 
 class Call:
@@ -37,6 +40,7 @@ class Call:
         "finished_at",
         "is_periodic",
         "kind",
+        "last_write",
         "measured_at",
         "result",
         "sample_times",
@@ -49,6 +53,7 @@ class Call:
         self.started_at = started_at
         self.measured_at = started_at  # Earlier if `read_parameters` has returned a `DatedReading`.
         self.sample_times: dict[str, tuple[float, float]] = {}  # The earliest and latest of each of those.
+        self.last_write: WriteRecord | None = None  # The journal's record when those were returned.
         self.finished_at: float | None = None
         self.result: Any = None
         self.error: BaseException | None = None
@@ -72,6 +77,7 @@ class Context:
         self.configuration = configuration
         self.can_apply = CallKind.APPLY in callbacks
         self.has_readback = CallKind.READ_PARAMETERS in callbacks
+        self.has_dated_readback = False  # `read_parameters` has returned a `DatedReading`.
         self.max_sample_age_seconds = 0.0  # Of `read_parameters`, in and since the last complete hold.
         self._recent_sample_age_seconds = 0.0  # Likewise, only since that hold.
         self.has_veto = CallKind.CAN_PARTICIPATE in callbacks
@@ -114,6 +120,7 @@ class Context:
         return max(self.configuration.trial_seconds, self.speed)
 
     def record_sample_age(self, seconds: float) -> None:
+        self.has_dated_readback = True
         self.max_sample_age_seconds = max(self.max_sample_age_seconds, seconds)
         self._recent_sample_age_seconds = max(self._recent_sample_age_seconds, seconds)
 

@@ -8,6 +8,7 @@ import time
 import weakref
 from collections.abc import Awaitable
 from concurrent.futures import Future
+from contextlib import suppress
 from functools import cached_property
 from pathlib import Path
 from typing import BinaryIO
@@ -15,8 +16,8 @@ from urllib.parse import quote
 
 import msgspec
 
-from vantra.agent.lock_identity import LockIdentity, read_lock_identity
-from vantra.agent.marker import AgentRunningError, Marker
+from vantra.agent.lock_identity import LockIdentity, LockRelation, compare_locks, read_lock_identity
+from vantra.agent.marker import AgentRunningError, Marker, WriteRecord
 from vantra.agent.write_queue import get_write_queue
 
 logger = logging.getLogger("vantra.agent")
@@ -24,6 +25,11 @@ logger = logging.getLogger("vantra.agent")
 # A watchdog takes the lock for a few microseconds to test it.
 LOCK_ATTEMPT_COUNT = 10
 LOCK_RETRY_SECONDS = 0.02
+
+
+class _StoredWrite(msgspec.Struct, frozen=True):
+    record: WriteRecord
+    lock: LockIdentity | None
 
 
 _lock_files: "weakref.WeakSet[BinaryIO]" = weakref.WeakSet()
@@ -79,6 +85,7 @@ class FileMarkerStorage:
         self.marker_path = self.directory / f"{name}.json"
         self._lock_path = self.directory / f"{name}.lock"
         self._restored_path = self.directory / f"{name}.restored"
+        self._journal_path = self.directory / f"{name}.write"
         self._lock_file: BinaryIO | None = None
         self._last_write: Future[None] | None = None
         self._flagged_file: BinaryIO | None = None
@@ -132,6 +139,25 @@ class FileMarkerStorage:
             return self._restored_path.read_bytes() == msgspec.json.encode(marker)
         except OSError:
             return False  # The restore is then repeated.
+
+    def save_last_write(self, record: WriteRecord) -> Awaitable[None]:
+        def delete_outdated_record(future: Future[None]) -> None:
+            if not future.cancelled() and future.exception():
+                with suppress(OSError):
+                    self._journal_path.unlink()
+
+        data = msgspec.json.encode(_StoredWrite(record, self.identify_lock()))
+        future = get_write_queue(self._device_id).submit_write(self._journal_path, data, is_urgent=True)
+        future.add_done_callback(delete_outdated_record)
+        return asyncio.wrap_future(future)
+
+    def load_last_write(self) -> WriteRecord | None:
+        try:
+            stored = msgspec.json.decode(self._journal_path.read_bytes(), type=_StoredWrite)
+            is_same_lock = compare_locks(stored.lock, self.identify_lock()) is LockRelation.SAME
+        except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+            return None  # A ramp then waits for a sample.
+        return stored.record if is_same_lock else None
 
     def load_marker(self) -> Marker | None:
         try:

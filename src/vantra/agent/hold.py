@@ -182,6 +182,16 @@ class LocalHold:
         """Return the time by which a hold that starts now must have ended (P7)."""
         return self._context.now + self._context.configuration.max_hold_seconds * (1 - CLOCK_RATE_MARGIN)
 
+    def compute_fall_deadline(self) -> float:
+        """Return when a watchdog must take over a push, so that both of its ramps end by the cap."""
+        configuration, actuator, marker = self._context.configuration, self._actuator, self.marker
+        if not (marker and marker.restore_values and configuration.ramp_seconds) or self._restore:
+            return math.inf
+        move, position, fall_seconds = actuator.move, actuator.next_position, configuration.ramp_seconds
+        if move and move.token is None and move.started_at is not None and position:
+            fall_seconds = configuration.compute_travel_seconds(position, marker.neutral_values)
+        return marker.compute_restore_time(configuration.trial_seconds) - fall_seconds
+
     def _has_written(self) -> bool:
         move = self._actuator.move
         return self.marker is not None and move is not None and move.started_at is not None

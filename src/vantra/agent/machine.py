@@ -462,6 +462,8 @@ class AgentMachine:
         was_blocking = self.blocks_trials
         self.blocks_trials = hold is not None or self.recovery.blocks_trials
         actuator.is_exclusive = self.blocks_trials and not writer.is_overdue
+        if not self.blocks_trials:
+            actuator.journal.invalidate_records()
         if self.blocks_trials and not was_blocking:
             self._veto_called_at = context.now
         if context.has_veto and (self.blocks_trials or self.tuner.has_veto):
@@ -542,6 +544,10 @@ class AgentMachine:
         configuration = self.context.configuration
         hold_marker = hold.marker if hold else self.recovery.build_hold_marker()
         push_marker = self.sender.build_push_marker(self.incarnation)
+        if hold and push_marker and push_marker.deadline is not None:
+            push_marker = replace(
+                push_marker, deadline=min(push_marker.deadline, hold.compute_fall_deadline())
+            )
         move = self.actuator.move
         if hold_marker and push_marker and move and move.token is None:
             is_restoring = move.target == hold_marker.restore_values != hold_marker.neutral_values

@@ -72,6 +72,14 @@ class Marker(msgspec.Struct, frozen=True):
         return sorted(times)
 
 
+class WriteRecord(msgspec.Struct, frozen=True):
+    """An entry of `WriteJournal`. Times are local."""
+
+    started_at: float
+    values: dict[str, float] | None  # None if the write has failed, and so the position is unknown.
+    fence_deadline: float | None = None  # When the fence replaces `values` with neutral.
+
+
 class AgentRunningError(RuntimeError):
     """Another agent holds the loop's lock."""
 
@@ -102,6 +110,12 @@ class MarkerStorage(Protocol):
 
     def is_restored(self, marker: Marker) -> bool: ...
 
+    def save_last_write(self, record: WriteRecord) -> Awaitable[None] | None:
+        """Replace the record atomically, or delete it if that fails."""
+
+    def load_last_write(self) -> WriteRecord | None:
+        """Return the record, unless it was saved under another lock or in another boot."""
+
 
 class MemoryMarkerStorage:
     """Storage for simulations. Pass the same object to each incarnation of a loop."""
@@ -109,6 +123,7 @@ class MemoryMarkerStorage:
     def __init__(self) -> None:
         self._marker: Marker | None = None
         self._restored_marker: Marker | None = None
+        self._last_write: WriteRecord | None = None
         self._is_locked = self._is_obsolete = False
 
     def acquire_lock(self) -> None:
@@ -143,3 +158,10 @@ class MemoryMarkerStorage:
 
     def is_restored(self, marker: Marker) -> bool:
         return marker == self._restored_marker
+
+    def save_last_write(self, record: WriteRecord) -> Awaitable[None] | None:
+        self._last_write = record
+        return None
+
+    def load_last_write(self) -> WriteRecord | None:
+        return self._last_write

@@ -222,7 +222,11 @@ class Watchdog:
     ) -> None:
         self._loop_id = loop_id
         self._callbacks = collect_callbacks(
-            apply=apply, read_parameters=read_parameters, resume_controller=resume_controller
+            apply=apply,
+            read_parameters=read_parameters,
+            resume_controller=resume_controller,
+            save_last_write=marker_storage.save_last_write,
+            load_last_write=marker_storage.load_last_write,
         )
         self._clock = clock
         self._connector = connector
