@@ -10,7 +10,7 @@ three standard errors and scaled to the violation's amplitude, stay below a tent
 
 **Cost.** A threshold above half the amplitude violates the limit again, as it does for an uncoupled verdict. The same backoff of 3, 15 and 63 weeks bounds that.
 
-**Limit.** A sender whose measured effect comes closer to the limit stays reduced until `vantra amplitude reset`. Only a repeated full push could
-clear it, and that would repeat a real violation. For that reason a single suspect is also not measured again within the same sweep.
+**Limit.** A sender whose measured effect comes closer to the limit [regains its amplitude in steps](bug-outside_violation_halves_strong_sender.md). A repeated
+full push would repeat a real violation, so a single suspect is not measured again within the same sweep.
 
 **Test.** `test_violation_that_a_coupling_is_too_weak_to_explain_is_forgotten_unless_it_recurs` in `tests/coordinator/test_amplitudes.py`.

@@ -106,27 +106,27 @@ async def test_deposed_leader_does_not_undo_a_reset(cluster):
 
 
 @pytest.mark.parametrize(
-    ("effects", "bounds", "is_forgotten"),
+    ("effects", "bounds", "expected"),
     [
-        ([Effect("temperature", 0, 0.5, 0.1, 30.0)], [], True),
-        ([Effect("temperature", 0, 1.0, 0.1, 30.0)], [], False),  # It doubles at the violation's amplitude.
-        ([Effect("temperature", 0, 0.5, 0.5, 30.0)], [], False),
-        ([Effect("temperature", 0, 0.5, 0.1, 49.0)], [], False),
-        ([Effect("temperature", 0, 0.5, 0.1, 60.0)], [], False),
-        ([Effect("temperature", 0, 0.5, 0.1, 30.0, moment="variance")], [], False),
-        ([Effect("temperature", 0, 0.5, 0.1, 30.0), Effect("temperature", 1, 5.0, 0.1, 30.0)], [], False),
-        ([Effect("load", 0, 50.0, 0.1, 30.0)], [ChannelBound("temperature", 0.5, 60.0)], True),
-        ([Effect("load", 0, 50.0, 0.1, 30.0)], [], False),
+        ([Effect("temperature", 0, 0.5, 0.1, 30.0)], [], 1),
+        ([Effect("temperature", 0, 1.0, 0.1, 30.0)], [], 0.875),  # It doubles at the violation's amplitude.
+        ([Effect("temperature", 0, 0.5, 0.5, 30.0)], [], 0.8125),
+        ([Effect("temperature", 0, 0.5, 0.1, 49.0)], [], 0.5),
+        ([Effect("temperature", 0, 0.5, 0.1, 60.0)], [], 0.5),
+        ([Effect("temperature", 0, 0.5, 0.1, 30.0, moment="variance")], [], 0.75),
+        ([Effect("temperature", 0, 0.5, 0.1, 30.0), Effect("temperature", 1, 5.0, 0.1, 30.0)], [], 0.5),
+        ([Effect("load", 0, 50.0, 0.1, 30.0)], [ChannelBound("temperature", 0.5, 60.0)], 1),
+        ([Effect("load", 0, 50.0, 0.1, 30.0)], [], 0.5),
     ],
 )
 @run_on_cluster
 async def test_violation_that_a_coupling_is_too_weak_to_explain_is_forgotten_unless_it_recurs(
-    cluster, effects, bounds, is_forgotten
+    cluster, effects, bounds, expected
 ):
     await cluster.start_fleet(build_fleet(MONITOR))  # Its temperature has a maximum of 50.
     node, fields = cluster.nodes[0], {"effects": tuple(effects), "bounds": tuple(bounds), "amplitude": 0.5}
     await record_violation(node, 1.0, "monitor", effect=1.0, **fields)
-    assert await read_next_sweep_amplitudes(node) == ({} if is_forgotten else {"b": 0.5})
+    assert await read_next_sweep_amplitudes(node) == ({} if expected == 1 else {"b": expected})
     await record_violation(node, 1.0, "monitor", effect=1.0, **fields)
     assert await read_next_sweep_amplitudes(node) == {"b": 0.5}
 
@@ -143,7 +143,6 @@ async def list_weekly_amplitudes(node, compute_effect, sweep_count):
     return amplitudes
 
 
-@pytest.mark.xfail(strict=True, reason="outside_violation_halves_strong_sender")
 @run_on_cluster
 async def test_sender_whose_strong_coupling_stays_below_the_limit_regains_its_amplitude(cluster):
     await cluster.start_fleet(build_fleet(MONITOR))
@@ -164,7 +163,6 @@ async def test_cause_of_a_violation_never_regains_an_amplitude_that_reaches_the_
     assert 21 * max(amplitudes) ** exponent <= 16
 
 
-@pytest.mark.xfail(strict=True, reason="outside_violation_halves_strong_sender")
 @run_on_cluster
 async def test_violation_at_a_raised_amplitude_halves_it_and_delays_the_next_increase(cluster):
     await cluster.start_fleet(build_fleet(MONITOR))

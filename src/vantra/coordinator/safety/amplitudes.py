@@ -3,7 +3,8 @@
 Each violation halves its sender's amplitude for the rest of the sweep. It also binds later sweeps, until the
 sender's push values change or an operator resets it, unless the evidence says that the push did not cause it:
 the limit was also violated without a push, or the sender turned out to affect the reporting loop's
-guardrails too little or not at all.
+guardrails too little or not at all. A stronger coupling that stays well within the limits regains its
+amplitude in steps, each of which a sweep measures before the next.
 A violation with several suspects halves each, until another of them explains it.
 """
 
@@ -15,7 +16,7 @@ from msgspec.structs import replace
 
 from vantra.coordinator.audit import AuditLog
 from vantra.coordinator.membership.service_clock import ServiceClock
-from vantra.coordinator.safety.guardrail_margins import can_explain_violation
+from vantra.coordinator.safety.guardrail_margins import compute_safe_amplitude
 from vantra.coordinator.tasks import Observable
 from vantra.fleet.model import Loop
 from vantra.fleet.topology import Topology
@@ -42,6 +43,10 @@ class Violation(msgspec.Struct, frozen=True):
     reporter: str | None = None  # The loop with the guardrail, if known.
     has_outside_cause: bool = False  # Its limit was also violated when no push could act on it.
     other_suspects: tuple[str, ...] = ()  # The senders whose pushes could also act on it then.
+    raised_amplitude: float = 0.0  # If set, later verdicts have shown that this one keeps the limit.
+
+    def compute_max_amplitude(self) -> float:
+        return max(REDUCTION_FACTOR * self.amplitude, self.raised_amplitude)
 
 
 class ViolationOnset(msgspec.Struct, frozen=True):
@@ -115,7 +120,7 @@ def compute_push_values(loop: Loop, amplitude: float) -> tuple[dict[str, float],
 def _replace_violations(
     record: ReducedAmplitude, sender: Loop, violations: list[Violation]
 ) -> ReducedAmplitude:
-    amplitude = min((REDUCTION_FACTOR * violation.amplitude for violation in violations), default=1.0)
+    amplitude = min((violation.compute_max_amplitude() for violation in violations), default=1.0)
     values = compute_push_values(sender, amplitude)
     return replace(record, amplitude=amplitude, push_values=values, violations=tuple(violations))
 
@@ -187,9 +192,14 @@ class Amplitudes(Observable[[str]]):
             if not (record and record.applies_to(sender)):
                 record = ReducedAmplitude(sender.id, 1.0, (), 0.0)
             violations = record.list_violations()
-            if any(x.amplitude == amplitude and reporter in (None, x.reporter) for x in violations):
+            repeated = [x for x in violations if x.amplitude == amplitude and reporter in (None, x.reporter)]
+            if repeated and not any(x.raised_amplitude for x in repeated):
                 return record
-            others = [violation for violation in violations if violation != Violation(amplitude)]
+            others = [
+                replace(x, raised_amplitude=0.0)
+                for x in violations
+                if x not in (Violation(amplitude), *repeated)
+            ]
             record = replace(record, reduced_at=self._clock.get_time())
             return _replace_violations(
                 record, sender, [*others, Violation(amplitude, reporter, other_suspects=other_suspects)]
@@ -227,16 +237,19 @@ class Amplitudes(Observable[[str]]):
             due_at = record.reduced_at + (RESTORE_BACKOFF**record.restore_count - 1) * _WEEK_SECONDS
             if not (sender and record.applies_to(sender)):
                 continue
-            is_due, violations = self._clock.get_time() >= due_at, []
+            is_due, is_new_attempt, violations = self._clock.get_time() >= due_at, False, []
             for x in record.violations:
+                amplitude = 0.0
                 if await self._is_explained(record, x):
-                    is_kept = not is_due and await self._has_reduced_suspect(x)
-                else:
-                    is_kept = only_explained or not is_due or await self._is_attributable(topology, record, x)
-                if is_kept:
-                    violations.append(x)
-            if len(violations) < len(record.violations):
-                record = replace(record, restore_count=record.restore_count + is_due)
+                    amplitude = x.amplitude if is_due or not await self._has_reduced_suspect(x) else 0.0
+                elif not only_explained and (is_due or x.raised_amplitude):
+                    amplitude = await self._compute_safe_amplitude(topology, record, x)
+                is_raised = amplitude > x.compute_max_amplitude()
+                is_new_attempt |= is_raised and is_due and not x.raised_amplitude
+                if amplitude < x.amplitude:
+                    violations.append(replace(x, raised_amplitude=amplitude) if is_raised else x)
+            if tuple(violations) != record.violations:
+                record = replace(record, restore_count=record.restore_count + is_new_attempt)
                 put = Put(entry.key, _CODEC.encode(_replace_violations(record, sender, violations)))
                 if revision := await self._store.commit(
                     [*compares, Compare(entry.key, entry.revision)], [put]
@@ -272,17 +285,21 @@ class Amplitudes(Observable[[str]]):
             if not record.applies_to(topology.loops.get(record.loop)):
                 await self._store.commit([*compares, Compare(entry.key, entry.revision)], [Delete(entry.key)])
 
-    async def _is_attributable(
+    async def _compute_safe_amplitude(
         self, topology: Topology, record: ReducedAmplitude, violation: Violation
-    ) -> bool:
-        if violation.reporter is None or violation.has_outside_cause:
-            return not violation.has_outside_cause
-        sender, reporter = topology.loops[record.loop], topology.loops.get(violation.reporter)
-        return reporter is None or all(
-            can_explain_violation(verdict, sender, reporter, violation.amplitude)
+    ) -> float:
+        """Return the amplitude that the evidence permits despite `violation`, at most that of its push."""
+        if violation.has_outside_cause:
+            return violation.amplitude
+        sender, reporter = topology.loops[record.loop], topology.loops.get(violation.reporter or "")
+        if reporter is None:
+            return 0.0
+        amplitudes = (
+            compute_safe_amplitude(verdict, sender, reporter, violation.amplitude)
             for verdict in await self._load_verdicts(reporter.id)
             if verdict.sender == sender.id and verdict.decided_at >= record.reduced_at
         )
+        return max(amplitudes, default=0.0)
 
     async def _is_explained(self, record: ReducedAmplitude, violation: Violation) -> bool:
         """Return whether the sender does not affect the reporter, and another suspect is it or does."""
