@@ -146,7 +146,6 @@ async def finish_round(cluster):
     await rounds.finish_round(node.rounds.rounds[1])
 
 
-@pytest.mark.xfail(strict=True, reason="ungranted_push_of_a_sender_is_blamed")
 @run_on_cluster
 async def test_push_without_a_lease_is_no_suspect_although_its_sender_had_another(cluster):
     _, _, second = await complete_first_experiment(cluster, "a")
@@ -154,15 +153,7 @@ async def test_push_without_a_lease_is_no_suspect_although_its_sender_had_anothe
     assert await report_violation_after_deletion(cluster, second.end) == {}
 
 
-@pytest.mark.parametrize(
-    ("delay_seconds", "expected"),
-    [
-        (10, {"a": 0.5}),
-        pytest.param(
-            70, {}, marks=pytest.mark.xfail(strict=True, reason="ungranted_push_of_a_sender_is_blamed")
-        ),
-    ],
-)
+@pytest.mark.parametrize(("delay_seconds", "expected"), [(10, {"a": 0.5}), (70, {})])
 @run_on_cluster
 async def test_aborted_push_is_a_suspect_only_until_its_release_can_act(cluster, delay_seconds, expected):
     agents, _, second = await complete_first_experiment(cluster, "a")

@@ -32,6 +32,17 @@ GUARD_TRIALS = 0.5
 # A lease that is not renewed expires within one `lease_seconds`, and a scan finds it within another.
 QUARANTINE_DELAY_LEASES = 2
 MAX_LATE_WRITE_COUNT = 10_000  # Bounds what a faulty agent can add to the ledger.
+_REASONS_WITHOUT_PUSH = frozenset(
+    {VoidReason.GUARDRAIL_PREEXISTING, VoidReason.LATE_GRANT, VoidReason.LEASE_DENIED, VoidReason.NOT_STARTED}
+)
+
+
+def compute_push_end(lease: Lease) -> float:
+    """Return when the lease's last pulse ended at the latest: -inf without a push, inf while it is open."""
+    if lease.state is LeaseState.CANCELLED or lease.void_reason in _REASONS_WITHOUT_PUSH:
+        return -math.inf
+    end = lease.pulses[-1].fall_latest if lease.pulses else lease.closed_at
+    return math.inf if end is None else end
 
 
 def is_open(lease: Lease) -> bool:

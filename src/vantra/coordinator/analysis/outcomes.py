@@ -1,10 +1,12 @@
 """What happened in a round, gathered from lease records and from each hold's report."""
 
+import math
 from collections import Counter
 
 import msgspec
 
 from vantra.experiment.round_index import RoundIndex
+from vantra.leasing.rules import compute_push_end
 from vantra.protocol.records import LeaseState, VoidReason
 from vantra.store.codec import Codec
 from vantra.store.interface import Put, Store
@@ -30,6 +32,7 @@ class RoundOutcome(msgspec.Struct, frozen=True):
     experiment_voids: dict[str, VoidReason]  # By experiment id; the others were completed.
     pulse_counts: dict[str, int]  # By sender: the planned pulses and the late writes of every granted lease.
     receiver_voids: dict[VoidReason, int]
+    voided_push_ends: dict[str, float]  # As in `RoundUsage`.
 
 
 _CODEC = Codec(HoldReport)
@@ -47,8 +50,10 @@ class Outcomes:
         prefix = f"{REPORT_PREFIX}{round_index.plan.id}-"
         reports = await load_readable(self._store, prefix, _CODEC.decode)
         experiment_voids = dict.fromkeys(round_index.experiments, VoidReason.NOT_STARTED)
+        push_ends = dict.fromkeys(round_index.experiments, -math.inf)
         pulse_counts: Counter[str] = Counter()
         for lease in await LeaseRepository(self._store).list_round_leases(round_index.plan.id):
+            push_ends[lease.experiment_id] = compute_push_end(lease)
             if lease.state is LeaseState.COMPLETED:
                 del experiment_voids[lease.experiment_id]
             else:
@@ -67,4 +72,5 @@ class Outcomes:
             experiment_voids,
             dict(pulse_counts),
             dict(receiver_voids),
+            {x: push_ends[x] for x in experiment_voids if push_ends[x] < math.inf},
         )

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 import zlib
 from contextlib import suppress
 
@@ -12,7 +13,7 @@ from vantra.coordinator.replication.peers import PeerMethod, Peers
 from vantra.coordinator.safety.amplitudes import Amplitudes, ViolationOnset, compute_push_values
 from vantra.coordinator.safety.stop_storage import StopStorage
 from vantra.coordinator.tasks import RequestTasks
-from vantra.protocol.records import Lease, LeaseState, VoidReason
+from vantra.leasing.rules import compute_push_end
 from vantra.store.codec import Codec, SkipCorruptRecord, StoredFormatError
 from vantra.store.interface import Store, StoreError
 from vantra.store.leases import LEASE_PREFIX, LeaseRepository, parse_round_id
@@ -21,9 +22,6 @@ from vantra.store.rounds import RoundRepository, get_header_key
 logger = logging.getLogger(__name__)
 
 _SUFFIX = ".violation"
-_REASONS_WITHOUT_PUSH = frozenset(
-    {VoidReason.GUARDRAIL_PREEXISTING, VoidReason.LATE_GRANT, VoidReason.LEASE_DENIED, VoidReason.NOT_STARTED}
-)
 
 
 class SuspectPush(msgspec.Struct, frozen=True):
@@ -45,13 +43,6 @@ class ViolationReport(msgspec.Struct, frozen=True):
 
 _CODEC = Codec(ViolationReport)
 _RECORD_VIOLATION = PeerMethod("record_violation", ViolationReport, bool, timeout_factor=1.0)
-
-
-def _has_pushed_since(lease: Lease, time: float) -> bool:
-    if lease.state is LeaseState.CANCELLED or lease.void_reason in _REASONS_WITHOUT_PUSH:
-        return False
-    end = lease.pulses[-1].fall_latest if lease.pulses else lease.closed_at
-    return end is None or end >= time
 
 
 class SuspectPushes:
@@ -90,21 +81,17 @@ class SuspectPushes:
     ) -> list[SuspectPush]:
         """Return one push of each sender that may be the cause: that with the largest amplitude.
 
-        Unless `requires_lease`, a planned push of a round whose leases are deleted counts if its sender
-        had a lease in that round.
+        Unless `requires_lease`, the ledger replaces the deleted leases of a finished round.
         """
         records = await LeaseRepository(self._store).read_records([x.experiment_id for x in report.suspects])
         leases, causes = {record.lease.experiment_id: record.lease for record in records}, {}
         for suspect in sorted(report.suspects, key=lambda suspect: suspect.amplitude):
-            lease = leases.get(suspect.experiment_id)
-            if (
-                _has_pushed_since(lease, max(suspect.start, report.since))
-                if lease
-                else not requires_lease
-                and suspect.end >= report.since
-                and await self._is_round_deleted(suspect.experiment_id)
-                and await self._may_have_pushed(suspect)
-            ):
+            end = -math.inf
+            if lease := leases.get(suspect.experiment_id):
+                end = compute_push_end(lease)
+            elif not requires_lease:
+                end = await self._read_deleted_push_end(suspect)
+            if end >= max(suspect.start, report.since):
                 causes[suspect.sender] = suspect
         return list(causes.values())
 
@@ -136,14 +123,17 @@ class SuspectPushes:
             is_finished and not (await self._store.get_range(f"{LEASE_PREFIX}{round_id}-", limit=1)).entries
         )
 
-    async def _may_have_pushed(self, suspect: SuspectPush) -> bool:
-        """Return False if the ledger shows that the sender had no lease in the finished round."""
+    async def _read_deleted_push_end(self, suspect: SuspectPush) -> float:
+        """Like `compute_push_end`, for a push without a lease record. By default, it ended as planned."""
+        if not await self._is_round_deleted(suspect.experiment_id):
+            return -math.inf
         round_id = parse_round_id(suspect.experiment_id)
         with SkipCorruptRecord(f"the ledger entry of round {round_id}"):
-            usage = await RoundRepository(self._store).load_usage(round_id)
-            if usage and suspect.sender in usage.loops:
-                return usage.loops[suspect.sender].pulse_count > 0
-        return True
+            if usage := await RoundRepository(self._store).load_usage(round_id):
+                if suspect.sender in usage.loops and not usage.loops[suspect.sender].pulse_count:
+                    return -math.inf
+                return usage.voided_push_ends.get(suspect.experiment_id, suspect.end)
+        return suspect.end
 
     async def _accept_report(self, report: ViolationReport) -> bool:
         async def reduce_amplitudes() -> None:

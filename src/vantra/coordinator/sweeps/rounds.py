@@ -8,6 +8,7 @@ from functools import partial
 from vantra.clock import sleep_for
 from vantra.coordinator.analysis.outcomes import RoundOutcome
 from vantra.coordinator.round_feed import ActiveRound
+from vantra.coordinator.safety.guardrails import has_guardrail
 from vantra.coordinator.sweeps.context import (
     ClusterState,
     SweepContext,
@@ -148,6 +149,7 @@ class SweepRounds:
                 )
                 await self.amplitudes.wait_for_revision(revision)
         voids, now = dict(Counter(outcome.experiment_voids.values())), self._cluster.service_clock.get_time()
+        has_guardrails = any(map(has_guardrail, active_round.index.topology.loops.values()))
         usage = RoundUsage(
             plan.id,
             plan.sweep_id,
@@ -157,6 +159,7 @@ class SweepRounds:
             voids,
             outcome.receiver_voids,
             tuple(sorted({x for hold in plan.holds for x in hold.unavailable_loops})),
+            outcome.voided_push_ends if has_guardrails else {},
         )
         if await self._repository.finish_round(usage, [self._fence, active_round.retained_guard]) is None:
             usage = require_commit(await self._repository.load_usage(plan.id))

@@ -45,6 +45,8 @@ class RoundUsage(msgspec.Struct, frozen=True):
     voids: dict[VoidReason, int] = {}
     receiver_voids: dict[VoidReason, int] = {}
     unavailable_loops: tuple[str, ...] = ()  # Those that any hold names.
+    # In a fleet with guardrails, by experiment id: the `compute_push_end` of each closed, voided experiment.
+    voided_push_ends: dict[str, float] = {}
 
 
 def compute_takeover_seconds(loop: Loop, settings: Settings) -> float:
