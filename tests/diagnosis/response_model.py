@@ -39,11 +39,13 @@ def diagnose_response(
     edit_readings=None,
     max_hold_seconds=1800,
     apply_value=float,
+    compute_spread=None,
     **summary_fields,
 ):
     """Return the diagnosis and the experiments. The noise unit is 1, and the verdict has no lag.
 
     `slow_part` is a second (compute_effect, lag), which the verdict lacks. `apply_value` is the actuator.
+    `compute_spread` gives the standard deviation that a push adds at once, beside an effect on the mean.
     """
     parts = [(compute_effect, lag), *([slow_part] if slow_part else [])]
     sender, rng = sender or create_sender(), np.random.default_rng(seed)
@@ -53,6 +55,10 @@ def diagnose_response(
     )
     sizes = [compute_effect(**sender.compute_push_values(index)) for index in range(sender.probe_count)]
     effects = tuple(Effect("c", i, x, 0.3, 100, None, moment) for i, x in enumerate(sizes) if abs(x) > 1)
+    spreads = [
+        compute_spread(**sender.compute_push_values(x)) for x in range(sender.probe_count) if compute_spread
+    ]
+    effects += tuple(Effect("c", i, x, 0.1 * x, 100, None, "variance") for i, x in enumerate(spreads) if x)
     verdict = Verdict(
         "sender",
         "receiver",
@@ -94,6 +100,9 @@ def diagnose_response(
             sizes = [compute_part(**values) for values in applied]
             response += sizes @ (steps[::2] - steps[1::2])
         values = rng.normal(100 + response) if moment == "mean" else rng.normal(100, 1 + response)
+        if compute_spread:
+            steps = NO_LAG.compute_step_responses(times, np.ravel(edges))
+            values += rng.normal(0, [compute_spread(**x) for x in applied] @ (steps[::2] - steps[1::2]))
         if edit_readings:
             edit_readings(experiment, times, values)
         pushes = [convert_values(sender, values) for values in experiment.push_values]

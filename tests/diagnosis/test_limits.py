@@ -100,6 +100,20 @@ def test_rise_of_the_standard_deviation_is_limited_whatever_the_goal():
     assert diagnosis.limits[0].high == pytest.approx(0.58, abs=0.07)
 
 
+@pytest.mark.xfail(strict=True, reason="spread_collapses_mean_limit")
+@pytest.mark.parametrize(("mean_knee", "spread_knee"), [(0.4, 0.85), (1.0, 0.7)])
+def test_spread_of_far_pushes_does_not_narrow_the_limit_of_the_mean(mean_knee, spread_knee):
+    diagnoses = [
+        diagnose_response(
+            lambda a: 10.0 * (a > mean_knee), seed=seed, compute_spread=lambda a: 60.0 * (a > spread_knee)
+        )[0]
+        for seed in SEEDS[:4]
+    ]
+    limits, knee = [x.limits[0] for x in diagnoses], min(mean_knee, spread_knee)
+    assert not any(x.incomplete_receivers for x in diagnoses)
+    assert all(0.75 * knee <= x.high <= knee and x.low == -1 for x in limits), limits
+
+
 def test_channel_without_a_goal_is_protected_in_both_directions():
     (limit,) = diagnose_response(lambda a: 8 * a, goal=None)[0].limits
     assert (limit.low, limit.high) == pytest.approx((-0.22, 0.22), abs=0.07)
