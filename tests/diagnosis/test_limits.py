@@ -100,7 +100,6 @@ def test_rise_of_the_standard_deviation_is_limited_whatever_the_goal():
     assert diagnosis.limits[0].high == pytest.approx(0.58, abs=0.07)
 
 
-@pytest.mark.xfail(strict=True, reason="spread_collapses_mean_limit")
 @pytest.mark.parametrize(("mean_knee", "spread_knee"), [(0.4, 0.85), (1.0, 0.7)])
 def test_spread_of_far_pushes_does_not_narrow_the_limit_of_the_mean(mean_knee, spread_knee):
     diagnoses = [

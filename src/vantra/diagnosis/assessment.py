@@ -53,6 +53,8 @@ CHECK_PULSE_COUNTS = (2, 6, 14)
 MAX_REFINEMENT_COUNT = 6
 # The trials by which successive searches for a harm extend the time constant. The last is that of C2.
 SLOW_SEARCH_TRIALS = (4, 12, 40)
+# Of the spread at a push, for the weight of its readings. Too much weight costs more than too little.
+SPREAD_QUANTILE = 0.9
 
 
 class PushRequest(NamedTuple):
@@ -124,20 +126,13 @@ class Assessment:
         # The same recordings must give the same corners, or their checks would be repeated.
         self._rng = np.random.default_rng(0)
 
-        estimates = {
-            x: estimate_effects(x, self._select_recordings(x, False), x.expected_lag) for x in case.targets
-        }
-        self.lags = {target: x.lag for target, x in estimates.items()}
-        self.measured_targets = targets = [target for target, x in estimates.items() if x.has_readings]
-        self.curves = {
-            x: {
-                side: fit_curve(
-                    select_points(estimates[x], side, x.tolerance), _build_prior(case, x, side), self._rng
-                )
-                for side in case.sides
-            }
-            for x in targets
-        }
+        self.lags: dict[Target, Lag] = {}
+        self.curves: dict[Target, dict[Direction, Curve]] = {}
+        self._spread_targets: dict[Target, Target] = {}
+        for target in sorted(case.targets, key=lambda x: x.moment == "mean"):
+            self._fit_curves(target)
+        self.curves = {x: self.curves[x] for x in case.targets if x in self.curves}
+        self.measured_targets = targets = list(self.curves)
         self.max_levels = {side: self._find_max_level(side) for side in case.sides}
         allowances = {
             x: compute_allowance(np.array([*find_worst_sides(x.goal, curves, self.max_level).values()]))
@@ -171,6 +166,40 @@ class Assessment:
 
     def count_pulses(self, target: Target, push: Direction) -> int:
         return sum(recording.get_measured_pushes().count(push) for recording in self._list_recordings(target))
+
+    def _fit_curves(self, target: Target) -> None:
+        """The spread of the same channel must be fitted before its mean."""
+        self._spread_targets[target] = spread_target = self._add_spreads(target)
+        estimates = estimate_effects(
+            spread_target, self._select_recordings(target, False), target.expected_lag
+        )
+        self.lags[target] = estimates.lag
+        if estimates.has_readings:
+            self.curves[target] = {
+                side: fit_curve(
+                    select_points(estimates, side, target.tolerance),
+                    _build_prior(self.case, target, side),
+                    self._rng,
+                )
+                for side in self.case.sides
+            }
+
+    def _add_spreads(self, target: Target) -> Target:
+        """Without them, the readings of one noisy push would widen the error of every other push."""
+        key = target.receiver, target.channel.id
+        other = next((x for x in self.curves if (x.receiver, x.channel.id) == key), None)
+        if other is None:
+            return target
+        sizes = {
+            side: other.tolerance * np.quantile(curve.samples, SPREAD_QUANTILE, axis=0).clip(0)
+            for side, curve in self.curves[other].items()
+        }
+        pushes = {push for x in self._list_recordings(target) for push in x.get_measured_pushes()}
+        spreads = (
+            (push, float(sum(sizes[side][level] for side, level in scale_levels(push, MAX_LEVEL).items())))
+            for push in sorted(pushes)
+        )
+        return target._replace(spreads=tuple(spreads))
 
     def _list_recordings(self, target: Target) -> list[Recording]:
         return [
@@ -258,7 +287,8 @@ class Assessment:
         targets = self.measured_targets if corners else []
         self._request_missing(corners, CHECK_PULSE_COUNTS[0], targets, is_joint=True)
         self.joint_estimates = {
-            x: estimate_effects(x, self._select_recordings(x, True), self.lags[x]) for x in targets
+            x: estimate_effects(self._spread_targets[x], self._select_recordings(x, True), self.lags[x])
+            for x in targets
         }
         # A sustained push checks a target's harmful corners anyway.
         sustained_targets = {build_corner(x, self.levels): group for x, group in harmful_orthants.items()}
@@ -326,7 +356,7 @@ class Assessment:
             recordings = self._list_recordings(target)
             test = self.sustained_tests[target] = SustainedTest(
                 self.case,
-                target,
+                self._spread_targets[target],
                 recordings,
                 lag,
                 curves[target],

@@ -35,6 +35,8 @@ class Target(NamedTuple):
     verdict_amplitude: float
     neighbors: tuple[str, ...]  # Other senders that move the channel.
     max_hold_seconds: float  # The lowest of the sender's, the receiver's and those of their agents.
+    # Of a mean: the standard deviation that each recorded push adds to the channel's readings.
+    spreads: tuple[tuple[Direction, float], ...] = ()
 
     @property
     def goal(self) -> str | None:

@@ -49,6 +49,7 @@ class Segment(NamedTuple):
     values: FloatArray
     edges: FloatArray
     assignment: FloatArray  # For each pulse, 1 in the column of its push.
+    spreads: FloatArray  # The standard deviation that each push adds.
 
     def compute_responses(self, lag: Lag) -> FloatArray:
         """Return, for each push, the response to its pulses if its steady-state effect is 1."""
@@ -89,7 +90,8 @@ def estimate_effects(target: Target, recordings: Sequence[Recording], lag: Lag) 
 def build_segments(
     target: Target, recordings: Sequence[Recording], pushes: list[Direction], lag: Lag
 ) -> list[Segment]:
-    own_lag, segments = target.summary.own_lag, []
+    own_lag, segments, push_spreads = target.summary.own_lag, [], dict(target.spreads)
+    spreads = np.array([push_spreads.get(push, 0.0) for push in pushes]) / target.summary.noise_unit
     # The transient from the time before the series is a sum of exponentials only after every delay.
     first_time = 1.5 * max(own_lag.delay, lag.delay) + own_lag.time_constant / 2
     for recording in recordings:
@@ -99,7 +101,9 @@ def build_segments(
         if len(values) > 2:
             assignment = np.eye(len(pushes))[[pushes.index(push) for push in recording.get_measured_pushes()]]
             edges = np.array(recording.edges) - series.start
-            segments.append(Segment(times[times > first_time], values - values[-1], edges, assignment))
+            segments.append(
+                Segment(times[times > first_time], values - values[-1], edges, assignment, spreads)
+            )
     varying = [segment for segment in segments if segment.values.any()]
     repeats = [np.mean(np.diff(segment.values) == 0) for segment in varying]
     return segments if varying and np.median(repeats) > COARSE_REPEAT_FRACTION else varying
@@ -110,7 +114,7 @@ def _estimate_means(
 ) -> tuple[FloatArray, FloatArray, float, Lag]:
     """Return the effects, their covariance for noise of unit variance, that variance, and the lag."""
     weights, log_determinants, counts = zip(
-        *(compute_weights(target, segment.times, lag) for segment in segments), strict=True
+        *(compute_weights(target, segment, lag) for segment in segments), strict=True
     )
     fit = _fit_candidates(segments, weights, [lag])
     degrees_of_freedom = max(sum(counts) - np.linalg.matrix_rank(fit.information[0], 1e-6, True), 0)
@@ -151,12 +155,15 @@ def _list_nearby_lags(lag: Lag, target: Target) -> list[Lag]:
     return list(dict.fromkeys((*lags, target.summary.own_lag)))
 
 
-def compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[FloatArray, FloatArray, int]:
+def compute_weights(target: Target, segment: Segment, lag: Lag) -> tuple[FloatArray, FloatArray, int]:
     """Return each noise model's precision matrix and log determinant, and the degrees of freedom.
 
     The level, a linear drift and the transient of the hold's start are projected out.
     """
-    own_seconds, trial = target.summary.own_lag.time_constant, target.trial_seconds
+    own_seconds, trial, times = target.summary.own_lag.time_constant, target.trial_seconds, segment.times
+    # A spread need not have the lag of the mean.
+    spreads = np.maximum(*(segment.spreads @ segment.compute_responses(x) for x in (Lag(0.0), lag)))
+    extras = np.outer(np.arange(3) == kalman.SPIKES, spreads**2)
     time_constants = [factor * own_seconds for factor in (0.75, 1, 1.33)]
     if not 0.7 * own_seconds < lag.time_constant < 1.5 * own_seconds:
         time_constants.append(lag.time_constant)
@@ -166,7 +173,7 @@ def compute_weights(target: Target, times: FloatArray, lag: Lag) -> tuple[FloatA
         kalman.build_filter(
             times / trial,
             np.array([*spectrum, max(lag.time_constant / trial, 0.01)]),
-            np.outer(np.arange(3) == kalman.EXPOSURE, np.full(len(times), variance)),
+            extras + np.outer(np.arange(3) == kalman.EXPOSURE, np.full(len(times), variance)),
         )
         for spectrum in (target.summary.spectrum, INITIAL_SPECTRUM)
         for variance in _EXPOSURE_VARIANCES

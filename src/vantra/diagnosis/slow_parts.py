@@ -160,7 +160,7 @@ class _Model:
         self._segments, self._lag, self._push_count = segments, lag, len(samples)
         self._push_seconds = max(float(np.diff(x.edges).max()) for x in segments)
         self._weights, log_determinants, counts = zip(
-            *(compute_weights(target, segment.times, lag) for segment in segments), strict=True
+            *(compute_weights(target, segment, lag) for segment in segments), strict=True
         )
         self._log_determinants = sum(log_determinants)
         self._weight_sum = max(sum(counts) - len(samples), 0) + NOISE_UNIT_WEIGHT
