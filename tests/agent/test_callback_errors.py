@@ -4,6 +4,7 @@ import asyncio
 import itertools
 import math
 import threading
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -26,7 +27,7 @@ from tests.agent.harness import (
     start_push,
     use_virtual_time,
 )
-from vantra import DatedReading
+from vantra import DatedReading, WriteRejectedError
 from vantra.agent.callbacks import wrap_blocking_callback
 from vantra.agent.machine import AgentMachine
 from vantra.fleet.model import Channel
@@ -162,3 +163,13 @@ async def test_write_that_always_outlasts_its_timeout_still_proves_neutral(has_r
     assert harness.service.list_void_reasons() == [VoidReason.LATE_PUSH]
     await sleep_until(HOLD_END + 600)
     assert plant.value == TUNED and plant.list_values(since=HOLD_END + 400) == []
+
+
+@pytest.mark.xfail(strict=True, reason="python312_exit_abandons_push")
+async def test_callback_runs_although_an_exiting_interpreter_starts_no_thread(monkeypatch):
+    callback = wrap_blocking_callback(lambda: "applied")
+    monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't create new thread")))
+    with pytest.raises(WriteRejectedError, match="cannot start a thread"):
+        callback()
+    monkeypatch.setattr(threading, "main_thread", lambda: Mock(is_alive=lambda: False))
+    assert await callback() == "applied"

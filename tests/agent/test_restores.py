@@ -356,3 +356,25 @@ async def test_restart_leaves_a_loop_alone_that_the_watchdog_has_restored(loop, 
     await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
     await run_idle_trials(harness.agent, get_time() + 300)
     assert plant.value == (20.0 if is_restored else TUNED)
+
+
+@pytest.mark.xfail(strict=True, reason="watchdog_overwrites_restarted_tuner")
+@pytest.mark.parametrize("is_watchdog_restarted", [False, True])
+@use_virtual_time
+async def test_watchdog_does_not_repeat_its_restore_while_a_new_agent_saves_its_marker(is_watchdog_restarted):
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, storage=EncodingStorage())
+    start_watchdog(harness, read_parameters=plant.read_parameters)
+    harness.service.assign_round([(PULSE_START, PULSE_END)])
+    await sleep_until(PULSE_START + 100)
+    harness.agent.terminate()
+    await sleep_until(HOLD_START + CAP_SECONDS + 100)
+    harness.storage.save_seconds = TRIAL_SECONDS
+    await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
+    if is_watchdog_restarted:
+        harness.watchdog_task.cancel()
+        start_watchdog(harness, read_parameters=plant.read_parameters)
+    async with harness.agent.trial():
+        plant.set_value(20.0)
+        await asyncio.sleep(TRIAL_SECONDS)
+    assert plant.value == 20.0

@@ -69,6 +69,7 @@ async def test_request_does_not_grow_with_the_names_of_a_pattern(read_value, mon
     assert max(query_lengths) < 4000
 
 
+@pytest.mark.xfail(strict=True, reason="range_aggregate_omits_down_target")
 async def test_sum_is_missing_while_one_of_its_targets_is_down(live):
     async def export_metrics(request):
         if request.path in failed_paths:
@@ -88,6 +89,10 @@ async def test_sum_is_missing_while_one_of_its_targets_is_down(live):
     failed_paths.add("/b")
     await wait_for_value('up{job="b"}', 0)
     assert await query_prometheus(url, "sum(power)") is None
+    await wait_for_value('up{job="b"} offset 4s', 0)
+    assert await query_prometheus(url, "sum(avg_over_time(power[3s]))") is None
+    assert await query_prometheus(url, "sum(power offset 2s)") is None
+    assert await query_prometheus(url, "avg_over_time(power[3s])") == 10
     assert await query_prometheus(url, "topk(1, power)") is None
     assert await query_prometheus(url, "power * 2") == 20  # As after a failover: one series, of one target.
     await wait_for_value("sum(fan)", 1)
