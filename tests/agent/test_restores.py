@@ -358,13 +358,12 @@ async def test_restart_leaves_a_loop_alone_that_the_watchdog_has_restored(loop, 
     assert plant.value == (20.0 if is_restored else TUNED)
 
 
-@pytest.mark.xfail(strict=True, reason="watchdog_overwrites_restarted_tuner")
 @pytest.mark.parametrize("is_watchdog_restarted", [False, True])
 @use_virtual_time
 async def test_watchdog_does_not_repeat_its_restore_while_a_new_agent_saves_its_marker(is_watchdog_restarted):
     plant = Equipment()
     harness = await start_tuned_harness(plant, storage=EncodingStorage())
-    start_watchdog(harness, read_parameters=plant.read_parameters)
+    harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
     harness.service.assign_round([(PULSE_START, PULSE_END)])
     await sleep_until(PULSE_START + 100)
     harness.agent.terminate()
@@ -373,7 +372,7 @@ async def test_watchdog_does_not_repeat_its_restore_while_a_new_agent_saves_its_
     await harness.start_agent(read_parameters=plant.read_parameters, max_apply_seconds=5)
     if is_watchdog_restarted:
         harness.watchdog_task.cancel()
-        start_watchdog(harness, read_parameters=plant.read_parameters)
+        harness.watchdog_task = asyncio.create_task(harness.agent.create_watchdog().run())
     async with harness.agent.trial():
         plant.set_value(20.0)
         await asyncio.sleep(TRIAL_SECONDS)

@@ -185,7 +185,12 @@ class _ObservingMachine(WatchdogMachine):
     def advance(self) -> None:
         try:
             marker, is_locked = self._storage.load_marker(), self._storage.is_locked()
-            if is_locked and self._storage.is_marker_obsolete():
+            # A new agent starts its trials before it has replaced a marker that is restored.
+            if (
+                is_locked
+                and marker
+                and (self._storage.is_marker_obsolete() or self._storage.is_restored(marker))
+            ):
                 marker = None
             # The lock says nothing about a marker that was saved after it was tested, or replaced before.
             if is_locked or marker == self._storage.load_marker():
