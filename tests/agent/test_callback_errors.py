@@ -165,7 +165,6 @@ async def test_write_that_always_outlasts_its_timeout_still_proves_neutral(has_r
     assert plant.value == TUNED and plant.list_values(since=HOLD_END + 400) == []
 
 
-@pytest.mark.xfail(strict=True, reason="python312_exit_abandons_push")
 async def test_callback_runs_although_an_exiting_interpreter_starts_no_thread(monkeypatch):
     callback = wrap_blocking_callback(lambda: "applied")
     monkeypatch.setattr(threading.Thread, "start", Mock(side_effect=RuntimeError("can't create new thread")))

@@ -98,8 +98,11 @@ def wrap_blocking_callback(
                 target=context.run, args=(run_function,), name="vantra-callback", daemon=True
             ).start()
         except RuntimeError as error:
-            running_calls.discard(future)
-            raise WriteRejectedError(f"cannot start a thread for the callback: {error}") from error
+            if threading.main_thread().is_alive():
+                running_calls.discard(future)
+                raise WriteRejectedError(f"cannot start a thread for the callback: {error}") from error
+            # Python 3.12.0 to 3.12.2 start no thread once the main thread has ended, as during `atexit`.
+            context.run(run_function)
         return asyncio.wrap_future(future)
 
     return start_thread
