@@ -69,7 +69,6 @@ async def test_request_does_not_grow_with_the_names_of_a_pattern(read_value, mon
     assert max(query_lengths) < 4000
 
 
-@pytest.mark.xfail(strict=True, reason="range_aggregate_omits_down_target")
 async def test_sum_is_missing_while_one_of_its_targets_is_down(live):
     async def export_metrics(request):
         if request.path in failed_paths:

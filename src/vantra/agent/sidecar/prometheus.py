@@ -70,6 +70,12 @@ def _format_target(series: _Series) -> str:
     return f"up{{job={job}, instance={instance}}}"
 
 
+def _format_down(target: str, selectors: list[Selector]) -> str:
+    """Return the series of `target`, a selector of `up`, that are 0 at the offset of any of `selectors`."""
+    selections = {_format_selection(Selector(target, offset_seconds=x.offset_seconds)) for x in selectors}
+    return " or ".join(f"{selection} == 0" for selection in sorted(selections)) or f"{target} == 0"
+
+
 def _build_age_error(selector: Selector, max_age_seconds: float) -> PlantError:
     return PlantError(f"a series of {selector.text} is older than max_age_seconds={max_age_seconds:g}")
 
@@ -117,11 +123,11 @@ class PrometheusReader:
 
     async def _check_targets(self, selectors: list[Selector], now: float) -> None:
         """A failed scrape ends the target's series at once, and an aggregation then omits them."""
-        queries = [f"{target} == 0" for target in self._down_targets] + [
-            f"(up == 0 and on(job, instance) {_format_selection(x, DOWN_TARGET_RANGE_SECONDS)}"
-            f" unless on(job, instance) {x.text})"
+        queries = [_format_down(target, selectors) for target in self._down_targets] + [
+            f"({_format_down('up', [x])} and on(job, instance)"
+            f" {_format_selection(x, x.range_seconds + DOWN_TARGET_RANGE_SECONDS)}"
+            f" unless on(job, instance) {_format_selection(x)})"
             for x in selectors
-            if not (x.range_seconds or x.offset_seconds)
         ]
         series = await self._query_vector(" or ".join(queries), time=str(now)) if queries else []
         self._down_targets = [_format_target(entry) for entry in series[:MAX_SPLIT_NAME_COUNT]]
@@ -196,7 +202,7 @@ class PrometheusReader:
         return f"vector({query}\n)" if result_type == "scalar" else f"{query}\n"
 
     def _build_combined_query(self, value_query: str, selectors: list[Selector]) -> str:
-        parts = {"value": value_query, "down": "count(up == 0)"}
+        parts = {"value": value_query, "down": f"count({_format_down('up', selectors)})"}
         for index, selector in enumerate(selectors):
             parts |= {f"{name}{index}": part for name, part in self._build_age_queries(selector)}
         for index, selector in enumerate(self._selectors):
