@@ -164,7 +164,7 @@ class StalledSocket:
         self.recovery_time = asyncio.get_running_loop().time() + stall_seconds
         self.frames = asyncio.Queue()
 
-    async def ping(self):
+    async def ping(self, payload):
         frame = WSMessage(WSMsgType.BINARY, encode_message(Rebalance()), None)
         asyncio.get_running_loop().call_at(self.recovery_time, self.frames.put_nowait, frame)
 

@@ -42,4 +42,4 @@ async def test_only_the_newest_connections_without_a_hello_stay_open(server, ses
 async def test_ping_is_answered(session):
     async with session.ws_connect(AGENT_PATH, autoping=False) as socket:
         await socket.ping(b"request")
-        assert await anext(frame.data async for frame in socket if frame.data) == b"request"
+        assert await anext(frame.data async for frame in socket if len(frame.data) > 1) == b"request"

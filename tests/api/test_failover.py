@@ -14,6 +14,7 @@ from aiohttp.test_utils import RawTestServer
 
 from tests.api.harness import PartitionableStore, create_credential, create_headers, serve_api, wait_until
 from tests.api.sample_map import EFFECTS
+from vantra.agent.websocket import FREQUENT_PONG_PAYLOAD
 from vantra.api.client import ApiClient
 from vantra.api.credentials import Role
 from vantra.api.errors import API_VERSION_HEADER, ApiError
@@ -180,7 +181,15 @@ async def test_json_of_another_server_is_refused():
 async def test_idle_agent_connection_gets_keepalives(http):
     headers = create_headers(Role.LOOP, "a")
     async with http.ws_connect(AGENT_PATH, headers=headers, autoping=False) as socket:
-        assert (await socket.receive()).type is aiohttp.WSMsgType.PONG
+        for _ in range(2):  # The first is part of the handshake.
+            assert (await socket.receive()).type is aiohttp.WSMsgType.PONG
+
+
+async def test_new_connection_learns_the_interval_of_pongs_before_any_other_frame(server, http):
+    server.services.keepalives._next_groups = iter([{}])  # It gets no periodic pong.
+    async with http.ws_connect(AGENT_PATH, headers=create_headers(Role.LOOP, "a"), autoping=False) as socket:
+        await socket.ping(b"payload")
+        assert (await socket.receive()).data == FREQUENT_PONG_PAYLOAD
 
 
 def drop_inbound_packets(transport):
@@ -195,6 +204,7 @@ async def test_node_resets_only_the_connection_on_which_it_receives_nothing(serv
         http.ws_connect(AGENT_PATH, headers=create_headers(Role.LOOP, "a"), autoping=False) as healthy,
         http.ws_connect(AGENT_PATH, headers=create_headers(Role.LOOP, "b"), autoping=False) as partitioned,
     ):
+        assert (await partitioned.receive(10)).type is aiohttp.WSMsgType.PONG  # Of the handshake.
         transports = {
             keepalive.transport.get_extra_info("peername"): keepalive.transport
             for group in server.services.keepalives._groups

@@ -8,7 +8,12 @@ import pytest
 from aiohttp import WSMessage, WSMsgType
 
 from tests.agent.harness import get_time, use_virtual_time
-from vantra.agent.websocket import HEARTBEAT_SECONDS, EndpointQueue, WebSocketConnection
+from vantra.agent.websocket import (
+    FREQUENT_PONG_PAYLOAD,
+    HEARTBEAT_SECONDS,
+    EndpointQueue,
+    WebSocketConnection,
+)
 from vantra.api import keepalives
 from vantra.api.listener import HANDSHAKES_PER_SECOND
 
@@ -22,7 +27,7 @@ class LoopbackSocket:
     async def pong(self, payload):
         self.frames.put_nowait(WSMessage(WSMsgType.PONG, payload, None))
 
-    async def ping(self):
+    async def ping(self, payload=b""):
         self.ping_count += 1
 
     async def receive(self, timeout_seconds=None):
@@ -77,6 +82,19 @@ async def test_idle_agents_leave_a_worker_with_many_connections_in_time(monkeypa
 async def test_departures_stay_within_the_handshake_rate_of_two_workers(monkeypatch, connection_count):
     delays = await measure_departures(monkeypatch, connection_count)
     assert connection_count / (max(delays) - min(delays)) <= 2 * HANDSHAKES_PER_SECOND
+
+
+@use_virtual_time
+async def test_answer_to_a_ping_keeps_the_announced_interval():
+    socket = LoopbackSocket()
+
+    async def answer_once(payload=b""):
+        del socket.ping
+        await socket.pong(payload)
+
+    socket.ping = answer_once
+    await socket.pong(FREQUENT_PONG_PAYLOAD)
+    assert await wait_for_timeout(socket) - HEARTBEAT_SECONDS == pytest.approx(2.8, abs=0.05)
 
 
 @pytest.mark.xfail(strict=True, reason="K2")

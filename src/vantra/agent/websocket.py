@@ -33,6 +33,8 @@ IDLE_PONG_TIMEOUT_HEARTBEATS = 0.75
 FREQUENT_PONG_PAYLOAD = b"\x01"
 # Any other payload of one byte announces it within this many hundredths of a heartbeat.
 PONG_UNITS_PER_HEARTBEAT = 100
+# The answer to a ping repeats its payload, and announces nothing.
+PING_PAYLOAD = b"ping"
 # If the agent's own process stalled, its timer fires before the pong is read.
 BUFFERED_FRAME_SECONDS = 0.02
 # A failed node's agents reconnect at once, so a slow handshake then means overload. After a `Rebalance`,
@@ -92,15 +94,15 @@ class WebSocketConnection:
             while (frame := await self._receive_frame()).type is not aiohttp.WSMsgType.BINARY:
                 if frame.type is aiohttp.WSMsgType.PING:
                     await asyncio.wait_for(self._socket.pong(frame.data), self._heartbeat_seconds)
-                elif frame.type is aiohttp.WSMsgType.PONG:
+                elif frame.type is not aiohttp.WSMsgType.PONG:
+                    raise ConnectionError(self._socket.exception() or "the connection closed")
+                elif frame.data != PING_PAYLOAD:
                     self._has_frequent_pongs = frame.data == FREQUENT_PONG_PAYLOAD
                     self._idle_heartbeat_count = (
                         frame.data[0] / PONG_UNITS_PER_HEARTBEAT
                         if len(frame.data) == 1
                         else IDLE_HEARTBEAT_COUNT
                     )
-                else:
-                    raise ConnectionError(self._socket.exception() or "the connection closed")
         except (OSError, aiohttp.ClientError) as error:
             self._queue.move_to_end(self.endpoint)
             # A worker with frequent pongs has too few agents to overload another, which may be silent too.
@@ -134,7 +136,7 @@ class WebSocketConnection:
         heartbeat_count = PONG_TIMEOUT_HEARTBEATS if is_urgent else IDLE_PONG_TIMEOUT_HEARTBEATS
         with suppress(TimeoutError):
             async with asyncio.timeout(heartbeat_count * self._heartbeat_seconds):
-                await self._socket.ping()
+                await self._socket.ping(PING_PAYLOAD)
                 return await self._socket.receive()
         return await self._socket.receive(BUFFERED_FRAME_SECONDS)
 

@@ -104,6 +104,7 @@ async def connect_agent(context: RequestContext) -> web.StreamResponse:
     frame_count = 0
     try:
         with context.services.keepalives.register_socket(socket, context.request.transport) as keepalive:
+            await context.services.keepalives.announce_interval(socket)
             async for frame in socket:
                 if not limits.admit_message(len(frame.data) if frame.type is WSMsgType.BINARY else 0):
                     description = f"disconnected for sending over {MESSAGES_PER_SECOND} messages per second"

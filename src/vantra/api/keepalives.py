@@ -24,6 +24,8 @@ from vantra.api.tcp_reset import ACKNOWLEDGEMENT_TIMEOUT_SECONDS, reset_if_unack
 
 INTERVAL_SECONDS = 0.95 * HEARTBEAT_SECONDS
 GROUP_COUNT = 128
+# A turn of a busy event loop outlasts several groups' steps, so it serves the groups of up to this time.
+MAX_CATCH_UP_SECONDS = 0.15
 # An agent that has pinged needs the service, so it gets a pong in each of this many intervals.
 URGENT_INTERVAL_COUNT = 8
 # Up to this many connections of a worker get one in every interval, which leaves their agents 2.2 s instead
@@ -60,6 +62,16 @@ class KeepaliveSender:
         finally:
             del group[socket]
 
+    def has_few_connections(self) -> bool:
+        return self._select_idle_interval()[0] == 1
+
+    async def announce_interval(self, socket: web.WebSocketResponse) -> None:
+        """Until its first pong, an agent assumes the longest interval."""
+        _, payload = self._select_idle_interval()
+        if payload:
+            with suppress(OSError):
+                await socket.pong(payload)
+
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
             for is_urgent in (False, True):
@@ -67,13 +79,15 @@ class KeepaliveSender:
 
     async def _send_pongs(self, is_urgent: bool) -> None:
         event_loop = asyncio.get_running_loop()
-        due_time = event_loop.time()
+        due_time = woke_at = event_loop.time()
         for group in itertools.cycle(self._groups):
             interval_count, payload = self._select_idle_interval()
             step_seconds = self._step_seconds * (1 if is_urgent else interval_count)
-            # After a stall the schedule restarts, because catching up would extend the stall.
-            due_time = max(due_time + step_seconds, event_loop.time())
-            await asyncio.sleep(due_time - event_loop.time())
+            # Catching up with a longer stall would extend it.
+            due_time = max(due_time + step_seconds, event_loop.time() - MAX_CATCH_UP_SECONDS)
+            if due_time > woke_at:
+                await asyncio.sleep(due_time - event_loop.time())
+                woke_at = max(due_time, event_loop.time())
             for socket, keepalive in list(group.items()):
                 if is_urgent:
                     if not keepalive.urgent_count:

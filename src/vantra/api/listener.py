@@ -21,6 +21,8 @@ LISTEN_BACKLOG = 4096
 HANDSHAKES_PER_SECOND = 250
 # In one turn of the event loop. With one, a busy worker falls far below the rate; with 25, grants come late.
 BURST_HANDSHAKE_COUNT = 4
+# A small fleet has too few agents for a long queue. So its worker keeps the rate in turns of up to 0.1 s.
+MAX_BURST_HANDSHAKE_COUNT = 25
 ERROR_DELAY_SECONDS = 1.0
 
 
@@ -39,15 +41,11 @@ def open_listeners(host: str, port: int) -> list[socket.socket]:
     return listeners
 
 
-async def _accept_connection(listener: socket.socket) -> socket.socket:
-    try:
-        return listener.accept()[0]  # uvloop's `sock_accept` always takes a turn of the event loop.
-    except BlockingIOError:
-        return (await asyncio.get_running_loop().sock_accept(listener))[0]
-
-
 async def accept_connections(
-    listener: socket.socket, create_protocol: Callable[[], asyncio.Protocol], context: ssl.SSLContext | None
+    listener: socket.socket,
+    create_protocol: Callable[[], asyncio.Protocol],
+    context: ssl.SSLContext | None,
+    has_few_connections: Callable[[], bool] = lambda: False,
 ) -> None:
     event_loop, handshakes = asyncio.get_running_loop(), RequestTasks()
 
@@ -57,11 +55,15 @@ async def accept_connections(
             release_receive_buffer(transport)
 
     listener.setblocking(False)
-    due_time = 0.0
+    due_time, burst_count = 0.0, BURST_HANDSHAKE_COUNT
     try:
         while True:
             try:
-                connection = await _accept_connection(listener)
+                try:
+                    connection, _ = listener.accept()  # uvloop's `sock_accept` always takes a turn.
+                except BlockingIOError:
+                    connection, _ = await event_loop.sock_accept(listener)
+                    burst_count = BURST_HANDSHAKE_COUNT  # An empty queue accumulates no larger burst.
             except ConnectionError:
                 continue
             except OSError as error:
@@ -70,9 +72,10 @@ async def accept_connections(
                 continue
             handshakes.start_task(complete_handshake(connection))
             now = event_loop.time()
-            due_time = max(due_time, now - BURST_HANDSHAKE_COUNT / HANDSHAKES_PER_SECOND)
+            due_time = max(due_time, now - burst_count / HANDSHAKES_PER_SECOND)
             due_time += 1 / HANDSHAKES_PER_SECOND
             if due_time > now:
                 await asyncio.sleep(due_time - now)
+                burst_count = MAX_BURST_HANDSHAKE_COUNT if has_few_connections() else BURST_HANDSHAKE_COUNT
     finally:
         await handshakes.close()

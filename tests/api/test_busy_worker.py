@@ -1,0 +1,87 @@
+"""A worker whose event loop has long turns keeps the rates on which the failover of agents depends."""
+
+import asyncio
+import socket
+from contextlib import ExitStack
+from itertools import pairwise
+from unittest.mock import Mock
+
+import pytest
+
+from vantra.agent.websocket import HEARTBEAT_SECONDS
+from vantra.api import keepalives, listener
+
+TURN_SECONDS = 0.03  # As measured with 400 loops at speed 100.
+
+
+class BusyEventLoop(asyncio.SelectorEventLoop):
+    """Its time advances by `TURN_SECONDS` in each turn."""
+
+    def __init__(self):
+        super().__init__()
+        self.now = 1.0
+        self.call_soon(self.advance_time)
+
+    def time(self):
+        return self.now
+
+    def advance_time(self):
+        self.now += TURN_SECONDS
+        self.call_soon(self.advance_time)
+
+
+def run_on_busy_loop(coroutine):
+    with asyncio.Runner(loop_factory=BusyEventLoop) as runner:
+        return runner.run(asyncio.wait_for(coroutine, 60))
+
+
+async def measure_pong_intervals():
+    times = []
+
+    async def record_pong(_):
+        times.append(asyncio.get_running_loop().time())
+
+    sender = keepalives.KeepaliveSender()
+    transport = Mock(is_closing=lambda: False, get_write_buffer_size=lambda: 0)
+    with sender.register_socket(Mock(pong=record_pong), transport):
+        task = asyncio.create_task(sender.run())
+        await asyncio.sleep(30)
+        task.cancel()
+    return [later - earlier for earlier, later in pairwise(times)]
+
+
+def test_pongs_keep_their_interval(monkeypatch):
+    monkeypatch.setattr(keepalives, "reset_if_unacknowledged", lambda _: None)
+    assert max(run_on_busy_loop(measure_pong_intervals())) < HEARTBEAT_SECONDS + TURN_SECONDS
+
+
+async def measure_accept_rate(has_few_connections, connection_count=150):
+    event_loop, times = asyncio.get_running_loop(), []
+
+    class RecordingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            times.append(event_loop.time())
+            transport.close()
+
+    with ExitStack() as resources:
+        server = resources.enter_context(*listener.open_listeners("127.0.0.1", 0))
+        for _ in range(connection_count):
+            resources.enter_context(socket.create_connection(server.getsockname()))
+        task = asyncio.create_task(
+            listener.accept_connections(server, RecordingProtocol, None, lambda: has_few_connections)
+        )
+        while len(times) < connection_count:
+            await asyncio.sleep(TURN_SECONDS)
+        task.cancel()
+        await asyncio.wait([task])
+    return connection_count / (times[-1] - times[0])
+
+
+def test_worker_with_few_connections_keeps_its_handshake_rate():
+    rate = run_on_busy_loop(measure_accept_rate(has_few_connections=True))
+    assert rate == pytest.approx(listener.HANDSHAKES_PER_SECOND, rel=0.1)
+
+
+def test_worker_with_many_connections_keeps_its_bursts_small():
+    rate = run_on_busy_loop(measure_accept_rate(has_few_connections=False))
+    assert rate < listener.BURST_HANDSHAKE_COUNT / TURN_SECONDS
