@@ -16,7 +16,6 @@ def plant():
     return ChangingPlant()
 
 
-@pytest.mark.xfail(strict=True, reason="weaker_harm_gives_complete_limit")
 @pytest.mark.parametrize("has_earlier_limit", [False, True])
 def test_harm_that_is_weaker_during_the_diagnosis_gives_no_complete_limit(plant, has_earlier_limit):
     plant.effects["first"] = lambda load: 60 * max(load, 0)
@@ -37,7 +36,6 @@ def test_harm_that_is_weaker_during_the_diagnosis_gives_no_complete_limit(plant,
             assert await plant.list_alerts() == FIRST_ALERT
 
 
-@pytest.mark.xfail(strict=True, reason="narrower_push_keeps_harm_removed")
 def test_growth_under_a_narrower_push_restores_the_alert(plant):
     plant.effects["first"] = lambda load: 40 * max(load - 0.3, 0)
 
@@ -53,7 +51,6 @@ def test_growth_under_a_narrower_push_restores_the_alert(plant):
         assert await plant.list_alerts() == FIRST_ALERT
 
 
-@pytest.mark.xfail(strict=True, reason="amplitude_reset_hides_growth")
 def test_growth_after_an_amplitude_reset_outdates_the_limit(plant):
     plant.effects["first"] = lambda load: 60 * max(load - 0.2, 0)
     plant.get_channel("first")["max"] = 135
@@ -73,7 +70,6 @@ def test_growth_after_an_amplitude_reset_outdates_the_limit(plant):
         assert ((await plant.get_limit()).is_outdated, await plant.list_alerts()) == (True, FIRST_ALERT)
 
 
-@pytest.mark.xfail(strict=True, reason="rediagnosis_drops_helped_receiver")
 @pytest.mark.parametrize("fields", [{}, {"pairs": (("sender", "first"),)}], ids=["all", "pair"])
 def test_new_diagnosis_measures_a_helped_receiver_that_has_set_a_limit(plant, fields):
     plant.effects["first"] = lambda load: 40 * max(-load - 0.3, 0)
@@ -88,7 +84,6 @@ def test_new_diagnosis_measures_a_helped_receiver_that_has_set_a_limit(plant, fi
             assert (limit.high < 0.3, limit.high_cause, limit.is_complete) == (True, ("second", "heat"), True)
 
 
-@pytest.mark.xfail(strict=True, reason="old_tolerance_overrides_new")
 def test_stricter_tolerance_for_all_receivers_replaces_an_earlier_one_for_one(plant):
     @plant.run_script
     async def run_test():

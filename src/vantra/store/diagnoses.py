@@ -13,6 +13,7 @@ from collections.abc import AsyncIterator, Collection, Sequence
 from urllib.parse import quote
 
 import msgspec
+from msgspec.structs import replace
 
 from vantra.diagnosis.recordings import Recording
 from vantra.protocol.diagnoses import ChannelHarm, DiagnosisRecord, Operation, RemovedHarm
@@ -62,6 +63,16 @@ def decode_summary(value: bytes) -> DiagnosisRecord:
     return _DIAGNOSIS_CODEC.decode(decompress_value(value))
 
 
+def _build_summary(record: DiagnosisRecord) -> DiagnosisRecord:
+    channels = (
+        replace(
+            x, curves=tuple(replace(y, points=()) for y in x.curves), joint_checks=(), sustained_checks=()
+        )
+        for x in record.channels
+    )
+    return replace(record, channels=tuple(channels))
+
+
 def verify_summary(value: bytes) -> bytes:
     """Return `value`, or raise `StoredFormatError` if it is corrupt."""
     decompress_value(value)
@@ -106,13 +117,13 @@ class DiagnosisRepository:
         return record, Compare(key, entry.revision if entry else 0)
 
     async def iterate_summaries(self) -> AsyncIterator[DiagnosisRecord]:
-        """Yield one snapshot of all diagnoses, without their channels."""
+        """Yield one snapshot of all diagnoses, with only the fitted curves of their channels."""
         async for page in iterate_pages(self._store, SUMMARY_PREFIX, page_size=_PAGE_SIZE):
             for entry in page.entries:
                 if summary := decode_optional(entry, decode_summary):
                     yield summary
                 elif record := (await self.load_diagnosis(entry.key.removeprefix(SUMMARY_PREFIX)))[0]:
-                    yield msgspec.structs.replace(record, channels=())
+                    yield _build_summary(record)
 
     async def finish_sender(
         self,
@@ -142,7 +153,7 @@ class DiagnosisRepository:
                 f"{sender!r}: the diagnosis of sweep {diagnosis.sweep_id} with token {diagnosis.token} "
                 f"cannot replace that of sweep {previous.sweep_id} with token {previous.token}"
             )
-        summary = compress_value(_DIAGNOSIS_CODEC.encode(msgspec.structs.replace(diagnosis, channels=())))
+        summary = compress_value(_DIAGNOSIS_CODEC.encode(_build_summary(diagnosis)))
         removed = [
             x for x in await self.load_removed_harms(sender) if x.verdict.receiver in bounded_receivers
         ]

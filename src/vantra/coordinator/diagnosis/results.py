@@ -45,9 +45,7 @@ def list_running_pairs(
     """Return those of `couplings` that the active sweep has yet to diagnose."""
     if progress is None:
         return set()
-    selected = couplings.select_verdicts(
-        progress.request, summaries if progress.request.is_incremental else {}
-    )
+    selected = couplings.select_verdicts(progress.request, summaries)
     return {
         (x, verdict.receiver) for x in selected.keys() - progress.finished_senders for verdict in selected[x]
     }

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Mapping
 
+from vantra.coordinator.diagnosis.curve_bounds import list_harmed_receivers
 from vantra.coordinator.diagnosis.validity import is_outdated, may_harm, needs_retest
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.documents.errors import format_value
@@ -49,19 +50,27 @@ class Couplings:
     def select_verdicts(
         self, request: DiagnosisRequest, summaries: Mapping[str, DiagnosisRecord]
     ) -> dict[str, list[Verdict]]:
-        """Return the verdicts by sender, except for senders with a current and complete summary."""
+        """Return the verdicts by sender. An incremental request skips current, complete summaries."""
         senders, pairs = set(request.senders), set(request.pairs)
         selected = {}
         for sender in sorted(senders.union(sender for sender, _ in pairs) or self.outgoing):
             outgoing, summary = self.outgoing.get(sender, []), summaries.get(sender)
-            if summary and not (
-                summary.list_incomplete_receivers() or is_outdated(self.fleet, summary, outgoing)
+            if (
+                request.is_incremental
+                and summary
+                and not (summary.list_incomplete_receivers() or is_outdated(self.fleet, summary, outgoing))
             ):
                 continue
+            harmed = list_harmed_receivers(summary) if summary else set()
             selected[sender] = [
                 x
                 for x in outgoing
                 if not needs_retest(self.fleet, x)
-                and (sender in senders or (sender, x.receiver) in pairs or may_harm(self.fleet, x))
+                and (
+                    sender in senders
+                    or (sender, x.receiver) in pairs
+                    or x.receiver in harmed
+                    or may_harm(self.fleet, x)
+                )
             ]
         return {sender: verdicts for sender, verdicts in selected.items() if verdicts}

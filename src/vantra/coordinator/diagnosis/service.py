@@ -219,7 +219,8 @@ class DiagnosisService:
             return _approximate_channels(couplings.fleet, receiver, couplings.rows[receiver].values())
 
         def build_case(sender: str, verdicts: list[Verdict]) -> Case:
-            tolerances = list_tolerances(summaries.get(sender), request.tolerances, requested_at)
+            earlier = summaries.get(sender) if request.is_incremental else None
+            tolerances = list_tolerances(earlier, request.tolerances, requested_at)
             targets = [
                 target
                 for x in verdicts
@@ -238,9 +239,7 @@ class DiagnosisService:
     async def _select_verdicts(
         self, couplings: Couplings, request: DiagnosisRequest
     ) -> tuple[dict[str, list[Verdict]], dict[str, DiagnosisRecord]]:
-        summaries = {}
-        if request.is_incremental:
-            summaries = {summary.sender: summary async for summary in self.repository.iterate_summaries()}
+        summaries = {summary.sender: summary async for summary in self.repository.iterate_summaries()}
         return await self._run_blocking(couplings.select_verdicts, request, summaries), summaries
 
     async def _load_progress(self) -> DiagnosisProgress | None:

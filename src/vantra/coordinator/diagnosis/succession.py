@@ -22,11 +22,17 @@ DatedTolerance = tuple[Tolerance, float]  # With the service time at which it wa
 def list_tolerances(
     previous: DiagnosisRecord | None, requested: Iterable[Tolerance], time: float
 ) -> list[DatedTolerance]:
-    """Return those of `previous`, and those `requested` at `time`, which replace them."""
+    """Return those of `previous`, and those `requested` at `time`, which replace them.
+
+    One for all receivers also replaces the larger earlier ones of single receivers.
+    """
+    requested = list(requested)
+    general = {x.channel: x.harm for x in requested if x.receiver is None}
     entries: list[DatedTolerance] = []
     if previous:
         times = previous.tolerance_times or (previous.decided_at,) * len(previous.tolerances)
-        entries += zip(previous.tolerances, times, strict=True)
+        dated = zip(previous.tolerances, times, strict=True)
+        entries += ((x, given_at) for x, given_at in dated if x.harm <= general.get(x.channel, x.harm))
     entries += ((tolerance, time) for tolerance in requested)
     return list({(entry[0].receiver, entry[0].channel): entry for entry in entries}.values())
 
@@ -78,7 +84,8 @@ def retain_protection(
         if old.receiver not in measured
         and list_measurable_effects(fleet, old)
         and (old.receiver in causes or may_harm(fleet, old))
-        and not _is_only_helpful(fleet, couplings.get(old.receiver), old.amplitude)
+        # A harm that only the diagnosis has found is not refuted by another helpful verdict.
+        and not (may_harm(fleet, old) and _is_only_helpful(fleet, couplings.get(old.receiver), old.amplitude))
     ]
     if not (limits and unmeasured):
         return diagnosis

@@ -7,6 +7,7 @@ from collections.abc import Mapping, Sequence
 
 from msgspec.structs import replace
 
+from vantra.coordinator.diagnosis.curve_bounds import exceeds_curves
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.change_rules import (
     EffectChange,
@@ -44,7 +45,7 @@ def is_outdated(fleet: FleetVersion, diagnosis: DiagnosisRecord, outgoing: Seque
         new = current.pop(old.receiver, None)
         if new is None or needs_retest(fleet, old) or _has_new_goal(fleet, diagnosis, old.receiver):
             return True
-        if _list_changes(fleet, old, new):
+        if _list_changes(fleet, old, new) or exceeds_curves(fleet.topology, diagnosis, new):
             return True
     return any(may_harm(fleet, verdict) for verdict in current.values())
 
@@ -62,8 +63,10 @@ def is_harm_bounded(
     has_new_parameter = len(fleet.topology.loops[diagnosis.sender].parameters) > len(diagnosis.limits)
     if has_new_parameter or fleet.record.is_receiver_outdated(diagnosed):
         return False
-    changes = _list_changes(fleet, diagnosed, newest) if newest else []
-    return not any(change.kind in ("new", "grown") for change in changes)
+    if newest is None:
+        return True
+    has_grown = any(change.kind in ("new", "grown") for change in _list_changes(fleet, diagnosed, newest))
+    return not (has_grown or exceeds_curves(fleet.topology, diagnosis, newest))
 
 
 def are_curves_valid(fleet: FleetVersion, diagnosis: DiagnosisRecord, receiver: str) -> bool:

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
+from vantra.coordinator.diagnosis.curve_bounds import mark_understated_receivers
 from vantra.coordinator.diagnosis.selection import Couplings
 from vantra.coordinator.diagnosis.service import DiagnosisService
 from vantra.coordinator.diagnosis.succession import (
@@ -256,6 +257,7 @@ class DiagnosisWork:
         repository, fleet, request = self._service.repository, self._couplings.fleet, self._request
         outgoing = self._couplings.outgoing[diagnosis.sender]
         couplings = {verdict.receiver: verdict for verdict in outgoing}
+        diagnosis = mark_understated_receivers(fleet.topology, diagnosis)
         previous, guard = await repository.load_diagnosis(diagnosis.sender)
         is_previous_outdated = previous is not None and is_outdated(fleet, previous, outgoing)
         is_saved = should_replace(previous, is_previous_outdated, diagnosis)
