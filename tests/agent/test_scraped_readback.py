@@ -263,3 +263,19 @@ async def test_outage_of_the_source_prolongs_only_the_next_hold():
         await sleep_until(start + 1)
         assert harness.agent.is_held
         await sleep_until(start + 400)
+
+
+@pytest.mark.xfail(strict=True, reason="slow_scrape_voids_every_push")
+@pytest.mark.parametrize("edge_time", [PULSE_START, PULSE_END])
+@use_virtual_time
+async def test_slow_scrape_may_show_the_edge_that_follows_its_timestamp(edge_time):
+    def read_parameters():
+        scraped_at = get_time() - scrape_seconds - (get_time() - scrape_seconds - edge_time + 5) % 60
+        value = plant.get_value_at(scraped_at + scrape_seconds)
+        return {"setpoint": DatedReading(value, scraped_at, get_time())}
+
+    plant, scrape_seconds = Equipment(), 0.6 * TRIAL_SECONDS
+    harness = await start_round(plant, read_parameters=read_parameters)
+    await sleep_until(HOLD_END + 30)
+    assert harness.service.list_void_reasons() == [None]
+    assert harness.service.list_observations()[0].abort_reason is None
