@@ -265,7 +265,6 @@ async def test_outage_of_the_source_prolongs_only_the_next_hold():
         await sleep_until(start + 400)
 
 
-@pytest.mark.xfail(strict=True, reason="slow_scrape_voids_every_push")
 @pytest.mark.parametrize("edge_time", [PULSE_START, PULSE_END])
 @use_virtual_time
 async def test_slow_scrape_may_show_the_edge_that_follows_its_timestamp(edge_time):

@@ -6,8 +6,10 @@ from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, Context
 from vantra.agent.readback import compute_tolerance
 
-# A scrape reads its value at most this long after its timestamp.
+# A scrape usually reads its value at most this long after its timestamp.
 SCRAPE_DURATION_TRIALS = 0.1
+# A slow one does so within a trial, or within Prometheus's default `scrape_timeout`.
+SCRAPE_TIMEOUT_SECONDS = 10.0
 # As for a direct read-back, the actuator may take this long to show a write.
 SETTLING_TRIALS = 0.5
 
@@ -39,9 +41,21 @@ class SampleChecker:
                 is_settled = earliest >= move.written_at + SETTLING_TRIALS * trial_seconds
                 if self._accept_sample(name, value, move, previous, is_settled):
                     self._matched_at[name] = earliest
-                elif is_settled:
+                elif is_settled and not self._may_show_later_move(name, value, move, latest):
                     return move
         return None
+
+    def _may_show_later_move(self, name: str, value: float, move: Move, sampled_at: float) -> bool:
+        """Return whether a slow scrape may have read `value` after the agent had left the target of `move`."""
+        actuator, configuration = self._actuator, self._context.configuration
+        latest = sampled_at + max(configuration.settings.trial_seconds, SCRAPE_TIMEOUT_SECONDS)
+        levels = [
+            actuator.get_expected_reading(name, x.target[name])
+            for x in actuator.hold_moves
+            if name in x.target and (move.started_at or -math.inf) <= (x.started_at or math.inf) <= latest
+        ]
+        tolerance = self._tolerance_factor * compute_tolerance(configuration.loop.parameters[name], value)
+        return len(levels) > 1 and min(levels) - tolerance <= value <= max(levels) + tolerance
 
     def _accept_sample(
         self, name: str, value: float, move: Move, previous: Move | None, is_settled: bool
