@@ -32,7 +32,6 @@ async def start_delayed_harness(delay_trials, loop=LOOP, hot_interval=(0, 0)):
     return await start_harness(loop, read=read_temperature)
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_source_is_never_decided")
 @pytest.mark.parametrize("delay_trials", [2, 8])
 @use_virtual_time
 async def test_observation_has_the_samples_up_to_the_end_of_its_hold(delay_trials):
@@ -63,7 +62,6 @@ async def test_close_submits_an_observation_that_waits_for_samples():
     assert harness.service.list_observations() and get_time() < HOLD_END + TRIAL_SECONDS
 
 
-@pytest.mark.xfail(strict=True, reason="delayed_source_blames_wrong_sender")
 @use_virtual_time
 async def test_violation_is_reported_with_its_own_time_although_it_arrives_after_the_last_push():
     harness = await start_delayed_harness(8, GUARDED_LOOP, (PULSE_END - TRIAL_SECONDS, PULSE_END))
@@ -77,11 +75,7 @@ async def test_violation_is_reported_with_its_own_time_although_it_arrives_after
     ("start", "expected"),
     [
         (PULSE_START, VoidReason.GUARDRAIL),
-        pytest.param(
-            PULSE_START - 60,
-            VoidReason.GUARDRAIL_PREEXISTING,
-            marks=pytest.mark.xfail(strict=True, reason="delayed_source_blames_wrong_sender"),
-        ),
+        (PULSE_START - 60, VoidReason.GUARDRAIL_PREEXISTING),
     ],
 )
 @use_virtual_time

@@ -42,7 +42,13 @@ async def read_context(cluster, observation):
     node = cluster.nodes[1]
     index = node.rounds.rounds[observation.round_id].index
     reader = HoldContextReader(
-        index, cluster.store, node.leases, node.quarantines, node.service_clock, CoordinatorTiming()
+        index,
+        cluster.store,
+        node.leases,
+        node.quarantines,
+        node.presence,
+        node.service_clock,
+        CoordinatorTiming(),
     )
     return await reader.read_context(observation)
 
@@ -149,6 +155,20 @@ async def test_context_has_the_holds_that_required_loops_reported_to_other_nodes
     await cluster.sleep_until(plan.end + 20)
     (await cluster.connect_agent(0, "a")).send_message(SubmitObservation(build_observation(plan, "a")))
     assert (await context).reported_holds == {"a": (plan.start, plan.end)}
+
+
+@pytest.mark.parametrize("is_connected", [False, True])
+@run_on_cluster
+async def test_analysis_waits_longer_for_the_hold_of_a_connected_neighbor(cluster, is_connected):
+    await cluster.start_fleet()
+    if is_connected:
+        await cluster.connect_agent(0, "a")
+    await cluster.save_round(required_loops=("a",))
+    context = asyncio.create_task(read_context(cluster, build_observation(cluster.plan)))
+    await cluster.sleep_until(cluster.plan.end + 100)
+    assert context.done() != is_connected
+    await cluster.sleep_until(cluster.plan.end + 330)
+    assert context.done()
 
 
 @pytest.mark.parametrize(

@@ -18,6 +18,7 @@ from msgspec.structs import replace
 from vantra.agent.actuator import Actuator, Move
 from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
+from vantra.agent.late_samples import LateSamples
 from vantra.agent.limits import Values
 from vantra.agent.marker import HoldMarker
 from vantra.agent.marker_writer import MarkerWriter
@@ -57,6 +58,7 @@ class LocalHold:
         controller: Controller,
         sender: Sender,
         outbox: Outbox,
+        late_samples: LateSamples,
         tuner: TunerState,
         round_id: int,
         plan: Hold,
@@ -67,6 +69,7 @@ class LocalHold:
         self._controller = controller
         self._sender = sender
         self._outbox = outbox
+        self._late_samples = late_samples
         self._tuner = tuner
         self.round_id = round_id
         self.plan = plan
@@ -132,7 +135,7 @@ class LocalHold:
             if self._monitor and (reason or not self._is_verified_to_end()):
                 self._valid_until, reason = self._monitor.verified_at, reason or VoidReason.ACTUATOR_ERROR
             self._sender.abort_experiments(reason or VoidReason.LATE_PUSH)
-            self._outbox.add_observation(self._build_observation(reason))
+            self._late_samples.add_observation(self._build_observation(reason), self.samples, self.plan.start)
             if reason is None:
                 self._context.expire_sample_ages()
         else:

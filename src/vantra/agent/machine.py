@@ -14,6 +14,7 @@ from vantra.agent.context import Call, CallKind, Context
 from vantra.agent.controller import Controller
 from vantra.agent.guardrail_reports import GuardrailReports
 from vantra.agent.hold import HoldPhase, LocalHold
+from vantra.agent.late_samples import LateSamples
 from vantra.agent.limits import LoopConfiguration, OwnerLimits
 from vantra.agent.lock_identity import LockIdentity, LockRelation, compare_locks
 from vantra.agent.marker import Marker
@@ -21,6 +22,7 @@ from vantra.agent.marker_writer import MarkerWriter
 from vantra.agent.neighbors import NeighborPushes
 from vantra.agent.outbox import Outbox
 from vantra.agent.pulse_history import PulseHistory
+from vantra.agent.reading import DatedReading
 from vantra.agent.recovery import Recovery
 from vantra.agent.sampling import Sample, Sampler, list_violations
 from vantra.agent.sender import Sender
@@ -76,6 +78,7 @@ class AgentMachine:
         self.written_at = -math.inf  # When the agent last controlled the actuator.
         self.has_changed = False  # An event other than a periodic read occurred since `advance`.
         self._sampler = Sampler(context)
+        self._late_samples = LateSamples(context, self.outbox)
         self._guardrail_reports = GuardrailReports(context)
         self._incarnations: tuple[str, ...] = (incarnation,)
         self._last_known_tokens: dict[str, int] = {}  # As in `Marker`.
@@ -196,6 +199,7 @@ class AgentMachine:
     def end_holds(self, reason: VoidReason) -> None:
         """End the current hold and refuse the scheduled ones."""
         self.has_changed = True
+        self._late_samples.finish_observation()
         for hold in self.holds:
             hold.end_hold(reason)
 
@@ -354,6 +358,7 @@ class AgentMachine:
             self.controller,
             self.sender,
             self.outbox,
+            self._late_samples,
             self.tuner,
             round_id,
             assignment.hold,
@@ -413,6 +418,7 @@ class AgentMachine:
 
     def _handle_sample(self, sample: Sample) -> None:
         context = self.context
+        self._late_samples.add_sample(sample)
         if self.holds and self.holds[0].phase is HoldPhase.HELD:
             self.holds[0].add_sample(sample)
             if context.has_veto and self._veto_call is None:
@@ -424,6 +430,9 @@ class AgentMachine:
     def _check_guardrails(self, sample: Sample) -> None:
         context, configuration = self.context, self.context.configuration
         violations = list_violations(configuration.guardrails, sample)
+        for channel in configuration.guardrails if self._monitor_origin is not None else ():
+            if type(reading := sample.values.get(channel.id)) is DatedReading:
+                self.neighbors.record_reading_age(reading.age_seconds)
         violation = violations[0] if violations else None
         self.sender.handle_guardrail_result(violation)
         self.has_changed |= violation is not None
@@ -538,7 +547,9 @@ class AgentMachine:
         elif self._monitor_origin is None:
             self._monitor_origin = context.service_time
         is_sampled = hold and (hold.phase is HoldPhase.HELD or self.actuator.push_token is not None)
-        self._sampler.set_origin(hold.plan.start if hold and is_sampled else self._monitor_origin)
+        origin = self._late_samples.poll_origin()
+        origin = self._monitor_origin if origin is None else origin
+        self._sampler.set_origin(hold.plan.start if hold and is_sampled else origin)
 
     def _build_marker(self, hold: LocalHold | None) -> Marker:
         configuration = self.context.configuration

@@ -3,7 +3,7 @@
 import bisect
 import math
 
-from vantra.agent.context import Context
+from vantra.agent.context import MAX_SAMPLE_WAIT_TRIALS, Context
 from vantra.agent.limits import SECONDS_PER_DAY
 
 Window = tuple[float, float]
@@ -19,6 +19,7 @@ class NeighborPushes:
         self._windows: list[Window] = []
         self._return_seconds: dict[int, float] = {}  # By round id, as in `Assignment`.
         self._clock_discrepancy = 0.0
+        self._reading_age_seconds = 0.0  # The largest of a guarded channel since the last window.
 
     def list_unfinished_rounds(self) -> list[int]:
         now = self._context.service_time
@@ -73,10 +74,17 @@ class NeighborPushes:
         if not self._windows:
             return False
         end = self._windows[-1][1] + configuration.settling_seconds + configuration.trial_seconds
-        if context.poll_deadline(end + self._clock_discrepancy - context.clock.offset):
-            self._clock_discrepancy = 0.0
+        if context.poll_deadline(
+            end + self._clock_discrepancy + self._reading_age_seconds - context.clock.offset
+        ):
+            self._clock_discrepancy = self._reading_age_seconds = 0.0
             return False
         return True
+
+    def record_reading_age(self, seconds: float) -> None:
+        """A dated sample shows the effect of the last push up to `seconds` later."""
+        max_seconds = MAX_SAMPLE_WAIT_TRIALS * self._context.configuration.trial_seconds
+        self._reading_age_seconds = max(self._reading_age_seconds, min(seconds, max_seconds))
 
     def add_clock_error(self, seconds: float) -> None:
         """After a step of any clock, a sender may be up to `seconds` behind this agent."""

@@ -80,17 +80,28 @@ class Outbox:
         elif entry is None or release.token is not None:
             self._entries[release.experiment_id] = _Entry(release, RELEASE_RETRY_SECONDS)
 
-    def add_observation(self, observation: Observation) -> None:
-        """Queue `observation` until a later clock measurement: a clock step may have ended its hold."""
+    def add_observation(self, observation: Observation, is_incomplete: bool = False) -> None:
+        """Queue `observation` until a later clock measurement: a clock step may have ended its hold.
+
+        One that `is_incomplete` first waits for `complete_observation`.
+        """
         context = self._context
         if observation.start == observation.end:
             self._submit_observation(observation)
             return
         delay = 0.0 if observation.abort_reason else self._compute_observation_delay(observation.loop)
         verified_until = min(observation.end, context.clock_verified_at + context.clock.offset)
+        ended_at = math.inf if is_incomplete else context.now
         self._unverified.append(
-            _UnverifiedObservation(observation, verified_until, context.now, context.now + delay)
+            _UnverifiedObservation(observation, verified_until, ended_at, ended_at + delay)
         )
+
+    def complete_observation(self, incomplete: Observation, complete: Observation) -> None:
+        """Replace `incomplete`, unless a clock error has changed it."""
+        for item in self._unverified:
+            if item.ended_at == math.inf:
+                item.observation = complete if item.observation is incomplete else item.observation
+                item.ended_at = item.sync_time = self._context.now
 
     def _submit_observation(self, observation: Observation) -> None:
         self._entries[observation.round_id] = _Entry(
@@ -130,7 +141,7 @@ class Outbox:
 
     def send_due_messages(self) -> None:
         context = self._context
-        if self._unverified and context.poll_deadline(self._unverified[0].sync_time):
+        if self._unverified and context.poll_deadline(min(x.sync_time for x in self._unverified)):
             context.needs_clock_sync = True
         for key, entry in list(self._entries.items()):
             if not context.poll_deadline(entry.next_time):

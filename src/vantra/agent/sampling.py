@@ -42,6 +42,11 @@ class _Measurement(NamedTuple):
     value: float
 
 
+def _date_reading(reading: DatedReading, time: float, time_error: float) -> tuple[float, float]:
+    """Return the time at which `reading` was measured and its error, from those of its read."""
+    return time + reading.spread_seconds / 2 - reading.age_seconds, time_error + reading.spread_seconds / 2
+
+
 class SampleLog:
     """The samples of one hold in time order, as rows of floats: time, time error and each channel's value."""
 
@@ -78,14 +83,24 @@ class SampleLog:
     def get_last_time(self) -> float:
         return self._rows[-self._row_length]
 
-    def list_columns(self, end: float) -> _Columns:
+    def compute_delay(self) -> float:
+        """Return the age that the samples of the slowest channel have at least when they are read."""
+        delays: dict[str, float] = {}
+        for (_, channel_id), reading in self._dated_readings.items():
+            if channel_id in self._missing_values:
+                delays[channel_id] = min(delays.get(channel_id, math.inf), reading.age_seconds)
+        return max(delays.values(), default=0.0)
+
+    def list_columns(self, end: float, includes_later_reads: bool = False) -> _Columns:
         """Return the times up to `end`, their errors, and the values by channel id."""
-        rows = self._rows[: self.count_samples(end) * self._row_length]
+        row_count = len(self) if includes_later_reads and self._dated_readings else self.count_samples(end)
+        rows = self._rows[: row_count * self._row_length]
         times, errors, *values = [rows[i :: self._row_length].tolist() for i in range(self._row_length)]
         columns = times, errors, dict(zip(self._missing_values, values, strict=True))
         if not self._dated_readings or not times:
             return columns
-        measurements = [m for m in self._iterate_measurements(*columns) if self._origin < m.time <= times[-1]]
+        end = min(end, times[-1])
+        measurements = [m for m in self._iterate_measurements(*columns) if self._origin < m.time <= end]
         return _tabulate_measurements(measurements, self._missing_values, MAX_ROWS_PER_TRIAL * len(times))
 
     def _iterate_measurements(
@@ -99,8 +114,7 @@ class SampleLog:
                     if reading.measured_at - reading.spread_seconds <= measured_until:
                         continue
                     measured_until = reading.measured_at
-                    time += reading.spread_seconds / 2 - reading.age_seconds
-                    error += reading.spread_seconds / 2
+                    time, error = _date_reading(reading, time, error)
                 if not math.isnan(value):
                     yield _Measurement(channel_id, time, error, value)
 
@@ -136,7 +150,10 @@ def list_violations(guardrails: tuple[Channel, ...], sample: Sample) -> list[Gua
         elif (channel.min is not None and value < channel.min) or (
             channel.max is not None and value > channel.max
         ):
-            exceeded.append(build_violation(channel.id, float(value)))
+            time, time_error = sample.time, sample.time_error
+            if type(value) is DatedReading:  # The service attributes it to the pushes at that time.
+                time, time_error = _date_reading(value, time, time_error)
+            exceeded.append(build_violation(channel.id, float(value), time=time, time_error=time_error))
     return exceeded + missing
 
 

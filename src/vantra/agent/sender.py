@@ -229,6 +229,8 @@ class Sender:
         if math.isnan(violation.value):
             return VoidReason.GUARDRAIL_STALE
         has_pushed = (self.push and self.push.started_pulse_count) or self._actuator.push_token is not None
+        if self.push and violation.time + (violation.time_error or 0.0) < self.push.experiment.start:
+            has_pushed = False  # A dated sample precedes the push.
         return VoidReason.GUARDRAIL if has_pushed else VoidReason.GUARDRAIL_PREEXISTING
 
     def _skip_scheduled_experiments(self, reason: VoidReason) -> None:

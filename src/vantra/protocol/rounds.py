@@ -2,11 +2,22 @@
 
 import msgspec
 
-from vantra.fleet.model import Loop
+from vantra.fleet.model import Loop, Settings
 
 # The `probe_index` of a pulse whose values are in `Experiment.push_values`. No loop has such a probe, so an
 # agent refuses the pulse if it, or a node on the way, does not know that field.
 EXPLICIT_PROBE_INDEX = 0xFFFF
+MIN_OBSERVATION_TIMEOUT_TRIALS = 4.0
+MAX_OBSERVATION_TIMEOUT_TRIALS = 20.0
+# A round waits half of the rest for its reports, which leaves as long again for their analyses.
+OBSERVATION_TIMEOUT_REST_FRACTION = 0.25
+
+
+def compute_observation_timeout(settings: Settings) -> float:
+    """Return how long after its hold a connected agent may submit an observation that others require."""
+    seconds = OBSERVATION_TIMEOUT_REST_FRACTION * settings.min_rest_seconds
+    trial_count = min(seconds / settings.trial_seconds, MAX_OBSERVATION_TIMEOUT_TRIALS)
+    return max(trial_count, MIN_OBSERVATION_TIMEOUT_TRIALS) * settings.trial_seconds
 
 
 class Pulse(msgspec.Struct, frozen=True, array_like=True):

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from vantra.clock import sleep_for
 from vantra.coordinator.errors import InvalidMessageError
+from vantra.coordinator.membership.presence import Presence
 from vantra.coordinator.membership.service_clock import ServiceClock
 from vantra.coordinator.safety.leases import Leases
 from vantra.coordinator.safety.quarantines import Quarantines
@@ -17,7 +18,7 @@ from vantra.experiment.round_index import RoundIndex
 from vantra.leasing import rules
 from vantra.protocol.messages import HoldProgress
 from vantra.protocol.records import Lease, LeaseState, Observation, VoidReason
-from vantra.protocol.rounds import Experiment
+from vantra.protocol.rounds import MIN_OBSERVATION_TIMEOUT_TRIALS, Experiment, compute_observation_timeout
 from vantra.store.batch_writer import BatchWriter
 from vantra.store.batching import BATCH_SIZE
 from vantra.store.codec import Codec
@@ -33,7 +34,6 @@ from vantra.store.mirror import decode_optional
 HOLD_PREFIX = "hold/"
 # A push that did not go as planned is reported to analyses for this long after its proof of neutral.
 CONTAMINATION_SECONDS = 3600.0
-REPORT_TIMEOUT_TRIALS = 4.0
 MAX_CONCURRENT_READS = BATCH_SIZE
 MIN_POLL_SECONDS = 0.05  # Event-loop time.
 
@@ -49,6 +49,7 @@ class HoldContextReader:
         store: Store,
         leases: Leases,
         quarantines: Quarantines,
+        presence: Presence,
         clock: ServiceClock,
         timing: CoordinatorTiming,
     ) -> None:
@@ -57,11 +58,13 @@ class HoldContextReader:
         self._repository = LeaseRepository(store)
         self._leases = leases
         self._quarantines = quarantines
+        self._presence = presence
         self._clock = clock
         self._settings = index.topology.settings
         self._poll_seconds = max(self._settings.trial_seconds / 8, MIN_POLL_SECONDS * clock.speed)
         self.report_timeout_seconds = max(
-            REPORT_TIMEOUT_TRIALS * self._settings.trial_seconds, timing.report_timeout_seconds * clock.speed
+            MIN_OBSERVATION_TIMEOUT_TRIALS * self._settings.trial_seconds,
+            timing.report_timeout_seconds * clock.speed,
         )
         self._required_loops = set[str]().union(*(hold.required_loops for hold in index.plan.holds))
         self._final_leases: dict[str, Lease] = {}
@@ -173,7 +176,11 @@ class HoldContextReader:
             if not missing:
                 break
             due_at = max(started_at, *(holds[loop_id].end for loop_id in missing))
-            if now > due_at + timeout_seconds:
+            # A connected agent may be waiting for the late samples of its hold.
+            is_awaited = now <= due_at + compute_observation_timeout(self._settings)
+            if now > due_at + timeout_seconds and not (
+                is_awaited and any(map(self._presence.is_online, missing))
+            ):
                 break
             if now < due_at:  # A cancelled or aborted hold is reported before its planned end.
                 await sleep_for(self._clock, min(due_at - now, timeout_seconds) + delay_seconds)

@@ -172,7 +172,7 @@ class ObservationRouter:
         index, plan, clock = active_round.index, active_round.index.plan, self._clock
         if plan.id not in self._rounds:
             reader = HoldContextReader(
-                index, self._store, self._leases, self._quarantines, clock, self._timing
+                index, self._store, self._leases, self._quarantines, self._presence, clock, self._timing
             )
             rest_seconds = index.topology.settings.min_rest_seconds
             guard, format_revision = active_round.retained_guard, self._members.format_revision
