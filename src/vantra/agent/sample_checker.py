@@ -46,7 +46,7 @@ class SampleChecker:
         return None
 
     def _may_show_later_move(self, name: str, value: float, move: Move, sampled_at: float) -> bool:
-        """Return whether a slow scrape may have read `value` after the agent had left the target of `move`."""
+        """Return whether a slow scrape may have read `value` after the write that followed `move`."""
         actuator, configuration = self._actuator, self._context.configuration
         latest = sampled_at + max(configuration.settings.trial_seconds, SCRAPE_TIMEOUT_SECONDS)
         levels = [
