@@ -278,3 +278,24 @@ async def test_slow_scrape_may_show_the_edge_that_follows_its_timestamp(edge_tim
     await sleep_until(HOLD_END + 30)
     assert harness.service.list_void_reasons() == [None]
     assert harness.service.list_observations()[0].abort_reason is None
+
+
+@pytest.mark.xfail(strict=True, reason="stale_sample_returns_tuner_to_extreme")
+@pytest.mark.parametrize("ramp_seconds", [0, 2 * TRIAL_SECONDS])
+@use_virtual_time
+async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replaced(ramp_seconds):
+    plant = ScrapedEquipment(60)
+    harness = await start_round(plant, create_ramping_loop())
+    await sleep_until(PULSE_END - 10)
+    plant.rejects_write = lambda: True
+    await sleep_until(HOLD_END + 608)
+    async with harness.agent.trial():
+        plant.rejects_write = lambda: False
+        await asyncio.sleep(ramp_seconds)
+        assert plant.value > NEUTRAL
+        plant.set_value(TUNED)
+        harness.agent.record_parameters({"setpoint": TUNED})
+    written_at = get_time()
+    await asyncio.sleep(200)
+    assert set(plant.list_values(since=written_at)) == {TUNED}
+    assert harness.service.list_messages(ReleaseLease)
