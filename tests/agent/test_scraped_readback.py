@@ -280,7 +280,6 @@ async def test_slow_scrape_may_show_the_edge_that_follows_its_timestamp(edge_tim
     assert harness.service.list_observations()[0].abort_reason is None
 
 
-@pytest.mark.xfail(strict=True, reason="stale_sample_returns_tuner_to_extreme")
 @pytest.mark.parametrize("ramp_seconds", [0, 2 * TRIAL_SECONDS])
 @use_virtual_time
 async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replaced(ramp_seconds):

@@ -151,6 +151,7 @@ class Actuator:
         self._is_displaced = False  # From a write under a token until the next confirmed move without one.
         self._has_missed_deadline = False
         self._adopted_at = -math.inf  # Until then, another process may have been writing.
+        self._tuner_written_at = -math.inf
         self._position_read_at = -math.inf
         self._next_call_time = -math.inf
         self._skipped_at = -math.inf  # When another process was last seen, or first looked for.
@@ -283,6 +284,11 @@ class Actuator:
         """Call if a sample contradicts a write. The remaining moves of the hold then wait for one."""
         self.hold_moves = []
         self._confirmed_directions.clear()
+
+    def record_tuner_write(self, time: float) -> None:
+        """A scraped sample would show too late that the tuner has moved the actuator."""
+        if self._context.has_dated_readback and time != self._tuner_written_at:
+            self._tuner_written_at, self.position = time, None
 
     def revoke_token(self, token: int) -> None:
         self.revoked_token = max(token, self.revoked_token or 0)
@@ -522,7 +528,8 @@ class Actuator:
         read_at = min(self._context.now, self._compute_call_deadline(call, move))
         is_complete = call.result is not None and move.target.keys() <= call.result.keys()
         changed_at = self.changed_at if self.position is not None else min(self.succeeded_at, move.written_at)
-        is_stale = call.measured_at < min(max(changed_at, self._adopted_at), call.started_at)
+        changed_at = max(changed_at, self._adopted_at, self._tuner_written_at)
+        is_stale = call.measured_at < min(changed_at, call.started_at)
         reading = call.result if is_complete and not is_stale else None
         if is_complete and call.sample_times:
             is_return = move.token is None and not move.is_entry

@@ -166,6 +166,8 @@ class Recovery:
             elif actuator.move:
                 actuator.move.replace_target(tuner.compute_values(context))
                 actuator.move.follows_tuner = tuner.values_changed_at >= self._started_at
+                if actuator.move.follows_tuner:
+                    actuator.record_tuner_write(tuner.values_changed_at)
         elif actuator.move and actuator.move.has_other_writer:
             if context.has_controller and not (has_push or self.blocks_trials):
                 actuator.release_control()

@@ -1,6 +1,6 @@
-# A channel whose samples arrive several trials late got no verdict
+# Most experiments were void on a channel whose samples arrive several trials late
 
-**Found by** an independent test of the agent on real processes. With a delay of 4 trials, a coupling of 20 noise units stayed undecided.
+**Found by** an independent test of the agent on real processes. With a delay of 4 trials, 7 of 10 were void as `missing_phase`, and a verdict took about five times the rounds.
 
 **Cause.** The agent submitted its observation at the end of the hold, before the samples of the closing phase had arrived.
 
