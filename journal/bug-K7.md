@@ -6,7 +6,14 @@ Status: open
 
 **Cause.** Without `limits`, the fleet is the agent's only source of a safe range.
 
-**Tried.** Two defaults, as prototypes in a sweep of three loops after an operator has widened their ranges:
+**Fixed for tuners that declare a search range,** by `narrow_range` or by an Optuna distribution under `wrap_objective`. The agent refuses a hold or push beyond
+both that range and the first range that the fleet gave it, which the marker keeps across restarts. The first range is needed because a study may search less than
+the fleet pushes, and those programs must keep their verdicts. The cost: after a widening beyond both, the owner has to set `limits` or widen the search.
+An `apply` that validates its values and raises `WriteRejectedError` protects its loop as well.
+
+**Open for the others,** whose agent has no range from its owner, and for a fleet that is wrong from the start.
+
+**Tried for those.** Two defaults, as prototypes in a sweep of three loops after an operator has widened their ranges:
 
 | default | widened 1.1 times | twice | ten times |
 | --- | --- | --- | --- |
@@ -26,4 +33,4 @@ within its factor, or that a restarted process sees first. No default can do bet
 The agent cannot tell a legitimate change of the fleet from a wrong one without a range from its owner. The documentation
 of `limits` gave `low` and `high` as its default, which suggested a local check; it states that there is none.
 
-**Test.** `tests/agent/test_restores.py::test_operator_cannot_widen_the_range_of_an_agent_without_limits`, expected to fail.
+**Test.** `tests/agent/test_restores.py::test_operator_cannot_widen_the_range_of_an_agent_without_limits`, expected to fail. `tests/agent/test_search_ranges.py` covers the fixed part.

@@ -33,12 +33,12 @@ async def find_highest_value(parameter, search_range, is_restarted=False, **opti
         harness.agent.terminate()
         await harness.start_agent(**options)
         harness.agent.narrow_range("setpoint", *search_range)
+    await sleep_until(20)
     harness.service.assign_round([(PULSE_START, PULSE_END)])
     await sleep_until(HOLD_END)
     return max(harness.plant.list_values(since=0))
 
 
-@pytest.mark.xfail(strict=True, reason="K7")
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("parameter", [Parameter(LOW, NEUTRAL, 220), Parameter(160, 180, 220)])
 @use_virtual_time
