@@ -2,12 +2,9 @@
 
 import asyncio
 
-import pytest
-
 from tests.fleet.changing_plant import HOUR, ChangingPlant, build_parameter
 
 
-@pytest.mark.xfail(strict=True, reason="veto_retries_extend_wait")
 def test_long_retried_rounds_do_not_extend_the_wait_for_a_vetoing_loop():
     plant = ChangingPlant()
     settings = {"trial_seconds": 250, "lease_seconds": 2000, "max_hold_seconds": 15_000}

@@ -95,7 +95,6 @@ def test_stricter_tolerance_for_all_receivers_replaces_an_earlier_one_for_one(pl
         assert (await plant.get_limit()).high == pytest.approx(0.085, abs=0.025)
 
 
-@pytest.mark.xfail(strict=True, reason="narrower_push_withdraws_diagnosed_limit")
 def test_clearance_of_a_narrower_push_keeps_the_range_of_a_harm_that_the_verdict_lacks(plant):
     plant.effects["first"] = lambda load: np.interp(load, [0.25, 0.5, 0.75, 1], [0, 30, 0, -20])
 
@@ -103,9 +102,10 @@ def test_clearance_of_a_narrower_push_keeps_the_range_of_a_harm_that_the_verdict
     async def run_test():
         await plant.run_sweep()
         await plant.run_diagnosis(senders=("sender",))
+        high = (await plant.get_limit()).high
         plant.loops["sender"]["parameters"]["load"]["high"] = 0.25
         await plant.apply_fleet()
         await plant.run_sweep()
         await asyncio.sleep(HOUR)
         assert (await plant.get_pair("first")).status == "uncoupled"
-        assert plant.get_range() == (-1, pytest.approx(0.25, abs=0.05))
+        assert plant.get_range() == (-1, high) and high < 0.3

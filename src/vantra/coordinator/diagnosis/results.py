@@ -7,7 +7,8 @@ from typing import NamedTuple
 import msgspec
 
 from vantra.coordinator.diagnosis.selection import Couplings
-from vantra.coordinator.diagnosis.validity import is_outdated, list_protected_verdicts, may_harm
+from vantra.coordinator.diagnosis.succession import list_protected_verdicts
+from vantra.coordinator.diagnosis.validity import is_outdated, may_harm
 from vantra.coordinator.maps.pairs import find_renewal_time
 from vantra.coordinator.maps.snapshots import MapSnapshot
 from vantra.fleet.topology import Topology

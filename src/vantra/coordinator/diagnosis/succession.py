@@ -1,4 +1,4 @@
-"""Pure rules: what a new diagnosis takes over from the sender's previous one."""
+"""Pure rules: which receivers a diagnosis still protects, and what the next one takes over from it."""
 
 from collections.abc import Iterable, Mapping, Sequence
 
@@ -13,6 +13,8 @@ from vantra.coordinator.diagnosis.validity import (
     needs_retest,
 )
 from vantra.coordinator.fleet_registry import FleetVersion
+from vantra.coordinator.maps.change_rules import is_resolved
+from vantra.planning.sweeps.scope import is_candidate_pair
 from vantra.protocol.diagnoses import UNDECIDED_REASON, DiagnosisRecord, ParameterLimit, Tolerance
 from vantra.protocol.verdicts import Verdict
 
@@ -60,6 +62,33 @@ def should_replace(
     protected = set(previous.receivers) - previous.incomplete_receivers.keys()
     has_loss = not is_previous_outdated and not protected.isdisjoint(diagnosis.incomplete_receivers)
     return bool(diagnosis.channels) and not has_loss
+
+
+def list_protected_verdicts(
+    fleet: FleetVersion, diagnosis: DiagnosisRecord, clearances: Mapping[str, Verdict]
+) -> list[Verdict]:
+    """Return the diagnosed couplings of the fleet that none of `clearances`, by receiver, resolves.
+
+    If a clearance resolves all that can be measured again, only the other harms of the coupling remain.
+    """
+    protected = []
+    for old in (*diagnosis.verdicts, *diagnosis.retained_verdicts):
+        if not is_candidate_pair(fleet.topology, old.sender, old.receiver):
+            continue
+        if old.receiver not in clearances or not _is_resolved(fleet, old, clearances[old.receiver]):
+            protected.append(old)
+        elif harms := list_unmeasurable_harms(fleet, add_side_harms(fleet, diagnosis, old)):
+            protected.append(replace(old, effects=harms))
+    return protected
+
+
+def _is_resolved(fleet: FleetVersion, old: Verdict, clearance: Verdict) -> bool:
+    """Return whether `clearance` resolves the effects of `old` that can be measured again."""
+    topology, effects = fleet.topology, list_measurable_effects(fleet, old)
+    converted = topology.find_old_units(old.receiver, old.decided_at)
+    return not fleet.record.is_verdict_outdated(clearance) and is_resolved(
+        topology, replace(old, coupled=bool(effects), effects=effects), clearance, converted
+    )
 
 
 def retain_protection(

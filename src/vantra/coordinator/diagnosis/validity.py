@@ -3,15 +3,12 @@
 Its limits protect a receiver until that coupling is resolved, even if the diagnosis is out of date.
 """
 
-from collections.abc import Mapping, Sequence
-
-from msgspec.structs import replace
+from collections.abc import Sequence
 
 from vantra.coordinator.diagnosis.curve_bounds import exceeds_curves
 from vantra.coordinator.fleet_registry import FleetVersion
 from vantra.coordinator.maps.change_rules import (
     EffectChange,
-    is_resolved,
     list_effect_changes,
     list_harm_changes,
     list_successor_channels,
@@ -85,24 +82,6 @@ def list_valid_limits(fleet: FleetVersion, diagnosis: DiagnosisRecord) -> list[P
     return [limit for limit in diagnosis.limits if values.get(limit.parameter) == limit.neutral]
 
 
-def list_protected_verdicts(
-    fleet: FleetVersion, diagnosis: DiagnosisRecord, clearances: Mapping[str, Verdict]
-) -> list[Verdict]:
-    """Return the diagnosed couplings of the fleet that none of `clearances`, by receiver, resolves.
-
-    If a clearance resolves all that can be measured again, only the other harms of the coupling remain.
-    """
-    protected = []
-    for old in (*diagnosis.verdicts, *diagnosis.retained_verdicts):
-        if not is_candidate_pair(fleet.topology, old.sender, old.receiver):
-            continue
-        if old.receiver not in clearances or not _is_resolved(fleet, old, clearances[old.receiver]):
-            protected.append(old)
-        elif harms := list_unmeasurable_harms(fleet, old):
-            protected.append(replace(old, effects=harms))
-    return protected
-
-
 def list_unmeasurable_harms(fleet: FleetVersion, old: Verdict) -> tuple[Effect, ...]:
     """Return the possible harms of `old` whose channel has left the fleet, or whose push no probe covers."""
     receiver = fleet.topology.loops[old.receiver]
@@ -133,15 +112,6 @@ def is_measurable(fleet: FleetVersion, old: Verdict, effect: Effect) -> bool:
             topology, effect.channel, old, [x.id for x in topology.loops[old.receiver].channels]
         )
         and list_covering_probes(old_sender, effect.probe_index, old.amplitude, sender, 1.0)
-    )
-
-
-def _is_resolved(fleet: FleetVersion, old: Verdict, clearance: Verdict) -> bool:
-    """Return whether `clearance` resolves the effects of `old` that can be measured again."""
-    topology, effects = fleet.topology, list_measurable_effects(fleet, old)
-    converted = topology.find_old_units(old.receiver, old.decided_at)
-    return not fleet.record.is_verdict_outdated(clearance) and is_resolved(
-        topology, replace(old, coupled=bool(effects), effects=effects), clearance, converted
     )
 
 
