@@ -37,11 +37,13 @@ class SweepHarness(Deployment):
         previous=None,
         active_hours=(0.0, 24.0),
         seed=1,
+        own_gain=0.0,
         **settings,
     ):
         loops = loops or [build_loop(loop_id) for loop_id in "abc"]
         channels = {
-            loop.id: {x.id: ChannelModel(sigma=1.0, offset=100.0) for x in loop.channels} for loop in loops
+            loop.id: {x.id: ChannelModel(sigma=1.0, offset=100.0, own_gain=own_gain) for x in loop.channels}
+            for loop in loops
         }
         plant = PlantModel(
             channels, (Coupling("a", "cap", "feed", "b", "draw", shape, gain, active_hours=active_hours),)

@@ -1,8 +1,11 @@
-"""A sweep waits a day for a loop that refuses its holds."""
+"""A sweep waits a day for a loop that refuses its holds, but not for one that only interrupts them."""
 
 import asyncio
 
+import pytest
+
 from tests.coordinator.sweep_harness import DAY, HOUR, SweepHarness, build_loop
+from tests.coordinator.test_agent_reports import set_agent_options
 from vantra.protocol.verdicts import UndecidedReason
 
 
@@ -23,3 +26,18 @@ def test_wait_for_a_vetoing_loop_does_not_grow_with_the_trial_length():
         sweep = await harness.finish_sweep()
         assert DAY <= sweep.finished_at - sweep.started_at <= DAY + 6 * HOUR
         assert await harness.read_reasons() == dict.fromkeys(["ab", "ba"], UndecidedReason.OWNER_VETO)
+
+
+@pytest.mark.parametrize("period_trials", [30, 50, 70])
+def test_periodic_veto_delays_no_clearance_by_a_backoff(monkeypatch, period_trials):
+    def can_participate():
+        return (asyncio.get_running_loop().time() / 15 + 10) % period_trials >= 2
+
+    set_agent_options(monkeypatch, "a", can_participate=can_participate)
+    harness = SweepHarness([*map(build_loop, "ac")], own_gain=300.0, min_rest_seconds=75.0)
+
+    @harness.run_script
+    async def run_test():
+        sweep = await harness.finish_sweep()
+        await harness.assert_complete_map()
+        assert sweep.finished_at - sweep.started_at < 4 * HOUR

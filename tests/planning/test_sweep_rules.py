@@ -36,6 +36,25 @@ def test_only_lasting_failures_cause_a_backoff_and_it_is_bounded(failures, expec
     assert rules.compute_constraints(topology, status, 100.0 + MAX_BACKOFF_SECONDS).loops["a"].is_available
 
 
+@pytest.mark.parametrize(
+    ("held_trials", "completed_count", "veto_count", "is_available"),
+    [(0, 0, 2, False), (3, 0, 2, False), (40, 0, 17, True), (40, 0, 18, False), (40, 1, 100, True)],
+)
+def test_veto_that_interrupts_a_hold_is_retried_without_backoff(
+    held_trials, completed_count, veto_count, is_available
+):
+    topology, ledger = Topology(build_fleet([build_loop("a")])), SweepLedger(1)
+    usage = LoopUsage(
+        100.0, 15.0 * held_trials, 0, completed_count, VoidReason.OWNER_VETO, VoidReason.OWNER_VETO
+    )
+    for round_id in range(veto_count):
+        ledger.add_round(RoundUsage(round_id, 1, 100.0, loops={"a": usage}))
+    constraints = SweepRules(SweepPolicy(), ledger).compute_constraints(
+        topology, FleetStatus({"a": 0.0}), 101.0
+    )
+    assert (constraints.loops["a"].is_available and constraints.loops["a"].can_send) == is_available
+
+
 @pytest.mark.parametrize(("max_pushes_per_day", "is_final"), [(None, True), (48, False)])
 def test_refusal_of_a_reduced_push_is_final_unless_a_daily_limit_explains_it(max_pushes_per_day, is_final):
     loop = replace(build_loop("a"), max_pushes_per_day=max_pushes_per_day)

@@ -24,6 +24,10 @@ _SENDER_FAULT_RETRIES = {
     VoidReason.LATE_PUSH: 3,
 }
 IMMEDIATE_SEND_RETRIES = IMMEDIATE_RETRIES | _SENDER_FAULT_RETRIES
+# An owner who ends a hold, instead of refusing it, may allow a shorter one or one at another time. Each
+# `MIN_USEFUL_TRIALS` of the vetoed holds, about the shortest experiment, add a retry without backoff.
+MIN_USEFUL_TRIALS = 8
+MAX_ADDED_VETO_RETRIES = 16
 FIRST_BACKOFF_TRIALS = 120
 BACKOFF_FACTOR = 4.0
 MAX_BACKOFF_SECONDS = 4 * 3600.0
@@ -49,6 +53,10 @@ def compute_retry_time(failures: Failures, is_hold: bool, has_alarm: bool, trial
         reason = VoidReason.GUARDRAIL_PREEXISTING
     retries = IMMEDIATE_RETRIES if is_hold else IMMEDIATE_SEND_RETRIES
     exponent = failures.count - 1 - retries.get(reason, DEFAULT_IMMEDIATE_RETRIES)
+    if reason is VoidReason.OWNER_VETO:
+        exponent -= int(
+            min(failures.held_seconds / (MIN_USEFUL_TRIALS * trial_seconds), MAX_ADDED_VETO_RETRIES)
+        )
     if exponent < 0:
         return -math.inf
     seconds = FIRST_BACKOFF_TRIALS * trial_seconds * BACKOFF_FACTOR ** min(exponent, 16)

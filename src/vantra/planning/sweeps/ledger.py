@@ -119,9 +119,11 @@ class Failures(msgspec.Struct, frozen=True, gc=False):
     count: int = 0
     last_time: float = 0.0
     last_reason: VoidReason | None = None
+    held_seconds: float = 0.0  # Of the loop, in those rounds.
 
-    def add_failure(self, time: float, reason: VoidReason) -> "Failures":
-        return Failures(self.count + 1 if reason is self.last_reason else 1, time, reason)
+    def add_failure(self, usage: LoopUsage, reason: VoidReason) -> "Failures":
+        earlier = self if reason is self.last_reason else Failures()
+        return Failures(earlier.count + 1, usage.hold_end, reason, earlier.held_seconds + usage.held_seconds)
 
 
 _NO_FAILURES = Failures()
@@ -138,14 +140,17 @@ class SweepAccount(msgspec.Struct, gc=False):
     def add_usage(self, usage: LoopUsage) -> None:
         self.held_seconds += usage.held_seconds
         self.pulse_count += usage.pulse_count
-        if usage.hold_failure is None:
+        # An owner who vetoes only after an experiment has completed lets the sweep progress.
+        if usage.hold_failure is None or (
+            usage.hold_failure is VoidReason.OWNER_VETO and usage.completed_count
+        ):
             self.hold_failures = _NO_FAILURES
-        elif usage.hold_failure not in _EXTERNAL_REASONS and usage.hold_failure is not VoidReason.GUARDRAIL:
-            self.hold_failures = self.hold_failures.add_failure(usage.hold_end, usage.hold_failure)
+        if usage.hold_failure and usage.hold_failure not in (*_EXTERNAL_REASONS, VoidReason.GUARDRAIL):
+            self.hold_failures = self.hold_failures.add_failure(usage, usage.hold_failure)
         if usage.completed_count:
             self.send_failures = _NO_FAILURES
         elif usage.send_failure is not None:
-            self.send_failures = self.send_failures.add_failure(usage.hold_end, usage.send_failure)
+            self.send_failures = self.send_failures.add_failure(usage, usage.send_failure)
 
 
 class SweepLedger:
