@@ -280,9 +280,18 @@ async def test_slow_scrape_may_show_the_edge_that_follows_its_timestamp(edge_tim
     assert harness.service.list_observations()[0].abort_reason is None
 
 
+@pytest.mark.parametrize(
+    "is_recorded",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="stale_sample_overrides_unrecorded_write")
+        ),
+    ],
+)
 @pytest.mark.parametrize("ramp_seconds", [0, 2 * TRIAL_SECONDS])
 @use_virtual_time
-async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replaced(ramp_seconds):
+async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replaced(ramp_seconds, is_recorded):
     plant = ScrapedEquipment(60)
     harness = await start_round(plant, create_ramping_loop())
     await sleep_until(PULSE_END - 10)
@@ -293,7 +302,8 @@ async def test_ramp_does_not_continue_from_a_position_that_the_tuner_has_replace
         await asyncio.sleep(ramp_seconds)
         assert plant.value > NEUTRAL
         plant.set_value(TUNED)
-        harness.agent.record_parameters({"setpoint": TUNED})
+        if is_recorded:
+            harness.agent.record_parameters({"setpoint": TUNED})
     written_at = get_time()
     await asyncio.sleep(200)
     assert set(plant.list_values(since=written_at)) == {TUNED}
