@@ -6,6 +6,7 @@ import math
 import pytest
 from msgspec.structs import replace
 
+from tests.agent.equipment import Equipment, create_ramping_loop
 from tests.agent.harness import (
     HIGH,
     HOLD_END,
@@ -23,6 +24,7 @@ from tests.agent.harness import (
     start_push,
     use_virtual_time,
 )
+from tests.agent.test_restores import start_tuned_harness
 from vantra.fleet.model import Channel, Settings
 from vantra.protocol import messages
 from vantra.protocol.records import VoidReason
@@ -217,6 +219,20 @@ async def test_hold_parameters_replace_neutral_and_are_fixed_during_a_hold():
         harness.agent.set_hold_parameters({"fan": 1})
     with pytest.raises(ValueError, match=r"'setpoint'.*nan"):
         harness.agent.set_hold_parameters({"setpoint": math.nan})
+
+
+@use_virtual_time
+async def test_later_writes_of_a_hold_ignore_new_hold_parameters():
+    plant = Equipment()
+    harness = await start_tuned_harness(plant, create_ramping_loop())
+    harness.agent.set_hold_parameters({"setpoint": 19})
+    harness.service.assign_round()
+    while not plant.list_writes():
+        await asyncio.sleep(0.25)
+    assert plant.value < 19
+    harness.agent.set_hold_parameters({"setpoint": 20})
+    await sleep_until(HOLD_END - 1)
+    assert max(plant.list_values()) == plant.value == 19
 
 
 @pytest.mark.parametrize(

@@ -62,7 +62,7 @@ async def test_delayed_report_ends_the_present_push_but_reduces_only_its_cause(c
     agents["monitor"].send_message(GuardrailViolation("temperature", 51, first.end - 5, time_error=1.0))
     await asyncio.sleep(1)
     assert await read_amplitudes(cluster.nodes[2]) == {"a": 0.5}
-    assert get_reasons(agents["b"]) in ({VoidReason.GUARDRAIL_STALE}, {VoidReason.GUARDRAIL_PREEXISTING})
+    assert get_reasons(agents["b"]) == {VoidReason.GUARDRAIL_PREEXISTING}
 
 
 @pytest.mark.parametrize(

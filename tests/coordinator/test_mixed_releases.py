@@ -2,6 +2,7 @@
 
 import asyncio
 import zlib
+from types import SimpleNamespace
 from typing import Any
 
 import msgspec
@@ -12,7 +13,7 @@ from msgspec.structs import replace
 from tests.coordinator.map_harness import open_nodes, save_row
 from tests.coordinator.sweep_harness import SweepHarness, build_loop
 from tests.coordinator.sweep_records import build_verdict
-from vantra.cluster.rollback import request_rollback_retest
+from vantra.cluster.rollback import prepare_rollback
 from vantra.coordinator.maps.snapshots import MapSnapshots
 from vantra.coordinator.membership.election import NODE_PREFIX, Election, Heartbeat
 from vantra.coordinator.sweeps.operations import build_started_control
@@ -22,6 +23,7 @@ from vantra.detection.receiver import open_pairs, summarize_demand
 from vantra.fleet.model import Parameter
 from vantra.store.chunks import resolve_chunked, save_chunked
 from vantra.store.codec import Codec
+from vantra.store.format import FIRST_FORMAT_VALUE, FORMAT_KEY, FORMAT_VALUE
 from vantra.store.interface import Put
 from vantra.store.memory import MemoryStore
 from vantra.store.receivers import COUPLING_HEAD_KEY, ReceiverRepository
@@ -123,8 +125,18 @@ async def test_budgets_of_format_1_have_the_layout_of_the_first_release():
         assert len(recovered.channels) == len(evidence.channels)
 
 
-@pytest.mark.parametrize(("other_versions", "expected"), [((1, 1), ["b"]), ((1, 2), []), ((), [])])
-async def test_last_upgraded_node_requests_a_retest_of_the_receivers_that_it_saved(other_versions, expected):
+@pytest.mark.parametrize(
+    ("stored_format", "other_versions", "expected"),
+    [
+        (FIRST_FORMAT_VALUE, (1, 1), ["b"]),
+        (FIRST_FORMAT_VALUE, (1, 2), []),
+        (FIRST_FORMAT_VALUE, (), []),
+        (FORMAT_VALUE, (1, 1), []),
+    ],
+)
+async def test_last_upgraded_node_requests_a_retest_of_the_receivers_that_it_saved(
+    stored_format, other_versions, expected
+):
     async with open_nodes() as nodes:
         topology = nodes[0].fleets.topology
     store = MemoryStore()
@@ -141,6 +153,7 @@ async def test_last_upgraded_node_requests_a_retest_of_the_receivers_that_it_sav
     for index, version in enumerate((2, *other_versions)):
         heartbeat = Heartbeat(1, 0.0, 0.0, node_name=f"node-{index}", format_version=version)
         await store.commit([], [Put(f"{NODE_PREFIX}{index}", Codec(Heartbeat).encode(heartbeat))])
-    await request_rollback_retest(store, "node-0")
+    await store.commit([], [Put(FORMAT_KEY, stored_format)])
+    await prepare_rollback(SimpleNamespace(name="node-0", open_store=lambda: store))
     scope = (await sweeps.load_control())[0].pending_scope
     assert [receiver for _, receiver in (scope.pairs if scope else ())] == expected

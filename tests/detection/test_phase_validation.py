@@ -39,23 +39,26 @@ class DecisiveHold:
 
 
 @functools.cache
-def find_decisive_hold(is_coupled):
+def find_decisive_hold(is_coupled, has_washouts=True):
+    """With washouts, a clearance also rests on earlier holds. Any other verdict rests on one hold."""
     sweep = IdealSweep(build_uniform_scenario(SignalKind(), Settings(), 6, is_coupled, 8, 0), 0)
-    sweep.states = {x: skip_washouts(state) for x, state in sweep.states.items()}
+    if not has_washouts:
+        sweep.states = {x: skip_washouts(state) for x, state in sweep.states.items()}
     for plan in iter(sweep.plan_round, None):
         results = sweep.execute_round(plan)
         for observation, context in results:
             state = sweep.states[observation.loop]
             for verdict in analyze_hold(state, observation, context).new_verdicts:
-                if verdict.coupled == is_coupled and set(verdict.tokens) <= {x.token for x in context.leases}:
+                tokens = {verdict.token} if has_washouts and not is_coupled else set(verdict.tokens)
+                if verdict.coupled == is_coupled and tokens <= {x.token for x in context.leases}:
                     return DecisiveHold(state, observation, context, verdict)
         sweep.analyze_holds(results)
     raise AssertionError("the sweep produced no such verdict")
 
 
-@pytest.fixture(params=[False, True], ids=["uncoupled", "coupled"])
+@pytest.fixture(params=[(False, False), (False,), (True,)], ids=["uncoupled", "washed_out", "coupled"])
 def hold(request):
-    return find_decisive_hold(request.param)
+    return find_decisive_hold(*request.param)
 
 
 @pytest.mark.parametrize("state", [state for state in LeaseState if state is not LeaseState.COMPLETED])

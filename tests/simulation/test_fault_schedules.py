@@ -37,9 +37,10 @@ def test_slow_and_failing_read_backs_break_no_invariant(seed):
 
 def test_subset_covers_every_kind_and_target():
     faults = [fault for seed in SEEDS for fault in generate_schedule(seed).faults]
-    faults += [fault for seed in READBACK_SEEDS for fault in generate_readback_schedule(seed).faults]
-    assert {fault.kind for fault in faults} == set(Kind)
+    assert {fault.kind for fault in faults} == set(Kind) - set(READBACK_KINDS)
     assert {fault.target for fault in faults} == set(Target)
+    faults = [fault for seed in READBACK_SEEDS for fault in generate_readback_schedule(seed).faults]
+    assert {fault.kind for fault in faults} >= set(READBACK_KINDS)
 
 
 def test_stop_that_nodes_accepted_without_service_time_stays_released():

@@ -64,7 +64,7 @@ GUARDS = {
 }
 
 
-def collect_failed_checks(faults, seed=0):
+def collect_failed_checks(faults, seed):
     guarded = [create_loop(name, channels=(Channel("temp", max=GUARDRAIL_LIMIT),)) for name in "bc"]
     scenario = create_scenario([create_loop("a"), *guarded], [], min_effect=2.0)
     fleet = replace(scenario.fleet, resources=(*scenario.fleet.resources, Resource("spare")))
@@ -86,11 +86,15 @@ def test_schedule_breaks_no_invariant_and_completes_its_sweep(seed):
 @pytest.mark.parametrize("name", GUARDS)
 def test_check_fails_only_without_its_guard(monkeypatch, name):
     faults, patches = GUARDS[name]
-    assert not collect_failed_checks(faults)
-    for patch in patches:
-        monkeypatch.setattr(*patch)
-    # Whether a fault does harm depends on the plan.
-    assert any(name.partition("/")[0] in collect_failed_checks(faults, seed) for seed in range(5))
+    with monkeypatch.context() as context:
+        for patch in patches:
+            context.setattr(*patch)
+        # Whether a fault does harm depends on the plan.
+        failing_seeds = (x for x in range(5) if name.partition("/")[0] in collect_failed_checks(faults, x))
+        failing_seed = next(failing_seeds, None)
+    assert failing_seed is not None
+    for seed in sorted({0, 1, failing_seed}):
+        assert not collect_failed_checks(faults, seed), seed
 
 
 def test_schedule_has_an_unguarded_sender_although_every_actuator_is_fenced():
