@@ -189,6 +189,21 @@ async def test_fence_ends_a_return_that_a_second_crash_interrupts(has_watchdog):
     assert plant.value == NEUTRAL
 
 
+@pytest.mark.xfail(strict=True, reason="fence_reverts_ramp_beyond_neutral")
+@use_virtual_time
+async def test_fence_leaves_a_return_alone_once_it_has_passed_neutral():
+    plant = Equipment(is_fenced=True)
+    harness = await start_round(plant, create_ramping_loop(RATE, fenced_actuator=True))
+    await sleep_until(PULSE_END - 50)
+    harness.agent.terminate()
+    await harness.start_agent(**harness.options)
+    while plant.value >= NEUTRAL:
+        await asyncio.sleep(0.5)
+    plant.rejects_write, value = lambda: True, plant.value
+    await asyncio.sleep(2 * (TRIAL_SECONDS + RAMP_SECONDS))
+    assert TUNED < plant.value == value
+
+
 @use_virtual_time
 async def test_ramp_back_continues_after_the_fence_has_revoked_its_token():
     plant = Equipment(is_fenced=True)
