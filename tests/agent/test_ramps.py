@@ -189,7 +189,6 @@ async def test_fence_ends_a_return_that_a_second_crash_interrupts(has_watchdog):
     assert plant.value == NEUTRAL
 
 
-@pytest.mark.xfail(strict=True, reason="fence_reverts_ramp_beyond_neutral")
 @use_virtual_time
 async def test_fence_leaves_a_return_alone_once_it_has_passed_neutral():
     plant = Equipment(is_fenced=True)

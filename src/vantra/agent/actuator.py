@@ -22,7 +22,7 @@ from vantra.agent.context import MAX_SAMPLE_WAIT_TRIALS, Call, CallKind, Context
 from vantra.agent.limits import Values
 from vantra.agent.marker import Marker
 from vantra.agent.ramp import RampSchedule, StepReader, WriterDetector
-from vantra.agent.ramp_path import RampPath
+from vantra.agent.ramp_path import RampPath, is_between
 from vantra.agent.readback import compute_tolerance, is_clamped, is_plausible_rounding
 from vantra.agent.write_journal import WriteJournal
 
@@ -436,7 +436,12 @@ class Actuator:
         if token is not None and move.token is None:
             self.push_deadline = max(self.push_deadline, context.now + configuration.trial_seconds)
         if token is None or (move.token is None and not move.is_fall):
-            is_fenced_step = token is not None and configuration.loop.fenced_actuator
+            # Between neutral and the tuner's values, no part of the push is left for a fence to end.
+            is_fenced_step = (
+                token is not None
+                and configuration.loop.fenced_actuator
+                and not is_between(values, configuration.loop.get_neutral_values(), move.target)
+            )
             seconds = self.push_deadline - context.now if is_fenced_step else None
             actuation = Actuation(values, None, seconds, self.revoked_token)
         else:

@@ -12,6 +12,10 @@ def _find_nearest(path: list[float], value: float) -> float:
     return sorted((min(path), value, max(path)))[1]
 
 
+def is_between(values: Values, start: Values, end: Values) -> bool:
+    return all(_find_nearest([start[name], end[name]], value) == value for name, value in values.items())
+
+
 class RampPath:
     """A lagging reading lies on the path written so far. Rounding passes no value that the actuator takes."""
 
